@@ -1,0 +1,52 @@
+//! Why there is no value.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, ObjectId, RecordId};
+use crate::wire::Blob;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The task raised this exception, as Python encoded it.
+    Raised(Blob),
+    WorkerCrashed { reason: String },
+    NodeDied(NodeId),
+    Cancelled { task: RecordId },
+    TimedOut(Duration),
+    /// The task is tied to a node that is gone, or can never run it.
+    Unschedulable { reason: String },
+    /// `cause` is the exception, if the constructor raised one.
+    ActorDied { actor: RecordId, reason: String, cause: Option<Blob> },
+    /// The call may or may not have run. The actor may come back.
+    ActorUnavailable { actor: RecordId, reason: String },
+    /// The store is full, and so is the disk that it spills to.
+    NoRoom { node: NodeId },
+    /// The stream ended before this item.
+    EndOfStream,
+    /// `object` is this object, or an input that its task needed.
+    Lost { object: ObjectId, cause: Loss },
+}
+
+impl Failure {
+    /// Any other failure is a task's recorded outcome, and counts as ready.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Lost { .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    OwnerDied,
+    /// The owner may yet come back.
+    OwnerSilent,
+    /// No copy can be reached, and the object cannot be computed again.
+    NoCopy,
+    /// No copy can be reached, and computing it again is taking too long. A later read may succeed.
+    RerunTooSlow,
+    /// Its owner can reach a copy, but the reader cannot.
+    Unreachable,
+    /// Its owner knew of no holder, and let it go.
+    Freed,
+}

@@ -1,0 +1,63 @@
+//! What crosses one link. A link may drop frames when it breaks; channels make up for that, end to end.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{OwnerId, Party};
+use crate::member::Health;
+use crate::message::Message;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Frame {
+    /// Passed on by nodes until it reaches its addressee.
+    Packet(Packet),
+    /// From the node that saw `owner` die, to a party that has dealt with it.
+    Gone { owner: OwnerId, to: Party },
+    /// From an owner to its node, once a beat while it depends on anyone: how are these?
+    Pulse { watching: Vec<Party> },
+    /// The answer to a pulse. Those not listed are fine.
+    Verdicts(Vec<(Party, Health)>),
+    /// From a driver to its node: the job is over.
+    Goodbye,
+}
+
+impl Frame {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Packet(packet) => packet.lane,
+            _ => Lane::Main,
+        }
+    }
+}
+
+/// Between two nodes each lane has its own connection, so that gigabytes never stand in front of a small message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    Main,
+    Bulk,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub from: Party,
+    pub to: Party,
+    pub lane: Lane,
+    /// How many packets with messages came before this one.
+    pub sequence: u64,
+    /// How many packets with messages the sender has taken from the addressee.
+    pub acknowledged: u64,
+    pub signals: Signals,
+    /// Shared with the sender, which keeps them until they are acknowledged.
+    pub messages: Option<Arc<Vec<Message>>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signals {
+    /// Answer at once.
+    pub probe: bool,
+    /// This answers a probe.
+    pub answer: bool,
+    /// Something was dropped: send again all that is not acknowledged.
+    pub resend: bool,
+}

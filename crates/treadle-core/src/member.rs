@@ -1,0 +1,70 @@
+//! A node as the rest of the cluster knows it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+use crate::resources::Resources;
+
+/// What never changes about a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    /// The advertised name or address.
+    pub host: String,
+    /// Links (TCP) and heartbeats (UDP).
+    pub port: u16,
+    pub http_port: u16,
+    pub pid: u32,
+    pub resources: Resources,
+    pub store_bytes: u64,
+}
+
+impl Member {
+    pub fn address(&self) -> String {
+        if self.host.contains(':') {
+            format!("[{}]:{}", self.host, self.port)
+        } else {
+            format!("{}:{}", self.host, self.port)
+        }
+    }
+}
+
+/// What the roster says of a node. Short of `Dead` it is a hint for placement, and never fails a waiter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    Alive,
+    /// Takes no new work, and wants its copies moved.
+    Draining,
+    /// A neighbour gave up on it. The node itself refutes this if it can.
+    Silent,
+    /// It said that it was leaving, or its death was proved. Final.
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub member: Arc<Member>,
+    /// Raised only by the node itself.
+    pub edition: u32,
+    pub standing: Standing,
+}
+
+impl Listing {
+    /// Whether this is later news than `other`. Every node picks the same winner, in any order of arrival.
+    pub fn supersedes(&self, other: &Listing) -> bool {
+        let rank = |listing: &Listing| (listing.standing == Standing::Dead, listing.edition, listing.standing);
+        rank(self) > rank(other)
+    }
+}
+
+/// What one party concludes about another from what it hears itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    Fine,
+    Suspect,
+    GivenUp,
+    /// Proved, or silent for an hour. The only state with no way back.
+    Dead,
+}

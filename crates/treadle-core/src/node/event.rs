@@ -1,0 +1,120 @@
+//! What goes into a node, and what comes out.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::Frame;
+use crate::ids::{JobId, NodeId, OwnerId, Party};
+use crate::member::{Listing, Member};
+use crate::resources::Resources;
+
+#[derive(Debug)]
+pub enum Event {
+    /// `link` is who is at the other end of the link, not who wrote the frame.
+    Frame { link: Party, frame: Frame },
+    /// A handshake with this node succeeded, in either direction.
+    Met(Arc<Member>),
+    /// The node at the address that we were told to join through is this one.
+    JoinThrough(Arc<Member>),
+    /// Nothing listens at this node's address. A firewall can say that too, so it is no proof of death.
+    Refused(NodeId),
+    /// Another node answers at its address, or nothing does and the address is loopback.
+    ProvedDead(NodeId),
+    /// These nodes answered a heartbeat, and their core loops are making progress.
+    Heartbeats(Vec<NodeId>),
+    /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
+    Attached { owner: OwnerId, moves: u32 },
+    /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
+    Detached { owner: OwnerId, closed: bool },
+    /// The process is gone, or could not be started. Comes after the last frame that it sent.
+    Exited { owner: OwnerId, reason: String },
+    ChoreDone { id: ChoreId, result: Result<Vec<Option<Bytes>>, ChoreFailed> },
+    /// The machine is short of memory: retire idle workers.
+    MemoryPressure,
+    /// Take no more work, have the copies moved, and then leave.
+    Drain,
+    /// Tell the neighbours that this node is going, now.
+    Leave,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Frames for one link and lane stay in order. If the link is down, dial it; frames may be dropped meanwhile.
+    Send { link: Party, frame: Frame },
+    /// This node is dead: close its links, and stop dialling it.
+    Forget(NodeId),
+    /// From now on, send heartbeats to exactly these nodes.
+    Watch(Vec<Arc<Member>>),
+    /// Answered by `Attached` or `Exited`.
+    StartWorker(OwnerId),
+    /// Answered by `Exited`.
+    KillWorker(OwnerId),
+    /// Answered by `ChoreDone`. Chores may run in any order, and at once.
+    Chore { id: ChoreId, chore: Chore },
+    /// Nobody reads this file any more.
+    Delete(FileId),
+    /// The node has the roster of the cluster that it joined.
+    Joined,
+    /// The node has said goodbye: send what is queued, and exit.
+    Left,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct ChoreId(pub u64);
+
+/// A spill file. Never reused by one run of a node, and never believed by another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct FileId(pub u64);
+
+/// Work on bytes that is too slow for the core's thread.
+#[derive(Debug)]
+pub enum Chore {
+    /// Write a new file. Gives nothing. A failure leaves no file.
+    Spill { file: FileId, data: Bytes },
+    /// Gives one buffer for each extent, or `None` for one that cannot be read.
+    Load(Vec<Extent>),
+    /// Gives one new buffer that holds the extents back to back.
+    Pack(Vec<Extent>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Extent {
+    Memory(Bytes),
+    Disk { file: FileId, range: Range<u64> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChoreFailed;
+
+/// A node's view of itself, for people and for metrics.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub listing: Listing,
+    pub available: Resources,
+    pub workers: usize,
+    pub tasks_queued: usize,
+    pub tasks_running: usize,
+    pub jobs: Vec<JobId>,
+    pub stored_parts: usize,
+    /// Copies and cached pieces in memory.
+    pub memory_bytes: u64,
+    pub spilled_bytes: u64,
+    /// Records that local processes are waiting for.
+    pub subscriptions: usize,
+    pub counters: Counters,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub tasks_finished: u64,
+    pub workers_started: u64,
+    pub peers_suspected: u64,
+    pub peers_given_up: u64,
+    pub corrupt_copies: u64,
+    pub bytes_pushed: u64,
+    pub bytes_fetched: u64,
+}

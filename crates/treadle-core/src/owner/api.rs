@@ -1,0 +1,172 @@
+//! What goes into an owner, and what comes out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
+use crate::frame::Frame;
+use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Ticket};
+use crate::member::{Listing, Member};
+use crate::node::Report;
+use crate::outcome::Outcome;
+use crate::segment::Segment;
+use crate::task::{Function, Template};
+use crate::wire::Blob;
+
+#[derive(Debug)]
+pub enum Effect {
+    /// To this process's node.
+    Send(Frame),
+    /// Whoever holds this ticket should look again.
+    Wake(Ticket),
+    /// `next_task` may have something new.
+    TaskArrived,
+    /// This running task was cancelled.
+    Interrupt(RecordId),
+    /// For the user's eyes.
+    Warn(String),
+    /// This driver's node is silent. Attach to one of these, best first, and call `reattached`. Repeated until then.
+    Reattach(Vec<Arc<Member>>),
+    /// This worker is no longer needed: let go of what it holds, call `leave`, send what is left, and exit.
+    Exit,
+}
+
+#[derive(Debug)]
+pub struct Submission {
+    pub template: Arc<Template>,
+    pub target: Target,
+    /// The encoded arguments, with gaps where `inputs` go.
+    pub arguments: Bytes,
+    /// The refs given as whole arguments. The task starts when they are saved, and is given their values.
+    pub inputs: Vec<ObjectId>,
+    /// The refs inside `arguments` and inside the function. They are kept alive for the task.
+    pub nested: Vec<Span>,
+    /// The task of this worker that is submitting, for depth and for recursive cancellation.
+    pub parent: Option<RecordId>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Target {
+    /// For a function or a constructor. Nodes forget it once every clone of this `Arc` is gone.
+    Function(Arc<Function>),
+    /// For a method. A handle to an actor is a ref to object zero of its constructor's record.
+    Actor(RecordId),
+}
+
+/// The backlog is full. Nothing was submitted; the ticket is woken when there is room.
+#[derive(Debug)]
+pub struct Backpressure(pub Ticket);
+
+/// Refs on their way to another process, with what is known of those that are ready, so that it need not ask.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hints(pub(crate) Vec<(RecordId, Outcome)>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    Pending,
+    Saved,
+    /// Ready, unless the failure is a loss.
+    Failed(Arc<Failure>),
+}
+
+#[derive(Debug)]
+pub enum Waited {
+    /// Enough are ready: `status` says which.
+    Enough,
+    /// Not enough are ready, and these are lost.
+    Lost(Vec<(Span, Arc<Failure>)>),
+    /// Ask again when this is woken, and `forget` it.
+    Pending(Ticket),
+}
+
+#[derive(Debug)]
+pub enum Step {
+    Done(Answer),
+    /// When this is woken, `take_answer` has the answer.
+    Pending(Ticket),
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    /// In the order asked for, and not yet checked against their checksums.
+    Pieces(Vec<Bytes>),
+    /// The first object found to have failed.
+    Failed(ObjectId, Arc<Failure>),
+    /// Who has the name. After a claim, `None` means that the claim succeeded.
+    Name(Option<NamedActor>),
+    Roster(Vec<Listing>),
+    /// From each node that is answering.
+    Reports(Vec<Report>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedActor {
+    pub actor: RecordId,
+    /// What Python needs to make a handle, less the ref itself: a name does not keep an actor alive.
+    pub description: Blob,
+}
+
+/// A task for this worker to run.
+#[derive(Debug)]
+pub struct Assignment {
+    pub task: RecordId,
+    pub attempt: Attempt,
+    pub template: Arc<Template>,
+    pub target: Target,
+    pub arguments: Bytes,
+    /// A piece for each of the submission's inputs, not yet checked against their checksums.
+    pub inputs: Vec<Bytes>,
+    pub gpus: Vec<u32>,
+    /// For a constructor, whether the actor has run before.
+    pub restarted: bool,
+}
+
+/// Values that a task made.
+#[derive(Debug)]
+pub struct Output {
+    pub segment: Segment,
+    /// The refs inside each piece that has any. The caller holds them until the call that takes this returns.
+    pub nested: Vec<(u32, Vec<Span>)>,
+}
+
+#[derive(Debug)]
+pub enum Ending {
+    Returned(Output),
+    Raised { error: Blob, retryable: bool },
+    /// It stopped because of `Effect::Interrupt`.
+    Cancelled,
+    /// A method asked its actor to end. The actor is not restarted.
+    ActorExited,
+    /// `reread_inputs` failed, so the task was not run.
+    Unreadable,
+}
+
+/// Where a pending record stands, for explaining it to a person.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Ready,
+    /// Another process owns it.
+    Borrowed,
+    WaitingForInput(RecordId),
+    WaitingForActor(RecordId),
+    /// In this owner's backlog; `feasible` if some node could ever run it.
+    Queued { feasible: bool },
+    Placed(NodeId),
+}
+
+/// Sizes and totals, for tests and benchmarks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub owned_records: usize,
+    pub borrowed_records: usize,
+    pub tables: usize,
+    pub loans: usize,
+    pub tickets: usize,
+    pub backlog_bytes: usize,
+    pub messages_sent: u64,
+    pub packets_sent: u64,
+    pub reruns: u64,
+    pub backups: u64,
+}

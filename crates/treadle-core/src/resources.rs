@@ -1,0 +1,84 @@
+//! What a node has and what a task needs, in ten-thousandths so that fractions add up exactly.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// One CPU, one GPU, or one of anything else.
+pub const UNIT: u64 = 10_000;
+pub const CPU: &str = "CPU";
+pub const GPU: &str = "GPU";
+
+/// Amounts by name. No amount is zero, so equal amounts compare equal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Resources {
+    /// Kept apart because nearly every task asks for nothing else.
+    pub cpu: u64,
+    named: BTreeMap<String, u64>,
+}
+
+impl Resources {
+    pub fn cpus(count: u64) -> Self {
+        Self { cpu: count * UNIT, ..Self::default() }
+    }
+
+    pub fn from_amounts<'a>(amounts: impl IntoIterator<Item = (&'a str, f64)>) -> Self {
+        let mut resources = Self::default();
+        for (name, amount) in amounts {
+            resources.set(name, (amount * UNIT as f64).round() as u64);
+        }
+        resources
+    }
+
+    pub fn amounts(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.iter().map(|(name, amount)| (name, amount as f64 / UNIT as f64))
+    }
+
+    pub fn get(&self, name: &str) -> u64 {
+        if name == CPU { self.cpu } else { self.named.get(name).copied().unwrap_or(0) }
+    }
+
+    fn set(&mut self, name: &str, amount: u64) {
+        if name == CPU {
+            self.cpu = amount;
+        } else if amount == 0 {
+            self.named.remove(name);
+        } else {
+            self.named.insert(name.to_owned(), amount);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
+        (self.cpu > 0).then_some((CPU, self.cpu)).into_iter().chain(self.named())
+    }
+
+    /// Everything but the CPUs.
+    pub fn named(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.named.iter().map(|(name, &amount)| (name.as_str(), amount))
+    }
+
+    /// How many tasks that each need `demand` fit at once; `u64::MAX` if it is nothing.
+    pub fn fits(&self, demand: &Resources) -> u64 {
+        demand.iter().map(|(name, amount)| self.get(name) / amount).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn add(&mut self, other: &Resources) {
+        for (name, amount) in other.iter() {
+            self.set(name, self.get(name) + amount);
+        }
+    }
+
+    /// Stops at zero.
+    pub fn subtract(&mut self, other: &Resources) {
+        for (name, amount) in other.iter() {
+            self.set(name, self.get(name).saturating_sub(amount));
+        }
+    }
+}
+
+impl fmt::Display for Resources {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.amounts()).finish()
+    }
+}
