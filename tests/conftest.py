@@ -1,0 +1,53 @@
+"""Chooses the runtime under test, and keeps each test process apart from every other cluster on the machine.
+
+    pytest -n auto                  on Treadle
+    pytest -n 4 --runtime ray       the same tests on Ray, to show that they describe Ray's behaviour too
+
+The fixtures are in support/fixtures.py, which can be imported only once the runtime is chosen.
+"""
+
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+TESTS = Path(__file__).parent
+TIMEOUT_S = 120
+NOT_ON_RAY = {
+    "treadle_only": "Ray has no such feature, or offers no way to observe it",
+    "differs_from_ray": "Ray behaves otherwise, and the difference is deliberate",
+}
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--runtime", choices=["treadle", "ray"], default="treadle", help="what `import treadle` gives")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    for marker, meaning in NOT_ON_RAY.items():
+        config.addinivalue_line("markers", f"{marker}(reason): {meaning}")
+
+    # Not under pytest's own temporary folder: a Unix socket's path must fit in 108 bytes.
+    home = tempfile.mkdtemp(prefix="treadle-", dir="/tmp")
+    config.add_cleanup(lambda: shutil.rmtree(home, ignore_errors=True))
+    os.environ["TREADLE_HOME"] = os.environ["RAY_TMPDIR"] = home
+    for inherited in ("TREADLE_ADDRESS", "TREADLE_KEY_FILE", "RAY_ADDRESS"):
+        os.environ.pop(inherited, None)
+
+    paths = [str(TESTS / "on_ray")] * (config.getoption("runtime") == "ray") + [str(TESTS)]
+    sys.path[:0] = paths
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*paths, os.environ.get("PYTHONPATH")]))
+    config.pluginmanager.import_plugin("support.fixtures")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    for item in items:
+        if not item.get_closest_marker("timeout"):
+            item.add_marker(pytest.mark.timeout(TIMEOUT_S))
+        if config.getoption("runtime") == "ray":
+            for mark in item.iter_markers():
+                if mark.name in NOT_ON_RAY:
+                    item.add_marker(pytest.mark.skip(reason=f"{mark.name}: {mark.args[0]}"))

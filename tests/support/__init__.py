@@ -1,0 +1,21 @@
+"""What the tests share. Workers import this too, so it stays clear of pytest."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+import treadle
+
+T = TypeVar("T")
+
+ON_RAY = treadle.__name__ == "ray"
+KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+
+
+def eventually(condition: Callable[[], T], within_s: float = 25) -> T:
+    """Polls until `condition` gives something true, and returns that."""
+    deadline = time.monotonic() + within_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"still {result!r} after {within_s} s"
+        time.sleep(0.02)
+    return result

@@ -1,0 +1,62 @@
+"""Clusters of real node processes, and the check that nothing outlives them."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import treadle
+from treadle.cluster_utils import Cluster
+
+from support import MIB, ON_RAY, leaks
+
+_shared_cluster_is_up = False
+
+
+@pytest.fixture(autouse=True)
+def _no_leaks() -> Iterator[None]:
+    """Checks after each test, or after the module while its tests share a cluster. Ray keeps its logs, so not on Ray."""
+    yield
+    treadle.shutdown()
+    if not ON_RAY and not _shared_cluster_is_up:
+        leaks.assert_none()
+
+
+@pytest.fixture
+def home() -> Path:
+    """This process's $TREADLE_HOME."""
+    return leaks.HOME
+
+
+@pytest.fixture(scope="module")
+def shared_cluster() -> Iterator[Cluster]:
+    """Three nodes of two CPUs, for a whole module. Each has 100 of a resource of its own: "a", "b" and "c"."""
+    global _shared_cluster_is_up
+    cluster = Cluster()
+    _shared_cluster_is_up = True
+    try:
+        for name in "abc":
+            cluster.add_node(num_cpus=2, resources={name: 100}, object_store_memory=512 * MIB)
+        cluster.wait_for_nodes()
+        yield cluster
+    finally:
+        cluster.shutdown()
+        _shared_cluster_is_up = False
+    if not ON_RAY:
+        leaks.assert_none()
+
+
+@pytest.fixture
+def job(shared_cluster: Cluster) -> Iterator[None]:
+    """Makes the test the driver of a fresh job on the shared cluster."""
+    treadle.init(address=shared_cluster.address)
+    yield
+    treadle.shutdown()
+
+
+@pytest.fixture
+def cluster() -> Iterator[Cluster]:
+    """A cluster of the test's own, with no nodes yet."""
+    cluster = Cluster()
+    yield cluster
+    treadle.shutdown()
+    cluster.shutdown()

@@ -1,0 +1,44 @@
+"""Finds what this test process's clusters have left on the machine."""
+
+import contextlib
+import os
+import shutil
+import time
+from pathlib import Path
+
+import psutil
+
+HOME = Path(os.environ["TREADLE_HOME"])
+SETTLE_S = 10
+
+
+def processes() -> list[psutil.Process]:
+    """Every other live process that inherited our state folder, however far it has been orphaned."""
+    found = []
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error):
+            if process.pid != os.getpid() and process.environ().get("TREADLE_HOME") == str(HOME):
+                found.append(process)
+    return found
+
+
+def leftovers() -> list[str]:
+    found = [str(path) for path in HOME.rglob("*")]
+    for process in processes():
+        with contextlib.suppress(psutil.Error):
+            found.append(f"process {process.pid}: {' '.join(process.cmdline())}")
+    return found
+
+
+def assert_none() -> None:
+    """Fails on a leaked process or file, after clearing it away so that the next test is not blamed too."""
+    deadline = time.monotonic() + SETTLE_S
+    while (leaked := leftovers()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    if leaked:
+        for process in processes():
+            with contextlib.suppress(psutil.Error):
+                process.kill()
+        shutil.rmtree(HOME)
+        HOME.mkdir(mode=0o700)
+    assert not leaked, "left behind:\n" + "\n".join(leaked)
