@@ -1,0 +1,52 @@
+# make build   builds the daemon and the extension into python/treadle, for use through .venv
+# make test    checks both languages: format, lints, types, tests
+# make demo    runs the main job on a few local nodes
+# make format  rewrites what the format checks would refuse
+
+PYTHON ?= python3
+# `quick` is optimised and incremental. Measure with PROFILE=release, which is what a wheel holds.
+PROFILE ?= quick
+# A test starts several nodes and their workers, so each gets a few cores.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
+
+BIN := .venv/bin
+BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
+SHIPPED := $(notdir $(wildcard crates/treadle-node crates/treadle-py))
+
+.PHONY: build test lint test-rust test-python demo format clean
+
+build: $(BIN)/treadle
+	cargo build --profile $(PROFILE) $(addprefix --package ,$(SHIPPED))
+	-install -CD $(BUILT)/treadle python/treadle/bin/treadle
+	-install -C $(BUILT)/lib*.so python/treadle/_native.abi3.so
+
+$(BIN)/treadle: pyproject.toml packaging/develop.py
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/python packaging/develop.py
+
+test: lint test-rust test-python
+
+lint: build
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- --deny warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+	$(BIN)/python -m mypy.stubtest treadle._native --mypy-config-file pyproject.toml
+
+test-rust:
+	cargo test --profile checked --workspace --exclude treadle-py
+
+test-python: build
+	$(BIN)/pytest --numprocesses $(TEST_JOBS)
+
+demo: build
+	$(BIN)/python examples/demo.py
+
+format: $(BIN)/treadle
+	cargo fmt --all
+	$(BIN)/ruff check --fix-only --quiet
+	$(BIN)/ruff format
+
+clean:
+	rm -rf .venv target python/treadle/bin python/treadle/*.so

@@ -1,0 +1,49 @@
+"""The build backend: maturin's, with the daemon added.
+
+maturin builds an extension or a program, never both, so the daemon is built first and left where maturin packs it.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import maturin
+from maturin import build_sdist as build_sdist
+from maturin import get_requires_for_build_editable as get_requires_for_build_editable
+from maturin import get_requires_for_build_sdist as get_requires_for_build_sdist
+from maturin import get_requires_for_build_wheel as get_requires_for_build_wheel
+from maturin import prepare_metadata_for_build_editable as prepare_metadata_for_build_editable
+from maturin import prepare_metadata_for_build_wheel as prepare_metadata_for_build_wheel
+
+DAEMON = Path("python/treadle/bin/treadle")
+
+os.environ["MATURIN_NO_MISSING_BUILD_BACKEND_WARNING"] = "1"
+
+
+def build_wheel(
+    wheel_directory: str, config_settings: Mapping[str, Any] | None = None, metadata_directory: str | None = None
+) -> str:
+    _build_daemon()
+    return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
+
+
+def build_editable(
+    wheel_directory: str, config_settings: Mapping[str, Any] | None = None, metadata_directory: str | None = None
+) -> str:
+    _build_daemon()
+    return maturin.build_editable(wheel_directory, config_settings, metadata_directory)
+
+
+def _build_daemon() -> None:
+    if shutil.which("cargo") is None:
+        raise SystemExit("Building Treadle needs Rust, and `cargo` is not on PATH. Install Rust, then try again.")
+    command = ["cargo", "build", "--release", "--package=treadle-node", "--message-format=json-render-diagnostics"]
+    reports = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
+    (executable,) = filter(None, (json.loads(report).get("executable") for report in reports))
+    DAEMON.parent.mkdir(exist_ok=True)
+    DAEMON.unlink(missing_ok=True)  # A running program can be replaced, but not written over.
+    shutil.copy(executable, DAEMON)

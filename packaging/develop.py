@@ -1,0 +1,27 @@
+"""Points the virtual environment that runs this at the checkout, without building anything: `make build` does that."""
+
+import shlex
+import subprocess
+import sys
+import sysconfig
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def main() -> None:
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    requirements = project["dependencies"] + project["optional-dependencies"]["dev"]
+    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *requirements], check=True)
+
+    Path(sysconfig.get_path("purelib"), "treadle.pth").write_text(f"{ROOT / 'python'}\n")
+
+    python, daemon = shlex.quote(sys.executable), shlex.quote(str(ROOT / "python/treadle/bin/treadle"))
+    command = Path(sysconfig.get_path("scripts"), "treadle")
+    command.write_text(f'#!/bin/sh\nexport TREADLE_PYTHON={python}\nexec {daemon} "$@"\n')
+    command.chmod(0o755)
+
+
+if __name__ == "__main__":
+    main()
