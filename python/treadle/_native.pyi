@@ -1,0 +1,364 @@
+"""The extension: this process's owner, its link to a node, and the encoding of values.
+
+A process has at most one session, so everything here is a plain function. All of it may be called from any thread.
+Calls that block release the GIL, can be interrupted by Ctrl-C, and give up a function task's slot while they wait.
+Ids are lower-case hex. Timeouts are seconds; `None` is no limit, and a negative one is a `ValueError`.
+
+The extension calls back into one module, `treadle._hooks`, which it imports on first use. See `Hooks`.
+"""
+
+import asyncio
+import concurrent.futures
+import pickle
+from collections.abc import Callable, Generator, Mapping
+from types import GenericAlias
+from typing import Any, Generic, Literal, Protocol, TypeAlias, TypedDict, TypeVar, final, overload, type_check_only
+
+_T = TypeVar("_T")
+_T_co = TypeVar("_T_co", covariant=True)
+
+# ---- What the extension needs from Python
+
+Problem: TypeAlias = Literal[
+    "timeout",  # `get` ran out of time.
+    "backpressure",  # The backlog stayed full for ten seconds. Nothing was submitted.
+    "stale_ref",  # The ref is nil, or comes from another cluster, an ended session, or the parent of a fork.
+    "disconnected",  # The session ended during the call.
+    "corrupt",  # No copy of a value passes its checksum.
+    "unreachable",  # `connect_driver` found no node, or could not reach it.
+    "refused",  # The key is missing or wrong, or the node speaks another protocol version.
+]
+
+@type_check_only
+class Hooks(Protocol):
+    """The functions of `treadle._hooks`."""
+
+    def ensure_connected(self) -> None:
+        """Called when something that needs a session finds none. Connects, or raises."""
+
+    def dumps(self, value: object, buffer_callback: Callable[[pickle.PickleBuffer], object], /) -> bytes:
+        """Pickles with protocol 5 whatever has no faster path. What it raises reaches the caller unchanged."""
+
+    def problem_error(self, problem: Problem, message: str, /) -> BaseException:
+        """The exception for a problem that the extension found. The message says what to do."""
+
+    def failure_error(self, failure: Failure, /) -> BaseException:
+        """The exception that `get` raises for an object that has no value."""
+
+    def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
+        """The exception that `wait` raises when these listed refs are lost. `failure` is the first one's."""
+
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool] | None:
+        """A task raised `error`. Returns `Failure.payload` and whether to retry, or `None` to end the actor.
+
+        Also called when the arguments cannot be decoded, or the results cannot be encoded or are the wrong number
+        (a `ValueError`). Not called for the interruption of a cancelled task. What it raises comes out of `serve`,
+        `Task.run`, `Task.finish` or `Task.fail`, and the task is left unfinished: the worker should then exit.
+        """
+
+    def ambient_task(self) -> Task | None:
+        """The task of the running coroutine. Asked only in a worker, on a thread that is not inside `Task.run`."""
+
+    def ref_future(self, ref: ObjectRef[_T], /) -> concurrent.futures.Future[_T]:
+        """`ObjectRef.future`. `as_future` and `__await__` wrap the result with `asyncio.wrap_future`."""
+
+# ---- The session
+
+@type_check_only
+class Identity(TypedDict):
+    owner_id: str
+    job_id: str | None  # None only in a worker that has not had a task yet.
+    node_id: str
+    address: str  # The node's.
+    is_worker: bool
+
+def connect_driver(address: str, key_file: str | None, setup: bytes) -> None:
+    """Starts a job through the node at `address`, or any local one for "auto". Workers get `setup` from `job_setup`.
+
+    Without `key_file`, the key is the local node's own, or else `$TREADLE_KEY_FILE`. `RuntimeError` if connected.
+    """
+
+def connect_worker(socket: str, key_file: str, node_id: str, number: int) -> None:
+    """Attaches as the worker that the node asked for. The process exits at once if the link ever ends."""
+
+def disconnect() -> None:
+    """Says goodbye, waiting at most two seconds, and fails blocked calls. Harmless with no session."""
+
+def is_connected() -> bool:
+    """False in a forked child, until it connects for itself."""
+
+def identity() -> Identity: ...
+def job_setup() -> bytes | None: ...
+
+# ---- Objects
+
+@final
+class ObjectRef(Generic[_T_co]):
+    """A future. It keeps its object alive, and equals any other ref to that object.
+
+    Pickled inside a value, an argument or a function, it is tracked. Pickled by any other means, it pins its object
+    for as long as this process lives.
+    """
+
+    @staticmethod
+    def nil() -> ObjectRef[Any]: ...
+    def is_nil(self) -> bool: ...
+    def hex(self) -> str: ...
+    def binary(self) -> bytes: ...
+    def task_id(self) -> str:
+        """The task that makes the object. For an actor's ref, this is the actor's id."""
+
+    def owner_id(self) -> str: ...
+    def future(self) -> concurrent.futures.Future[_T_co]: ...
+    def as_future(self) -> asyncio.Future[_T_co]: ...
+    def __await__(self) -> Generator[Any, None, _T_co]: ...
+    def __class_getitem__(cls, item: Any, /) -> GenericAlias: ...
+
+@final
+class Failure:
+    """Why an object has no value. Fields that do not apply to the kind are `None`."""
+
+    @property
+    def kind(
+        self,
+    ) -> Literal[
+        "raised",  # payload
+        "worker_crashed",  # reason
+        "node_died",  # node_id
+        "cancelled",  # task_id
+        "timed_out",  # seconds
+        "unschedulable",  # reason
+        "actor_died",  # actor_id, reason, and payload if the constructor raised
+        "actor_unavailable",  # actor_id, reason
+        "no_room",  # node_id
+        "end_of_stream",
+        "lost",  # loss, and object_id is what was lost: the object asked for, or an input of its task
+    ]: ...
+    @property
+    def object_id(self) -> str: ...
+    @property
+    def payload(self) -> bytes | None:
+        """What `encode_error` returned."""
+
+    @property
+    def reason(self) -> str | None: ...
+    @property
+    def node_id(self) -> str | None: ...
+    @property
+    def task_id(self) -> str | None: ...
+    @property
+    def actor_id(self) -> str | None: ...
+    @property
+    def seconds(self) -> float | None: ...
+    @property
+    def loss(
+        self,
+    ) -> Literal["owner_died", "owner_silent", "no_copy", "rerun_too_slow", "unreachable", "freed"] | None: ...
+
+def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
+    """Returns once the value is saved, or raises why it could not be. `TypeError` if `value` is itself a ref."""
+
+@overload
+def get(refs: ObjectRef[_T], timeout: float | None = None) -> _T:
+    """Takes a ref or a list of refs; anything else is a `ValueError`. Raises as soon as any of them fails."""
+
+@overload
+def get(refs: list[ObjectRef[_T]], timeout: float | None = None) -> list[_T]: ...
+def wait(refs: list[_T], num_returns: int = 1, timeout: float | None = None) -> tuple[list[_T], list[_T]]:
+    """Checks its arguments as Ray does. An item that is not a ref stands for what its `_ref_to_wait_on()` returns."""
+
+def cancel(ref: ObjectRef[Any], force: bool, recursive: bool) -> None:
+    """`ValueError` if `force` is used on an actor's method."""
+
+def is_ready(ref: ObjectRef[Any]) -> bool:
+    """Whether the object is saved or has failed, as far as is known here. Asks nobody."""
+
+def failure_of(ref: ObjectRef[Any]) -> Failure | None:
+    """`None` if the object is pending or saved. Asks nobody."""
+
+def progress(
+    ref: ObjectRef[Any],
+) -> tuple[Literal["ready", "borrowed", "input", "actor", "queued", "infeasible", "placed"], str | None]:
+    """Where the object's task stands, and the id of the task ("input"), actor or node ("placed") concerned."""
+
+@final
+class Feed:
+    """Reports refs as they stop being pending, at a cost that does not grow with their number."""
+
+    def __init__(self) -> None: ...
+    def follow(self, ref: ObjectRef[Any], token: int) -> None:
+        """The caller keeps `ref` alive until it has taken `token`, an unsigned 64-bit number."""
+
+    def take(self, most: int, timeout: float | None = None) -> list[int]:
+        """Blocks until there is a token; empty if time ran out. Raises "disconnected" once the session has ended."""
+
+@final
+class Stream:
+    """What calling a streaming template returns. Dropping it drops the items that were not taken."""
+
+    @property
+    def completed(self) -> ObjectRef[None]:
+        """The task's own ref: ready when the task has ended. Cancel this one."""
+
+    def next_ref(self) -> ObjectRef[Any]:
+        """The next item, at once and perhaps pending. Past the last item it fails as "end_of_stream".
+
+        If the task fails, the first item that it did not yield carries the failure, and the one after is the end.
+        """
+
+# ---- Submitting
+
+@final
+class Function:
+    """A function or class, pickled now. It needs no session, and serves many unless it captured refs."""
+
+    def __init__(self, target: object) -> None: ...
+
+@final
+class Template:
+    """Everything that calls with the same options share. Make one once, and call it often."""
+
+    def __init__(
+        self,
+        kind: Literal["function", "actor", "method"],
+        function_id: bytes,  # 16 bytes. Workers cache what they unpickle under it. For a method, one per method.
+        name: str,
+        *,
+        function: Function | None = None,  # For every kind but "method".
+        num_returns: int | None = 1,  # None streams.
+        resources: Mapping[str, float] | None = None,  # With "CPU" and "GPU". An actor holds them for life.
+        spread: bool = False,
+        node_id: str | None = None,  # Affinity. `ValueError` if it is not a node's id.
+        soft: bool = False,
+        retries: int = 0,  # For an actor, restarts. -1 is no limit.
+        max_calls: int = 0,
+        timeout: float | None = None,
+        second_copy: bool = True,
+        details: bytes = b"",  # Comes back as `Task.details`.
+        check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
+    ) -> None:
+        """`check` raises if arguments do not fit. It is skipped for positional calls of a length it last accepted."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        """Submits. Returns `None`, a ref, a list of refs or a `Stream`, for 0, 1, more or streamed returns."""
+
+    def bind(self, actor: ObjectRef[Any]) -> Template:
+        """A method's template for one actor, which it keeps alive. Only a bound method can be called. Cheap."""
+
+    def create_actor(
+        self, args: tuple[Any, ...], kwargs: dict[str, Any], name: str | None = None, description: bytes = b""
+    ) -> tuple[ObjectRef[Any], bytes | None]:
+        """Returns the new actor's ref and `None`. The actor ends when its last ref and call are gone.
+
+        If `name` is taken, nothing is created: returns the holder's ref and the description it was created with.
+        """
+
+def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:
+    """The ref and description of this job's actor of that name."""
+
+def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
+
+# ---- Running tasks
+
+@final
+class Task:
+    """One attempt at a task, in a worker. End it exactly once: with `run`, `finish` or `fail`."""
+
+    @property
+    def id(self) -> str: ...
+    @property
+    def attempt(self) -> int: ...
+    @property
+    def kind(self) -> Literal["function", "actor", "method"]: ...
+    @property
+    def name(self) -> str: ...
+    @property
+    def function_id(self) -> bytes: ...
+    @property
+    def details(self) -> bytes: ...
+    @property
+    def streams(self) -> bool: ...
+    @property
+    def resources(self) -> dict[str, float]: ...
+    @property
+    def gpus(self) -> list[int]: ...
+    @property
+    def restarted(self) -> bool:
+        """For a constructor, whether the actor has run before."""
+
+    @property
+    def cancelled(self) -> bool: ...
+    def actor(self) -> ObjectRef[Any]:
+        """For a constructor or a method, a new ref to its actor. An actor that keeps one never ends by itself."""
+
+    def function(self) -> Any:
+        """The function or class, unpickled once for each id. If this raises, pass the error to `fail`."""
+
+    def run(self, function: Callable[..., object]) -> None:
+        """Does everything, on this thread: decodes the arguments, calls, iterates if the task streams, and finishes.
+
+        If a function task is cancelled meanwhile, the call gets `KeyboardInterrupt`. A task that is already cancelled
+        is not called. A constructor's result is ignored, so wrap the class in something that keeps the instance.
+        """
+
+    def arguments(self) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        """For a coroutine, in place of `run`. Once only. If this raises, pass the error to `fail`."""
+
+    def yield_item(self, value: object) -> None:
+        """Raises if the value cannot be encoded."""
+
+    def finish(self, value: object) -> None:
+        """`value` is split if there are several returns. Drop the arguments first, which saves messages."""
+
+    def fail(self, error: BaseException) -> None:
+        """If the task is `cancelled`, `KeyboardInterrupt` and `asyncio.CancelledError` count as its cancellation."""
+
+def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: Callable[[str], object]) -> None:
+    """A worker's main loop, for its main thread. Returns when the worker should let go, `disconnect` and exit.
+
+    `dispatch` may return a callable: the task is then `run` with it, and so are the tasks that follow with equal
+    options (and the same GPUs), with no Python in between, until a task of another function or options needs
+    dispatching. Methods' callables are remembered for good. Or it returns `None`, having ended the task or handed it
+    to another thread. If it raises, the task fails with that error.
+
+    `on_cancel` gets the id of each handed-over task that is cancelled.
+    """
+
+def current_task() -> Task | None:
+    """The task that this thread is inside `run` for, or else the ambient one, or else the main thread's."""
+
+# ---- Looking at the cluster
+
+@type_check_only
+class NodeListing(TypedDict):
+    node_id: str
+    host: str
+    port: int
+    http_port: int
+    address: str
+    pid: int
+    resources: dict[str, float]
+    store_bytes: int
+    standing: Literal["alive", "draining", "silent", "dead"]
+
+@type_check_only
+class NodeReport(NodeListing):
+    available: dict[str, float]
+    workers: int
+    tasks_queued: int
+    tasks_running: int
+    jobs: list[str]
+    stored_parts: int
+    memory_bytes: int
+    spilled_bytes: int
+    subscriptions: int
+    counters: dict[str, int]
+
+def roster() -> list[NodeListing]:
+    """Every node that this process's node has heard of."""
+
+def reports() -> list[NodeReport]:
+    """From each node that is answering."""
+
+def census() -> dict[str, int]:
+    """The sizes of this owner's tables, and its totals, after taking in the refs dropped so far."""
