@@ -1,0 +1,45 @@
+//! For a process with no node on its machine: a thread that makes a TLS link look like a Unix socket.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use crate::error::{Error, Result};
+use crate::handshake::{Duplex, Hello, Welcome};
+use crate::key::ClusterKey;
+use crate::link::dial_tls;
+use crate::{socket, tls};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// The thread ends, and the socket with it, when either side closes or the TLS link breaks.
+pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Duration) -> Result<(UnixStream, Welcome)> {
+    let (near, far) = UnixStream::pair()?;
+    socket::prepare_unix(&near)?;
+    socket::prepare_unix(&far)?;
+    far.set_nonblocking(true)?;
+    let (report, outcome) = mpsc::sync_channel(1);
+    let address = address.to_owned();
+    let bridge = async move {
+        let connector = tls::connector();
+        let dialled = tokio::time::timeout(timeout, dial_tls(&connector, &key, &address, &hello)).await;
+        match dialled.unwrap_or_else(|_| Err(Error::Unreachable { address, cause: io::ErrorKind::TimedOut.into() })) {
+            Ok((stream, welcome)) => {
+                let _ = report.send(Ok(welcome));
+                // However it ends, the near side sees its socket close.
+                let _ = relay(far, stream).await;
+            }
+            Err(error) => drop(report.send(Err(error))),
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    thread::Builder::new().name("treadle-bridge".into()).spawn(move || runtime.block_on(bridge))?;
+    Ok((near, outcome.recv().map_err(|_| Error::Closed)??))
+}
+
+async fn relay(local: UnixStream, mut remote: impl Duplex) -> io::Result<()> {
+    let mut local = tokio::net::UnixStream::from_std(local)?;
+    tokio::io::copy_bidirectional_with_sizes(&mut local, &mut remote, BUFFER_BYTES, BUFFER_BYTES).await.map(drop)
+}

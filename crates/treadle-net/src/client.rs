@@ -1,0 +1,189 @@
+//! A driver's, worker's or command's link to its node. It needs no runtime: wait on either half with `poll(2)`.
+
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::SendFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::discovery::Home;
+use crate::error::{Error, Result};
+use crate::framing::{FrameReader, FrameWriter, Received};
+use crate::handshake::{self, Hello, UNBOUND, Welcome};
+use crate::key::ClusterKey;
+use crate::{bridge, socket};
+
+#[derive(Debug)]
+pub struct Connection {
+    pub welcome: Welcome,
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+/// Connects to the node at `HOST:PORT` or "auto": through its Unix socket if it is this user's on this machine, or else
+/// over TLS. [`Home::locate`] says which key is used.
+pub fn connect(address: &str, key_file: Option<&Path>, hello: Hello, timeout: Duration) -> Result<Connection> {
+    let target = Home::open()?.locate(address, key_file)?;
+    let key = ClusterKey::load(&target.key_file)?;
+    match target.socket {
+        Some(socket) => connect_unix(&socket, &key, hello, timeout),
+        None => connect_tls(&target.address, &key, hello, timeout),
+    }
+}
+
+/// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.
+pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
+    let (stream, welcome) = bridge::open(address, key.clone(), hello, timeout)?;
+    Connection::new(stream, welcome, FrameWriter::default())
+}
+
+/// Connects to the node that listens on the Unix socket at `path`. Starts no thread.
+pub fn connect_unix(path: &Path, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
+    let unreachable = |cause| Error::Unreachable { address: path.display().to_string(), cause };
+    let stream = UnixStream::connect(path).map_err(unreachable)?;
+    socket::prepare_unix(&stream)?;
+    stream.set_read_timeout(Some(timeout))?;
+    let mut blocking = Blocking(&stream);
+    let call =
+        pin!(handshake::call(&mut blocking, key, &UNBOUND, &hello)).poll(&mut Context::from_waker(Waker::noop()));
+    let Poll::Ready(welcome) = call else { unreachable!("a blocking stream is always ready") };
+    Connection::new(stream, welcome?, FrameWriter::passing_descriptors())
+}
+
+impl Connection {
+    fn new(stream: UnixStream, welcome: Welcome, writer: FrameWriter) -> Result<Self> {
+        stream.set_nonblocking(true)?;
+        let socket = Arc::new(stream);
+        let sender = Sender { socket: socket.clone(), writer };
+        Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() } })
+    }
+
+    /// Sends one frame and waits for one, on a link where the node speaks only when spoken to.
+    pub fn request<A: DeserializeOwned>(&mut self, question: &impl Serialize, timeout: Duration) -> Result<A> {
+        let deadline = Instant::now() + timeout;
+        self.sender.queue(question);
+        self.sender.flush_by(deadline)?;
+        let mut answers = Vec::new();
+        loop {
+            wait(self.receiver.as_fd(), PollFlags::IN, deadline)?;
+            self.receiver.receive(&mut answers)?;
+            if let Some(answer) = answers.pop() {
+                return Ok(answer);
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Sender {
+    socket: Arc<UnixStream>,
+    writer: FrameWriter,
+}
+
+impl Sender {
+    /// Nothing is written until [`Self::flush`].
+    pub fn queue<T: Serialize>(&mut self, frame: &T) {
+        self.writer.queue(frame);
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.writer.queued_bytes()
+    }
+
+    /// Writes what the socket will take, and says whether that was all. If not, wait until it is writable.
+    pub fn flush(&mut self) -> Result<bool> {
+        while !self.writer.is_empty() {
+            match self.writer.send_on(self.socket.as_fd()) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+        }
+        Ok(true)
+    }
+
+    /// Blocks until everything is written.
+    pub fn flush_by(&mut self, deadline: Instant) -> Result<()> {
+        while !self.flush()? {
+            wait(self.as_fd(), PollFlags::OUT, deadline)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the link in both directions, for every process that shares it, and wakes whoever waits on it.
+    pub fn close(&self) {
+        // It fails only if the link has already ended.
+        let _ = self.socket.shutdown(Shutdown::Both);
+    }
+}
+
+#[derive(Debug)]
+pub struct Receiver {
+    socket: Arc<UnixStream>,
+    reader: FrameReader,
+}
+
+impl Receiver {
+    /// Reads once without blocking, appends the frames that this completes, and says whether more may be waiting.
+    /// The end of the link is [`Error::Closed`].
+    pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<bool> {
+        Ok(self.reader.receive_on(self.socket.as_fd(), frames)? == Received::Part)
+    }
+}
+
+impl AsFd for Sender {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl AsFd for Receiver {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// May return early.
+fn wait(socket: BorrowedFd<'_>, until: PollFlags, deadline: Instant) -> Result<()> {
+    let left = deadline.saturating_duration_since(Instant::now()).try_into().ok();
+    match poll(&mut [PollFd::new(&socket, until)], left.as_ref()) {
+        Ok(0) => Err(Error::TimedOut),
+        Ok(_) | Err(Errno::INTR) => Ok(()),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+/// Lets a blocking socket go through the same handshake as the daemon's.
+struct Blocking<'a>(&'a UnixStream);
+
+impl AsyncRead for Blocking<'_> {
+    fn poll_read(self: Pin<&mut Self>, _: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let count = retry_on_intr(|| rustix::io::read(self.0, buffer.initialize_unfilled()))?;
+        buffer.advance(count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Blocking<'_> {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Poll::Ready(Ok(retry_on_intr(|| rustix::net::send(self.0, bytes, SendFlags::NOSIGNAL))?))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.0.shutdown(Shutdown::Write))
+    }
+}

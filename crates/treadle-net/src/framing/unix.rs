@@ -1,0 +1,75 @@
+//! Frames and their descriptors on a Unix socket. Nothing here blocks.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::BorrowedFd;
+
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+    recvmsg, sendmsg,
+};
+use serde::de::DeserializeOwned;
+
+use super::{FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, with_scratch};
+use crate::error::{Error, Result};
+
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS));
+
+impl FrameWriter {
+    /// Writes once. Fails with `WouldBlock` if the socket is full.
+    pub(crate) fn send_on(&mut self, socket: BorrowedFd<'_>) -> io::Result<usize> {
+        match self.write_with(|slices, files| send(socket, slices, files)) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::TOOMANYREFS) => {
+                self.copy_instead();
+                self.write_with(|slices, files| send(socket, slices, files))
+            }
+            result => result,
+        }
+    }
+}
+
+fn send(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>], files: &[BorrowedFd<'_>]) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    assert!(files.is_empty() || control.push(SendAncillaryMessage::ScmRights(files)), "there is room for a batch");
+    Ok(retry_on_intr(|| sendmsg(socket, slices, &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL))?)
+}
+
+impl FrameReader {
+    /// Reads once.
+    pub(crate) fn receive_on<T: DeserializeOwned>(
+        &mut self,
+        socket: BorrowedFd<'_>,
+        frames: &mut Vec<T>,
+    ) -> Result<Received> {
+        with_scratch(|scratch| {
+            let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let destination = self.destination();
+            let direct = destination.len();
+            // Whatever follows an attachment is likely to be another, and is better not read into the scratch space.
+            let spare = if direct == 0 { scratch.len() / 4 } else { 4096 };
+            let mut slices = [IoSliceMut::new(destination), IoSliceMut::new(&mut scratch[..spare])];
+            let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+            let count = match retry_on_intr(|| recvmsg(socket, &mut slices, &mut control, flags)) {
+                Err(Errno::AGAIN) => return Ok(Received::Nothing),
+                result => result?.bytes,
+            };
+            if count == 0 {
+                return Err(Error::Closed);
+            }
+            // A read stops at descriptors, so then even a short one says nothing of what is left.
+            let mut drained = count < direct + spare;
+            for message in control.drain() {
+                if let RecvAncillaryMessage::ScmRights(mut files) = message {
+                    files.try_for_each(|file| self.add_file(file))?;
+                    drained = false;
+                }
+            }
+            self.filled(count.min(direct), frames)?;
+            self.feed(&scratch[..count.saturating_sub(direct)], frames)?;
+            Ok(if drained { Received::Everything } else { Received::Part })
+        })
+    }
+}

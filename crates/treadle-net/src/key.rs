@@ -1,0 +1,69 @@
+//! The one secret of a cluster. Whoever holds it may run code on every node.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use aws_lc_rs::{constant_time, hmac};
+
+use crate::error::{Error, Result};
+
+const SHORTEST_SECRET: usize = 16;
+
+pub(crate) type Proof = [u8; 32];
+
+/// What a proof is for, so that one made for one purpose is useless for another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Purpose {
+    Caller,
+    Answerer,
+    Heartbeat,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterKey(hmac::Key);
+
+impl ClusterKey {
+    /// A key that no other process can have.
+    pub fn generate() -> Self {
+        Self::from_secret(&crate::random::<32>())
+    }
+
+    /// Writes a new key to a new file that only this user can read.
+    pub fn create(path: &Path) -> Result<Self> {
+        let secret = hex::encode(crate::random::<32>());
+        let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+        file.and_then(|mut file| writeln!(file, "{secret}")).map_err(|cause| bad_file(path, cause))?;
+        Ok(Self::from_secret(secret.as_bytes()))
+    }
+
+    /// Any file of enough random bytes will do. White space around them is ignored.
+    pub fn load(path: &Path) -> Result<Self> {
+        let contents = fs::read(path).map_err(|cause| bad_file(path, cause))?;
+        let secret = contents.trim_ascii();
+        if secret.len() < SHORTEST_SECRET {
+            return Err(bad_file(path, io::Error::other(format!("it must hold {SHORTEST_SECRET} bytes or more"))));
+        }
+        Ok(Self::from_secret(secret))
+    }
+
+    fn from_secret(secret: &[u8]) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, secret))
+    }
+
+    pub(crate) fn prove(&self, purpose: Purpose, subject: &[u8]) -> Proof {
+        let mut context = hmac::Context::with_key(&self.0);
+        context.update(&[purpose as u8]);
+        context.update(subject);
+        context.sign().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+    }
+
+    pub(crate) fn accepts(&self, purpose: Purpose, subject: &[u8], proof: &[u8]) -> bool {
+        constant_time::verify_slices_are_equal(&self.prove(purpose, subject), proof).is_ok()
+    }
+}
+
+fn bad_file(path: &Path, cause: io::Error) -> Error {
+    Error::KeyFile { path: path.to_owned(), cause }
+}

@@ -1,0 +1,114 @@
+//! A TLS session on its socket. Left to itself rustls reads 4 KiB at a time, so we do its I/O, in far larger steps.
+
+use std::io::{self, BufRead, IoSlice, Write};
+use std::task::{Context, Poll, ready};
+
+use rustls::Connection;
+use serde::de::DeserializeOwned;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use super::read_once;
+use crate::error::{Error, Result};
+use crate::framing::{FrameReader, FrameWriter, Received, with_scratch};
+
+/// How much is encrypted for one write: enough to spread the call's cost, little enough to stay in the cache.
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Debug)]
+pub(super) struct Encrypted {
+    pub socket: TcpStream,
+    session: Connection,
+}
+
+impl Encrypted {
+    pub fn new(socket: TcpStream, mut session: Connection) -> Box<Self> {
+        session.set_buffer_limit(Some(BATCH_BYTES));
+        Box::new(Self { socket, session })
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.session.wants_write()
+    }
+
+    /// Writes once. Fails with `WouldBlock` if the socket is full.
+    pub fn send(&mut self, writer: &mut FrameWriter) -> io::Result<usize> {
+        if !self.has_unsent() {
+            writer.write_with(|slices, _| self.session.writer().write_vectored(slices))?;
+        }
+        self.session.write_tls(&mut Unblocking(&self.socket))
+    }
+
+    pub fn poll_receive<T: DeserializeOwned>(
+        &mut self,
+        cx: &mut Context<'_>,
+        reader: &mut FrameReader,
+        frames: &mut Vec<T>,
+    ) -> Poll<Result<Received>> {
+        // The handshake may have read more than it needed.
+        if take_plaintext(&mut self.session, reader, frames)? {
+            return Poll::Ready(Ok(Received::Part));
+        }
+        ready!(self.socket.poll_read_ready(cx))?;
+        let read = || with_scratch(|scratch| receive(&self.socket, &mut self.session, scratch, reader, frames));
+        Poll::Ready(read_once(|attempt| self.socket.try_io(Interest::READABLE, attempt), read))
+    }
+}
+
+fn receive<T: DeserializeOwned>(
+    socket: &TcpStream,
+    session: &mut Connection,
+    scratch: &mut [u8],
+    reader: &mut FrameReader,
+    frames: &mut Vec<T>,
+) -> Result<Received> {
+    let count = match rustix::io::read(socket, &mut *scratch) {
+        Ok(0) => return Err(Error::Closed),
+        Err(rustix::io::Errno::AGAIN) => return Ok(Received::Nothing),
+        result => result?,
+    };
+    let mut ciphertext = &scratch[..count];
+    while !ciphertext.is_empty() {
+        session.read_tls(&mut ciphertext)?;
+        session.process_new_packets()?;
+        take_plaintext(session, reader, frames)?;
+    }
+    Ok(if count < scratch.len() { Received::Everything } else { Received::Part })
+}
+
+/// Says whether there was any.
+fn take_plaintext<T: DeserializeOwned>(
+    session: &mut Connection,
+    reader: &mut FrameReader,
+    frames: &mut Vec<T>,
+) -> Result<bool> {
+    let mut plaintext = session.reader();
+    let mut any = false;
+    loop {
+        let chunk = match plaintext.fill_buf() {
+            Ok([]) => return Err(Error::Closed),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(any),
+            result => result?,
+        };
+        let count = chunk.len();
+        reader.feed(chunk, frames)?;
+        plaintext.consume(count);
+        any = true;
+    }
+}
+
+struct Unblocking<'a>(&'a TcpStream);
+
+impl Write for Unblocking<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.try_write_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

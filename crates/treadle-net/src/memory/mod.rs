@@ -1,0 +1,125 @@
+//! Memory for payloads: shared files that cross a Unix link without a copy, and pooled huge pages for the rest.
+//! `journal/store-memory.md` has the measurements behind both.
+
+mod mapping;
+mod pool;
+mod shared;
+
+use std::num::NonZero;
+use std::ops::{Deref, DerefMut};
+use std::{io, slice, thread};
+
+use bytes::Bytes;
+use treadle_core::wire::SHARE_FROM_BYTES;
+
+pub use shared::raise_descriptor_limit;
+pub(crate) use shared::{Place, locate, map};
+
+/// More threads than this only contend for the file's page table.
+const MOST_FILLING_THREADS: usize = 8;
+/// Less work than this does not pay for starting a thread.
+const LEAST_BYTES_A_THREAD: usize = 4 << 20;
+
+/// Bytes to be filled and then frozen, aligned to 16. Until they are filled they hold anything.
+#[derive(Debug)]
+pub struct Buffer {
+    backing: Backing,
+    len: usize,
+}
+
+#[derive(Debug)]
+enum Backing {
+    Heap(Box<[Aligned]>),
+    Pooled(pool::Lease),
+    Shared(shared::Draft),
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(C, align(16))]
+struct Aligned([u8; 16]);
+
+impl Buffer {
+    /// Memory of this process alone. What is dropped is used again, or goes back to the kernel within seconds.
+    pub fn private(len: usize) -> io::Result<Self> {
+        let on_heap = || Backing::Heap(vec![Aligned([0; 16]); len.div_ceil(16)].into());
+        Ok(Self { backing: pool::lease(len)?.map_or_else(on_heap, Backing::Pooled), len })
+    }
+
+    /// Once frozen, any large part of this crosses a Unix link without a copy. If it has no large part, or descriptors
+    /// are scarce, it is private instead.
+    pub fn shared(len: usize) -> io::Result<Self> {
+        match (len >= SHARE_FROM_BYTES).then(|| shared::Draft::new(len)).flatten() {
+            Some(draft) => Ok(Self { backing: Backing::Shared(draft), len }),
+            None => Self::private(len),
+        }
+    }
+
+    /// Has the kernel supply the pages for a range in one go, which costs less than one fault for each.
+    pub fn prepare(&self, range: std::ops::Range<usize>) {
+        if let Backing::Shared(draft) = &self.backing {
+            draft.populate(range.start..range.end.min(self.len));
+        }
+    }
+
+    pub fn freeze(self) -> Bytes {
+        match self.backing {
+            Backing::Shared(draft) => draft.freeze(),
+            _ => Bytes::from_owner(self),
+        }
+    }
+
+    /// Runs `fill` on each block of `bytes`, with the block's offset, on several threads if there are many blocks.
+    /// Returns the results in order.
+    pub fn fill_blocks<T: Send>(
+        bytes: &mut [u8],
+        block_bytes: usize,
+        fill: impl Fn(usize, &mut [u8]) -> T + Sync,
+    ) -> Vec<T> {
+        let fill_run = |start: usize, run: &mut [u8]| -> Vec<T> {
+            run.chunks_mut(block_bytes).enumerate().map(|(nth, block)| fill(start + nth * block_bytes, block)).collect()
+        };
+        let wanted = (bytes.len() / LEAST_BYTES_A_THREAD).min(MOST_FILLING_THREADS);
+        if wanted < 2 {
+            return fill_run(0, bytes);
+        }
+        let threads = wanted.min(thread::available_parallelism().map_or(1, NonZero::get));
+        let run_bytes = bytes.len().div_ceil(threads).next_multiple_of(block_bytes);
+        thread::scope(|scope| {
+            let start = |(nth, run)| scope.spawn(move || fill_run(nth * run_bytes, run));
+            let runs: Vec<_> = bytes.chunks_mut(run_bytes).enumerate().map(start).collect();
+            runs.into_iter().flat_map(|run| run.join().expect("filling a block panicked")).collect()
+        })
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        let start = match &self.backing {
+            Backing::Heap(words) => words.as_ptr().cast(),
+            Backing::Pooled(lease) => lease.start().cast_const(),
+            Backing::Shared(draft) => draft.start().cast_const(),
+        };
+        // SAFETY: each backing holds at least `len` initialised bytes, which nobody else can reach.
+        unsafe { slice::from_raw_parts(start, self.len) }
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        let start = match &mut self.backing {
+            Backing::Heap(words) => words.as_mut_ptr().cast(),
+            Backing::Pooled(lease) => lease.start(),
+            Backing::Shared(draft) => draft.start(),
+        };
+        // SAFETY: as in `deref`, and all three are writable.
+        unsafe { slice::from_raw_parts_mut(start, self.len) }
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}

@@ -1,0 +1,67 @@
+//! Sockets, with the options that every link wants.
+
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::LazyLock;
+use std::{fs, io};
+
+use rustix::net::sockopt;
+use rustix::process::{Pid, geteuid};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::error::{Error, Result};
+
+const BUFFER_BYTES: usize = 4 << 20;
+/// The kernel's retries grow further and further apart. Past this, a new link notices a healed cut sooner than they do.
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 8000;
+const BACKLOG: u32 = 4096;
+
+/// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
+static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+    let limit = |name| fs::read_to_string(format!("/proc/sys/net/core/{name}")).ok()?.trim().parse::<usize>().ok();
+    limit("rmem_max").min(limit("wmem_max")) >= Some(BUFFER_BYTES)
+});
+
+/// Accepted sockets inherit these options from their listener.
+fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // On outgoing sockets too, or the ports that they leave in TIME_WAIT could not be listened on.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
+    if *LARGE_BUFFERS_ALLOWED {
+        sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
+        sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
+    }
+    Ok(socket)
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = tcp_socket(address)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Tries each address that the name has.
+pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for address in lookup_host(address).await? {
+        match async { tcp_socket(address)?.connect(address).await }.await {
+            // Dialling a free port of this machine can pick that same port to dial from.
+            Ok(stream) if stream.local_addr()? == address => failure = io::ErrorKind::ConnectionRefused.into(),
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Checks that a Unix socket leads to a process of this user, and says which.
+pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Pid> {
+    let peer = sockopt::socket_peercred(&socket)?;
+    if peer.uid != geteuid() {
+        return Err(Error::WrongUser { uid: peer.uid.as_raw() });
+    }
+    sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
+    Ok(peer.pid)
+}
