@@ -1,0 +1,221 @@
+"""Everything that Treadle raises. The names and the hierarchy are Ray's, so `except` clauses carry over.
+
+Where Ray raises a bare builtin, the class here derives from that builtin as well.
+"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+
+    from treadle._native import ObjectRef
+
+
+class RayError(Exception):
+    """The base of every error that Treadle defines."""
+
+
+TreadleError = RayError
+
+
+class RayTaskError(RayError):
+    """A task raised `cause`. What `get` raises is an instance of the cause's class too, where that is possible."""
+
+    def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int = 0, ip: str = ""):
+        self.function_name = function_name
+        self.traceback_str = traceback_str
+        self.cause = cause
+        self.pid = pid
+        self.ip = ip
+
+    def __str__(self) -> str:
+        return f"{self.function_name}() failed (pid={self.pid}, ip={self.ip})\n{self.traceback_str.rstrip()}"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        fields = (self.function_name, self.traceback_str, self.cause, self.pid, self.ip)
+        return (RayTaskError if type(self) is RayTaskError else _as_instanceof_cause), fields
+
+    def as_instanceof_cause(self) -> RayTaskError:
+        """This error, as one that `except` catches under the cause's class as well."""
+        cause = self.cause
+        # A remote SystemExit or KeyboardInterrupt must not end the process that reads it.
+        if isinstance(self, type(cause)) or not isinstance(cause, Exception):
+            return self
+        try:
+            dual = _blank_dual(cause)
+            RayTaskError.__init__(dual, self.function_name, self.traceback_str, cause, self.pid, self.ip)
+        except Exception:  # The cause's class is free to refuse subclasses, in any way it likes.
+            return self
+        return dual
+
+
+def _as_instanceof_cause(*fields: Any) -> RayTaskError:
+    return RayTaskError(*fields).as_instanceof_cause()
+
+
+def _blank_dual(cause: Exception) -> RayTaskError:
+    """An instance of a new class derived from both `RayTaskError` and the cause's, which reads like the cause."""
+    from types import MemberDescriptorType
+
+    kind: Any = type(cause)
+    members: dict[str, Any] = {
+        "__module__": __name__,
+        "__getattr__": lambda _self, name: getattr(cause, name),
+    }
+    # Slots such as `errno` exist, empty, on the new instance, so `__getattr__` would never be asked for them.
+    for base in kind.__mro__[:-2]:
+        for name, member in vars(base).items():
+            if isinstance(member, MemberDescriptorType) and not name.startswith("__") and name != "cause":
+                members[name] = property(lambda _self, name=name: getattr(cause, name))
+    dual: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
+    if isinstance(cause, ExceptionGroup):
+        error: RayTaskError = ExceptionGroup.__new__(dual, cause.message, cause.exceptions)
+    else:
+        error = next(base for base in kind.__mro__ if base.__module__ == "builtins").__new__(dual)
+    error.args = cause.args
+    vars(error).update(vars(cause))
+    return error
+
+
+# ---- A task's outcome
+
+
+class TaskCancelledError(RayError):
+    """The task was cancelled."""
+
+
+class TaskTimeoutError(RayError, TimeoutError):
+    """The task ran for longer than its `timeout` option allows, and was stopped."""
+
+
+class WorkerCrashedError(RayError):
+    """The process that ran the task ended before the task did, and no retries were left."""
+
+
+class NodeDiedError(RayError):
+    """The node that ran the task was lost, and no retries were left."""
+
+
+class TaskUnschedulableError(RayError):
+    """The task is tied to a node that is gone, or that can never run it."""
+
+
+class ObjectRefStreamEndOfStreamError(RayError):
+    """The generator ended before it yielded this item."""
+
+
+# ---- Actors
+
+
+class RayActorError(RayError):
+    """The actor could not answer."""
+
+    def __init__(self, message: str = "The actor died.", actor_id: str | None = None):
+        super().__init__(message)
+        self.actor_id = actor_id
+
+
+class ActorDiedError(RayActorError):
+    """The actor is gone for good. If its constructor raised, `cause` is that error."""
+
+    cause: RayTaskError | None = None
+
+    @property
+    def actor_init_failed(self) -> bool:
+        return self.cause is not None
+
+
+class ActorUnavailableError(RayActorError):
+    """The actor cannot be reached, and may come back. The call may or may not have run."""
+
+
+class ActorUnschedulableError(RayError):
+    """The actor is tied to a node that is gone, or that can never run it."""
+
+
+class ActorAlreadyExistsError(RayError, ValueError):
+    """A living actor has that name."""
+
+
+# ---- Losses
+
+
+class ObjectLostError(RayError):
+    """No copy of the object `object_ref_hex` can be reached.
+
+    When `wait` raises it, `object_refs` has every listed ref that is lost, so that the caller can wait for the rest.
+    """
+
+    object_refs: Sequence[ObjectRef[Any]] = ()
+
+    def __init__(self, message: str, object_ref_hex: str = ""):
+        super().__init__(message)
+        self.object_ref_hex = object_ref_hex
+
+
+class OwnerDiedError(ObjectLostError):
+    """The process that created the ref has died, or has gone silent."""
+
+
+class ObjectReconstructionFailedError(ObjectLostError):
+    """Every copy is lost, and computing the object again did not succeed in time."""
+
+
+class ObjectFetchTimedOutError(ObjectLostError):
+    """A copy exists, but cannot be reached from here."""
+
+
+class ObjectFreedError(ObjectLostError):
+    """The object's owner knew of no ref to it, and let it go."""
+
+
+class StaleReferenceError(RayError, ValueError):
+    """The ref or handle was made before the last `shutdown()`, or belongs to another cluster."""
+
+
+# ---- Limits
+
+
+class GetTimeoutError(RayError, TimeoutError):
+    """The object was not ready in time. Its task carries on."""
+
+
+class BackpressureError(RayError):
+    """This process has too many unfinished tasks. The refused task will never run."""
+
+
+class ObjectStoreFullError(RayError):
+    """There is no room for the object."""
+
+
+class OutOfDiskError(ObjectStoreFullError):
+    """The store is full, and so is the disk that it spills to."""
+
+
+# ---- Mistakes and set-up
+
+
+class SerializationError(RayError, TypeError):
+    """A function, an argument or a result cannot be pickled."""
+
+
+class RaySystemError(RayError):
+    """Treadle itself could not do what was asked."""
+
+
+class RuntimeEnvSetupError(RayError):
+    """A worker could not take on the driver's environment."""
+
+
+class ClusterUnreachableError(RayError, ConnectionError):
+    """No node answers at that address."""
+
+
+class AuthenticationError(RayError, ConnectionError):
+    """The cluster's key is missing, or is not the one that the node has."""
+
+
+class UnsupportedError(RayError, NotImplementedError, ValueError):
+    """A feature of Ray that Treadle does not have."""
