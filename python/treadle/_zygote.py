@@ -20,7 +20,7 @@ from treadle import _worker
 _ORDERS = 0
 _REPORTS = 3
 # Imported once here, rather than once in every worker: they are light, and most tasks end up needing them.
-_PRELOADED = ("dataclasses", "hashlib", "inspect", "json", "math", "random", "re", "struct", "time", "zlib")
+_PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "struct", "zlib")
 
 
 class Zygote:
@@ -97,7 +97,8 @@ class Zygote:
             with open(os.devnull, "rb") as nothing:
                 os.dup2(nothing.fileno(), _ORDERS)
             gc.enable()
-            status = _worker.main(*self._node, number)
+            _worker.main(*self._node, number)
+            status = 0
         except BaseException:
             traceback.print_exc()
         finally:

@@ -1,0 +1,42 @@
+"""Runs Python tasks and actors on a cluster, and hands back futures.
+
+A program written for Ray Core runs after `import treadle as ray`; docs/ray.md lists the differences.
+"""
+
+from treadle import actor, exceptions, util
+from treadle._as_completed import AsCompleted, as_completed
+from treadle._cluster import available_resources, cluster_resources, nodes
+from treadle._generator import ObjectRefGenerator
+from treadle._native import ObjectRef
+from treadle._objects import cancel, get, put, wait
+from treadle._remote import remote
+from treadle._session import Context, init, is_initialized, shutdown
+from treadle.actor import get_actor, kill, method
+from treadle.runtime_context import get_gpu_ids, get_runtime_context
+
+__all__ = [
+    "AsCompleted",
+    "Context",
+    "ObjectRef",
+    "ObjectRefGenerator",
+    "actor",
+    "as_completed",
+    "available_resources",
+    "cancel",
+    "cluster_resources",
+    "exceptions",
+    "get",
+    "get_actor",
+    "get_gpu_ids",
+    "get_runtime_context",
+    "init",
+    "is_initialized",
+    "kill",
+    "method",
+    "nodes",
+    "put",
+    "remote",
+    "shutdown",
+    "util",
+    "wait",
+]

@@ -1,0 +1,91 @@
+"""Hosts an actor that has `async def` methods. Imported on first use, since asyncio is slow to load."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import threading
+from collections.abc import AsyncIterable, Callable
+from typing import TYPE_CHECKING, Any
+
+from treadle import _current
+from treadle._actor_host import ActorHost, abandon
+
+if TYPE_CHECKING:
+    from treadle._native import Task
+
+
+class AsyncHost(ActorHost):
+    """Runs the constructor and every method, async or not, on one event loop, with up to `concurrency` in progress."""
+
+    def __init__(self, cls: Callable[..., object], concurrency: int) -> None:
+        super().__init__(cls)
+        self._loop = asyncio.new_event_loop()
+        self._turns = asyncio.Semaphore(concurrency)
+        self._calls: dict[str, asyncio.Task[Any]] = {}
+        threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
+
+    def construct(self, /, *args: Any, **kwargs: Any) -> None:
+        async def on_loop() -> BaseException | None:
+            try:
+                ActorHost.construct(self, *args, **kwargs)
+            except BaseException as error:  # A `SystemExit` would stop the loop.
+                return error
+            return None
+
+        if error := asyncio.run_coroutine_threadsafe(on_loop(), self._loop).result():
+            raise error
+
+    def dispatch(self, task: Task) -> None:
+        self._loop.call_soon_threadsafe(self._start, task)
+
+    def cancel(self, task_id: str) -> None:
+        # Two turns of the loop, so that a call dispatched just now has begun, and can report its cancellation.
+        self._loop.call_soon_threadsafe(self._loop.call_soon, self._interrupt, task_id)
+
+    def _run_loop(self) -> None:
+        asyncio.set_event_loop(self._loop)
+        try:
+            self._loop.run_forever()
+        except BaseException:
+            abandon()
+
+    def _start(self, task: Task) -> None:
+        self._calls[task.id] = self._loop.create_task(self._serve(task))
+
+    def _interrupt(self, task_id: str) -> None:
+        if call := self._calls.get(task_id):
+            call.cancel()
+
+    async def _serve(self, task: Task) -> None:
+        _current.coroutine_task.set(task)
+        try:
+            try:
+                async with self._turns:
+                    result = await self._call(task)
+            except BaseException as error:
+                task.fail(error)
+            else:
+                task.finish(result)
+        except BaseException:
+            abandon()
+        finally:
+            del self._calls[task.id]
+
+    async def _call(self, task: Task) -> object:
+        if task.cancelled:
+            raise asyncio.CancelledError
+        method = self._method(task)
+        args, kwargs = task.arguments()
+        result = method(*args, **kwargs)
+        if inspect.iscoroutine(result):
+            result = await result
+        if not task.streams:
+            return [item async for item in result] if inspect.isasyncgen(result) else result
+        if isinstance(result, AsyncIterable):
+            async for item in result:
+                task.yield_item(item)
+        else:
+            for item in result:
+                task.yield_item(item)
+        return None

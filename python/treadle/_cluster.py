@@ -1,0 +1,73 @@
+"""The cluster's nodes and what they have."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, TypedDict
+
+from treadle import _native
+
+if TYPE_CHECKING:
+    from treadle._native import NodeListing
+
+
+class NodeInfo(TypedDict):
+    NodeID: str
+    Alive: bool
+    alive: bool
+    NodeManagerAddress: str
+    NodeManagerHostname: str
+    NodeManagerPort: int
+    NodeName: str
+    MetricsExportPort: int
+    Resources: dict[str, float]
+    Labels: dict[str, str]
+    # Ray has none of these.
+    Address: str
+    MetricsUrl: str
+    Pid: int
+
+
+def nodes() -> list[NodeInfo]:
+    """Every node that has been heard of, living or not."""
+    return [_describe(node) for node in _native.roster()]
+
+
+def cluster_resources() -> dict[str, float]:
+    """What the living nodes have, in all."""
+    return _total(node["Resources"] for node in nodes() if node["Alive"])
+
+
+def available_resources() -> dict[str, float]:
+    """What no task or actor holds at the moment. A resource that is used up is left out."""
+    return _total(
+        report["available"] | {"object_store_memory": max(0, report["store_bytes"] - report["memory_bytes"])}
+        for report in _native.reports()
+    )
+
+
+def _describe(node: NodeListing) -> NodeInfo:
+    host, alive = node["host"], node["standing"] in ("alive", "draining")
+    return NodeInfo(
+        NodeID=node["node_id"],
+        Alive=alive,
+        alive=alive,
+        NodeManagerAddress=host,
+        NodeManagerHostname=host,
+        NodeManagerPort=node["port"],
+        NodeName=host,
+        MetricsExportPort=node["http_port"],
+        Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if alive else {},
+        Labels={},
+        Address=node["address"],
+        MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",
+        Pid=node["pid"],
+    )
+
+
+def _total(each: Iterable[Mapping[str, float]]) -> dict[str, float]:
+    total: dict[str, float] = {}
+    for amounts in each:
+        for name, amount in amounts.items():
+            total[name] = round(total.get(name, 0.0) + amount, 4)
+    return {name: amount for name, amount in total.items() if amount}

@@ -1,0 +1,159 @@
+"""From a task's exception to bytes, and from any failure to the exception that its reader gets."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import pickle
+import traceback
+from typing import TYPE_CHECKING, Any
+
+from treadle import _native, exceptions
+from treadle._pickling import dumps
+from treadle.exceptions import ObjectLostError, RayError, RayTaskError
+
+if TYPE_CHECKING:
+    from treadle._native import Failure, ObjectRef
+
+_PACKAGE = os.path.dirname(__file__)
+_REFS_NAMED = 10
+_LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
+    "owner_died": (
+        exceptions.OwnerDiedError,
+        "the process that created it has died. Create refs that must last in a process that does, such as the driver",
+    ),
+    "owner_silent": (
+        exceptions.OwnerDiedError,
+        "the process that created it is not answering. If it is only cut off, a later get() can succeed",
+    ),
+    "no_copy": (
+        ObjectLostError,
+        "no copy can be reached, and it cannot be computed again. Bring its nodes back, or make it anew",
+    ),
+    "rerun_too_slow": (
+        exceptions.ObjectReconstructionFailedError,
+        "no copy can be reached, and computing it again is taking long. That goes on, so a later get() can succeed",
+    ),
+    "unreachable": (
+        exceptions.ObjectFetchTimedOutError,
+        "a copy exists, but cannot be reached from this node. Check the network, and get() it again",
+    ),
+    "freed": (
+        exceptions.ObjectFreedError,
+        "it was freed when its last known ref went. Pass refs in arguments and results, not in files or messages",
+    ),
+}
+
+
+def encode(task_name: str, error: BaseException) -> bytes:
+    """The cause is pickled apart, so that the traceback arrives even where the cause cannot be unpickled."""
+    cause = error.cause if isinstance(error, RayTaskError) else error
+    host = _native.identity()["address"].rpartition(":")[0]
+    return pickle.dumps((task_name, _format(error), _pickle_cause(cause), os.getpid(), host))
+
+
+def _format(error: BaseException) -> str:
+    frames = error.__traceback__
+    while frames and os.path.dirname(frames.tb_frame.f_code.co_filename) == _PACKAGE:
+        frames = frames.tb_next
+    return "".join(traceback.format_exception(type(error), error, frames))
+
+
+def _pickle_cause(cause: BaseException) -> bytes:
+    for candidate in (cause, _WithoutInit(cause)):
+        with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
+            pickled = dumps(candidate)
+            pickle.loads(pickled)
+            return pickled
+    return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
+
+
+class _WithoutInit:
+    """Pickles an exception whose `__init__` does not take its own `args`, as plain pickling assumes it does."""
+
+    def __init__(self, error: BaseException) -> None:
+        self._error = error
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _rebuild, (type(self._error), self._error.args, vars(self._error))
+
+
+def _rebuild(kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any]) -> BaseException:
+    error = kind.__new__(kind)
+    error.args = args
+    vars(error).update(fields)
+    return error
+
+
+def _decode(payload: bytes) -> RayTaskError:
+    task_name, remote_traceback, pickled_cause, pid, host = pickle.loads(payload)
+    try:
+        cause = pickle.loads(pickled_cause)
+    except Exception as error:
+        cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
+    return RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
+
+
+def failure_error(failure: Failure) -> RayError:
+    match failure.kind:
+        case "raised":
+            assert failure.payload is not None
+            return _decode(failure.payload)
+        case "worker_crashed":
+            return exceptions.WorkerCrashedError(
+                f"The worker died while running the task for object {failure.object_id}: {failure.reason}. "
+                "Look in its node's log, or allow more attempts with max_retries."
+            )
+        case "node_died":
+            return exceptions.NodeDiedError(
+                f"Node {failure.node_id} was lost while running the task for object {failure.object_id}. "
+                "Allow more attempts with max_retries."
+            )
+        case "cancelled":
+            return exceptions.TaskCancelledError(f"Task {failure.task_id} was cancelled.")
+        case "timed_out":
+            return exceptions.TaskTimeoutError(
+                f"The task for object {failure.object_id} was stopped at its timeout of {failure.seconds:g} s."
+            )
+        case "unschedulable":
+            return exceptions.TaskUnschedulableError(
+                f"The task cannot be scheduled: {failure.reason}. Choose another node, or pass soft=True."
+            )
+        case "actor_died":
+            return _actor_died(failure)
+        case "actor_unavailable":
+            return exceptions.ActorUnavailableError(
+                f"Actor {failure.actor_id} is unavailable: {failure.reason}. The call may or may not have run. "
+                "If it is safe to repeat, call again, or set max_task_retries.",
+                failure.actor_id,
+            )
+        case "no_room":
+            return exceptions.OutOfDiskError(
+                f"Node {failure.node_id} has no room for object {failure.object_id}, in its store or on its disk. "
+                "Drop refs that are no longer needed, or give the node more space."
+            )
+        case "end_of_stream":
+            return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
+        case "lost":
+            kind, explanation = _LOSSES[failure.loss]
+            return kind(f"Object {failure.object_id} is lost: {explanation}.", failure.object_id)
+
+
+def _actor_died(failure: Failure) -> RayError:
+    cause = None if failure.payload is None else _decode(failure.payload)
+    detail = "" if cause is None else f"\n{cause}"
+    error = exceptions.ActorDiedError(f"Actor {failure.actor_id} died: {failure.reason}.{detail}", failure.actor_id)
+    error.cause = cause
+    return error
+
+
+def lost_error(refs: list[ObjectRef[Any]], failure: Failure) -> ObjectLostError:
+    kind, explanation = _LOSSES[failure.loss]
+    named = ", ".join(ref.hex() for ref in refs[:_REFS_NAMED]) + (", ..." if len(refs) > _REFS_NAMED else "")
+    error = kind(
+        f"wait() cannot return enough refs, because {len(refs)} of them depend on what is lost: {named}. "
+        f"All are in this error's `object_refs`. Object {failure.object_id} is lost: {explanation}.",
+        failure.object_id,
+    )
+    error.object_refs = refs
+    return error

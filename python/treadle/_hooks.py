@@ -1,0 +1,58 @@
+"""Everything that the extension calls in Python. `Hooks` in _native.pyi says what each must do."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, TypeVar
+
+from treadle import exceptions
+from treadle._current import ambient_task
+from treadle._failures import failure_error, lost_error
+from treadle._pickling import dumps
+from treadle._session import ensure_connected
+from treadle._worker import encode_error
+
+if TYPE_CHECKING:
+    import asyncio
+    import concurrent.futures
+
+    from treadle._native import ObjectRef, Problem
+
+__all__ = [
+    "ambient_task",
+    "dumps",
+    "encode_error",
+    "ensure_connected",
+    "failure_error",
+    "lost_error",
+    "problem_error",
+    "ref_asyncio_future",
+    "ref_future",
+]
+
+T = TypeVar("T")
+
+_PROBLEMS: dict[Problem, type[exceptions.RayError]] = {
+    "timeout": exceptions.GetTimeoutError,
+    "backpressure": exceptions.BackpressureError,
+    "stale_ref": exceptions.StaleReferenceError,
+    "disconnected": exceptions.RaySystemError,
+    "corrupt": exceptions.ObjectLostError,
+    "unreachable": exceptions.ClusterUnreachableError,
+    "refused": exceptions.AuthenticationError,
+}
+
+
+def problem_error(problem: Problem, message: str) -> exceptions.RayError:
+    return _PROBLEMS[problem](message)
+
+
+def ref_future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
+    from treadle import _futures
+
+    return _futures.future(ref)
+
+
+def ref_asyncio_future(ref: ObjectRef[T]) -> asyncio.Future[T]:
+    from treadle import _awaiting
+
+    return _awaiting.value(ref)

@@ -1,0 +1,71 @@
+"""The `@remote` decorator. Most of this file tells an editor what it returns."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from typing import Any, Literal, ParamSpec, Protocol, TypeVar, Unpack, overload
+
+from treadle import _options
+from treadle._generator import ObjectRefGenerator
+from treadle._handle import ActorHandle
+from treadle._interface import methods_of
+from treadle._native import ObjectRef
+from treadle._options import ActorOptions, Options, TaskOptions
+from treadle._templates import Definition
+from treadle.actor import ActorClass
+from treadle.remote_function import RemoteFunction
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Out_co = TypeVar("Out_co", covariant=True)
+
+
+class _Decorator(Protocol):
+    @overload
+    def __call__(self, target: type[T], /) -> ActorClass[Callable[..., T], ActorHandle[T]]: ...  # type: ignore[overload-overlap]
+    @overload
+    def __call__(  # type: ignore[overload-overlap]
+        self, target: Callable[P, Iterator[T]], /
+    ) -> RemoteFunction[Callable[P, Any], ObjectRefGenerator[T]]: ...
+    @overload
+    def __call__(self, target: Callable[P, T], /) -> RemoteFunction[Callable[P, T], ObjectRef[T]]: ...
+
+
+class _FunctionDecorator(Protocol[Out_co]):
+    def __call__(self, target: Callable[P, T], /) -> RemoteFunction[Callable[P, T], Out_co]: ...
+
+
+@overload
+def remote(target: type[T], /) -> ActorClass[Callable[..., T], ActorHandle[T]]: ...  # type: ignore[overload-overlap]
+@overload
+def remote(target: Callable[P, Iterator[T]], /) -> RemoteFunction[Callable[P, Any], ObjectRefGenerator[T]]: ...  # type: ignore[overload-overlap]
+@overload
+def remote(target: Callable[P, T], /) -> RemoteFunction[Callable[P, T], ObjectRef[T]]: ...
+@overload
+def remote(*, num_returns: Literal[1, "streaming"] = ..., **options: Unpack[TaskOptions]) -> _Decorator: ...
+@overload
+def remote(*, num_returns: int, **options: Unpack[TaskOptions]) -> _FunctionDecorator[Any]: ...
+@overload
+def remote(**options: Unpack[ActorOptions]) -> _Decorator: ...
+def remote(*targets: Any, **options: Any) -> Any:
+    """Makes a function into a task, or a class into an actor: `@remote`, or `@remote(num_cpus=2)`.
+
+    Options for both: `num_cpus`, `num_gpus`, `resources`, `scheduling_strategy`, `name`, and `copies` (1 gives up a
+    result's second copy). For tasks: `num_returns`, `max_retries`, `retry_exceptions`, `max_calls`, and `timeout`
+    (seconds of running time). For actors: `max_restarts`, `max_task_retries`, `max_concurrency`, `namespace`, and
+    `get_if_exists`.
+    """
+    if not targets:
+        return lambda target: _make_remote(target, options)
+    if len(targets) > 1 or options:
+        raise TypeError("Write @remote, or @remote(option=value, ...), or remote(option=value, ...)(target).")
+    return _make_remote(targets[0], {})
+
+
+def _make_remote(target: object, options: Options) -> object:
+    if isinstance(target, type):
+        options = _options.merged({}, _options.checked("actor", options))
+        return ActorClass(Definition(target), methods_of(target), options)
+    if not callable(target) or isinstance(target, RemoteFunction | ActorClass):
+        raise TypeError(f"@remote must be applied to a function or a class, not to {target!r}.")
+    return RemoteFunction(Definition(target), _options.merged({}, _options.checked("task", options)))

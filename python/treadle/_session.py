@@ -1,0 +1,201 @@
+"""Joining a cluster, and leaving it."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import threading
+import weakref
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, Protocol
+
+from treadle import _native, _options
+from treadle._job import Setup
+from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
+
+if TYPE_CHECKING:
+    from treadle._embedded import EmbeddedNode
+
+# Ray's keywords for how it logs. Treadle has no Python logger, and workers write where their node does.
+_LOGGING = {"configure_logging", "log_to_driver", "logging_format", "logging_level"}
+_UNSUPPORTED = {
+    "_node_ip_address",
+    "_system_config",
+    "_temp_dir",
+    "dashboard_host",
+    "dashboard_port",
+    "include_dashboard",
+    "job_config",
+    "labels",
+    "local_mode",
+    "logging_config",
+    "object_spilling_directory",
+}
+
+
+class SessionCache(Protocol):
+    def _end_session(self) -> None: ...
+
+
+class _Driver:
+    """The state of this process as a driver. A forked child starts with none."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.embedded: EmbeddedNode | None = None
+        self.exiting = False
+
+
+_driver = _Driver()
+_caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
+
+
+class Context:
+    """What `init` returns. Leaving a `with` block on it calls `shutdown`."""
+
+    dashboard_url = None
+
+    def __init__(self) -> None:
+        identity = _native.identity()
+        self.address_info = {"address": identity["address"], "node_id": identity["node_id"]}
+
+    def __getitem__(self, key: str) -> str:
+        return self.address_info[key]
+
+    def __enter__(self) -> Context:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        shutdown()
+
+    def disconnect(self) -> None:
+        shutdown()
+
+    def __repr__(self) -> str:
+        return f"Context({self.address_info})"
+
+
+def init(
+    address: str | None = None,
+    *,
+    num_cpus: float | None = None,
+    num_gpus: float | None = None,
+    resources: Mapping[str, float] | None = None,
+    object_store_memory: float | None = None,
+    namespace: str | None = None,
+    runtime_env: Mapping[str, Any] | None = None,
+    key_file: str | os.PathLike[str] | None = None,
+    ignore_reinit_error: bool = False,
+    **ray_keywords: object,
+) -> Context:
+    """Makes this process the driver of a new job. The first call that needs a cluster does so by itself.
+
+    `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
+    process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
+    `num_gpus`, `resources` and `object_store_memory` size a new node.
+    """
+    _check_ray_keywords(ray_keywords)
+    size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
+    _options.checked("actor", {"namespace": namespace})
+    _options.check_runtime_env("runtime_env", runtime_env or {})
+    if not isinstance(address, str | None):
+        raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
+    with _driver.lock:
+        if not _native.is_connected():
+            setup = Setup.of_this_process(dict((runtime_env or {}).get("env_vars") or {}), namespace)
+            key_path = None if key_file is None else os.fspath(key_file)
+            _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup.encode())
+        elif not ignore_reinit_error:
+            raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
+        return Context()
+
+
+def _check_ray_keywords(keywords: Mapping[str, object]) -> None:
+    if unknown := keywords.keys() - _LOGGING - _UNSUPPORTED:
+        raise RuntimeError(f"Unknown keyword argument(s) for init(): {', '.join(sorted(unknown))}")
+    for name, value in keywords.items():
+        if value and name in _UNSUPPORTED:
+            raise UnsupportedError(f"Treadle does not support init({name}=...). Leave it out.")
+
+
+def _checked_size(
+    cpus: float | None, gpus: float | None, resources: Mapping[str, float] | None, store_bytes: float | None
+) -> dict[str, Any]:
+    size = _options.checked("task", {"num_cpus": cpus, "num_gpus": gpus, "resources": resources})
+    if store_bytes is not None:
+        _options.check_amount("object_store_memory", store_bytes)
+        size["object_store_memory"] = int(store_bytes)
+    return _options.merged({}, size)
+
+
+def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: bytes) -> None:
+    if address == "local" or (address is None and size):
+        _start_embedded_node(size, setup)
+    elif size:
+        raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
+    elif address is not None:
+        _native.connect_driver(address, key_file, setup)
+    else:
+        try:
+            return _native.connect_driver("auto", key_file, setup)
+        except ClusterUnreachableError:
+            pass
+        _start_embedded_node(size, setup)
+
+
+def _start_embedded_node(size: dict[str, Any], setup: bytes) -> None:
+    from treadle import _embedded
+
+    node = _embedded.start(**size)
+    try:
+        _native.connect_driver(node.address, None, setup)
+    except BaseException:
+        node.stop()
+        raise
+    _driver.embedded = node
+
+
+def ensure_connected() -> None:
+    if _native.is_connected():
+        return
+    if _driver.exiting:
+        raise RaySystemError("This process is exiting, and has already left its cluster.")
+    init(ignore_reinit_error=True)
+
+
+def is_initialized() -> bool:
+    return _native.is_connected()
+
+
+def shutdown() -> None:
+    """Ends this job: its tasks, actors and objects, and the node that `init` started, if any. `init` may follow.
+
+    Does nothing in a task or an actor, whose process is not theirs to disconnect.
+    """
+    with _driver.lock:
+        if _native.is_connected() and _native.identity()["is_worker"]:
+            return
+        _native.disconnect()
+        while _caches:
+            _caches.pop()._end_session()
+        node, _driver.embedded = _driver.embedded, None
+        if node is not None:
+            node.stop()
+
+
+def reset_at_shutdown(cache: SessionCache) -> None:
+    _caches.add(cache)
+
+
+@atexit.register
+def _leave_at_exit() -> None:
+    _driver.exiting = True
+    shutdown()
+
+
+def _forget_parent() -> None:
+    global _driver
+    _driver = _Driver()
+
+
+os.register_at_fork(after_in_child=_forget_parent)

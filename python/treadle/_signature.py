@@ -1,0 +1,51 @@
+"""Checking a call's arguments when it is submitted, rather than when it runs."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Callable
+from inspect import Parameter
+from typing import Any
+
+_MOST_SHAPES = 64
+
+
+class Signature:
+    """Parameters without their defaults and annotations, which need not be picklable."""
+
+    def __init__(self, name: str, function: Callable[..., object], skip_self: bool = False) -> None:
+        try:
+            parameters = list(inspect.signature(function).parameters.values())
+        except (TypeError, ValueError):  # Native code need not say what it takes.
+            parameters = [Parameter("args", Parameter.VAR_POSITIONAL), Parameter("kwargs", Parameter.VAR_KEYWORD)]
+        if skip_self and parameters and parameters[0].kind != Parameter.VAR_POSITIONAL:
+            del parameters[0]
+        self._name = name
+        self._parameters = [(each.name, int(each.kind), each.default is not Parameter.empty) for each in parameters]
+        self._accepted: set[tuple[int | str, ...]] = set()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_accepted": set()}
+
+    def check(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        shape = (len(args), *kwargs)
+        if shape in self._accepted:
+            return
+        try:
+            inspect.Signature([_parameter(*each) for each in self._parameters]).bind(*args, **kwargs)
+        except TypeError as error:
+            raise TypeError(f"{self._name}.remote(): {error}") from None
+        if len(self._accepted) < _MOST_SHAPES:
+            self._accepted.add(shape)
+
+
+def _parameter(name: str, kind: Any, has_default: bool) -> Parameter:
+    return Parameter(name, kind, default=None if has_default else Parameter.empty)
+
+
+def yields(function: object) -> bool:
+    return inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function)
+
+
+def is_async(function: object) -> bool:
+    return inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function)

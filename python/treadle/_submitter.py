@@ -1,0 +1,55 @@
+"""`.remote(...)`: its types, and how it gets out of the way after the first call."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, Generic, NoReturn, ParamSpec, TypeVar, overload
+
+from treadle._native import ObjectRef
+
+Target_co = TypeVar("Target_co", covariant=True)
+Out_co = TypeVar("Out_co", covariant=True)
+Out = TypeVar("Out")
+P = ParamSpec("P")
+A = TypeVar("A")
+B = TypeVar("B")
+C = TypeVar("C")
+
+
+class Submitter(Generic[Target_co, Out_co]):
+    """Something that `.remote(...)` calls, giving an `Out_co`.
+
+    No type can say "these parameters, each also as a ref", so calls with refs are spelled out by their length.
+    """
+
+    _name: str
+
+    @overload
+    def remote(self: Submitter[Callable[P, Any], Out], /, *args: P.args, **kwargs: P.kwargs) -> Out: ...
+    @overload
+    def remote(self: Submitter[Callable[[A], Any], Out], a: A | ObjectRef[A], /) -> Out: ...
+    @overload
+    def remote(self: Submitter[Callable[[A, B], Any], Out], a: A | ObjectRef[A], b: B | ObjectRef[B], /) -> Out: ...
+    @overload
+    def remote(
+        self: Submitter[Callable[[A, B, C], Any], Out], a: A | ObjectRef[A], b: B | ObjectRef[B], c: C | ObjectRef[C], /
+    ) -> Out: ...
+    @overload
+    def remote(self, a: Any, b: Any, c: Any, d: Any, /, *args: Any, **kwargs: Any) -> Out_co: ...
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """Submits a call, and returns at once. A ref given as a whole argument is replaced by its value."""
+        # The attribute hides this method, so that later calls go straight to native code.
+        submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepare())
+        return submit(*args, **kwargs)
+
+    def _prepare(self) -> Callable[..., Any]:
+        raise NotImplementedError
+
+    def _end_session(self) -> None:
+        vars(self).pop("remote", None)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "remote"}
+
+    def __call__(self, *_args: object, **_kwargs: object) -> NoReturn:
+        raise TypeError(f"{self._name} is remote, and cannot be called directly. Use {self._name}.remote(...).")

@@ -1,0 +1,116 @@
+"""A worker process: takes on its job's environment, and then runs functions or hosts one actor."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import io
+import os
+import sys
+from collections.abc import Callable
+from typing import TYPE_CHECKING, NoReturn
+
+from treadle import _current, _failures, _native
+from treadle._actor_host import ActorHost, ThreadedHost
+from treadle._job import Setup
+from treadle._templates import ActorDetails, details_of
+
+if TYPE_CHECKING:
+    from treadle._native import Task
+
+
+class _Devices:
+    """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
+
+    def __init__(self) -> None:
+        visible = os.environ.get("CUDA_VISIBLE_DEVICES")
+        self._node_gpus = visible.split(",") if visible else []
+        self._sets_threads = "OMP_NUM_THREADS" not in os.environ
+        self._granted: tuple[list[int], int] | None = None
+
+    def grant(self, task: Task) -> None:
+        gpus, threads = task.gpus, max(1, int(task.resources.get("CPU", 0)))
+        if (gpus, threads) == self._granted:
+            return
+        self._granted = gpus, threads
+        _current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
+        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, _current.gpu_ids))
+        if self._sets_threads:
+            os.environ["OMP_NUM_THREADS"] = str(threads)
+
+
+class _Worker:
+    def __init__(self) -> None:
+        self._devices: _Devices | None = None
+        self._host: ActorHost | None = None
+
+    def dispatch(self, task: Task) -> Callable[..., object] | None:
+        if self._host is not None:
+            return self._host.dispatch(task)
+        if self._devices is None:
+            Setup.of_this_job().adopt()
+            self._devices = _Devices()
+        # Before the function is unpickled, since that imports the libraries that read these settings.
+        self._devices.grant(task)
+        target: Callable[..., object] = task.function()
+        if task.kind == "function":
+            return target
+        details: ActorDetails = details_of(task)
+        _current.actor = _current.Actor(task.id, details.name, details.interface, task.resources, task.restarted)
+        self._host = _host_for(details, target)
+        return self._host.construct
+
+    def cancel(self, task_id: str) -> None:
+        if self._host is not None:
+            self._host.cancel(task_id)
+
+    def close(self) -> None:
+        if self._host is not None:
+            self._host.close()
+
+
+def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
+    if details.is_async:
+        from treadle._async_host import AsyncHost
+
+        return AsyncHost(cls, details.max_concurrency)
+    return ActorHost(cls) if details.max_concurrency == 1 else ThreadedHost(cls, details.max_concurrency)
+
+
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool] | None:
+    """The error as its readers will get it, and whether to retry; or `None` to end the actor for good."""
+    if isinstance(error, _current.ActorExit):
+        return None
+    if isinstance(error, SystemExit):
+        return None if task.kind != "function" and error.code == 0 else _crash(error)
+    retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
+    return _failures.encode(task.name, error), retry
+
+
+def _crash(request: SystemExit) -> NoReturn:
+    """`sys.exit` ends the process, from whichever thread, and that counts as any other crash."""
+    if not isinstance(request.code, int | None):
+        print(request.code, file=sys.stderr)
+    _flush_output()
+    os._exit(request.code if isinstance(request.code, int) else int(request.code is not None))
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(OSError, ValueError):  # Nobody is reading, or a task closed it.
+            stream.flush()
+
+
+def main(socket: str, key_file: str, node_id: str, number: int) -> None:
+    """For a child of the zygote. Python has already given `random` a new seed, as it does after any fork."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)
+    _native.connect_worker(socket, key_file, node_id, number)
+    worker = _Worker()
+    try:
+        _native.serve(worker.dispatch, worker.cancel)
+        worker.close()
+        atexit._run_exitfuncs()
+    finally:
+        _flush_output()
+    _native.disconnect()

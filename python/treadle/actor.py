@@ -1,0 +1,137 @@
+"""Actors: what `@remote` makes of a class, and how actors are named and ended."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, Literal, NoReturn, TypeVar, Unpack
+
+from treadle import _current, _native, _options, _session, _templates
+from treadle._handle import ActorHandle, ActorMethod
+from treadle._interface import OPTIONS_ATTRIBUTE, Interface, Method
+from treadle._job import Setup
+from treadle._options import ActorOptions, MethodOptions, Options
+from treadle._pickling import dumps
+from treadle._signature import Signature
+from treadle._submitter import Out_co, Submitter, Target_co
+from treadle._templates import ActorDetails, Definition
+from treadle.exceptions import ActorAlreadyExistsError
+
+__all__ = ["ActorClass", "ActorHandle", "ActorMethod", "exit_actor", "get_actor", "kill", "method"]
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+_DEFAULT_ASYNC_CONCURRENCY = 1000
+_ANY_ARGUMENTS = Signature("__init__", lambda *_args, **_kwargs: None)
+
+
+class ActorClass(Submitter[Target_co, Out_co]):
+    """`.remote(...)` starts an instance in a process of its own, and returns a handle at once."""
+
+    def __init__(self, definition: Definition, methods: dict[str, Method], options: Options) -> None:
+        self._name = self.__name__ = definition.target.__name__
+        self.__doc__ = definition.target.__doc__
+        if options.get("get_if_exists") and "name" not in options:
+            raise ValueError("The actor's name must be given to use 'get_if_exists'.")
+        self._definition = definition
+        self._methods = methods
+        self._options = options
+
+    def options(self, **options: Unpack[ActorOptions]) -> ActorClass[Target_co, Out_co]:
+        """The same class, with these options in place of its own."""
+        merged = _options.merged(self._options, _options.checked("actor", options))
+        return ActorClass(self._definition, self._methods, merged)
+
+    def _prepare(self) -> Callable[..., Any]:
+        options = self._options
+        inherited = {option: options[option] for option in ("max_task_retries", "copies") if option in options}
+        interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
+        template = self._template(interface)
+        name = options.get("name")
+        key = name and _qualified(name, options.get("namespace"))
+
+        def create(*args: Any, **kwargs: Any) -> ActorHandle[Any]:
+            actor, existing = template.create_actor(args, kwargs, key, interface)
+            if existing is not None and not options.get("get_if_exists"):
+                raise ActorAlreadyExistsError(
+                    f"The actor name '{name}' is already taken. Choose another, or pass get_if_exists=True."
+                )
+            return ActorHandle(actor, existing or interface)
+
+        _session.reset_at_shutdown(self)
+        return create
+
+    def _template(self, interface: bytes) -> _native.Template:
+        options = self._options
+        is_async = any(each.is_async for each in self._methods.values())
+        concurrency = options.get("max_concurrency", _DEFAULT_ASYNC_CONCURRENCY if is_async else 1)
+        constructor = self._methods.get("__init__")
+        # As in Ray, an actor holds no CPU by default, unless it asks for something else.
+        default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
+        return _native.Template(
+            "actor",
+            self._definition.id,
+            f"{self._name}.__init__",
+            function=self._definition.pickled(),
+            retries=options.get("max_restarts", 0),
+            details=dumps(ActorDetails(options.get("name"), interface, is_async, concurrency)),
+            check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
+            **_templates.placement(options, default_cpus),
+        )
+
+    def __getattr__(self, name: str) -> Any:
+        """The class's constants and static methods stay usable through its name."""
+        if name.startswith("__") or "_definition" not in vars(self):
+            raise AttributeError(name)
+        return getattr(self._definition.target, name)
+
+    def __mro_entries__(self, _bases: object) -> NoReturn:
+        raise TypeError(f"Cannot inherit from the actor class {self._name}. Inherit from a plain class instead.")
+
+    def __repr__(self) -> str:
+        return f"ActorClass({self._name})"
+
+
+def method(
+    *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
+) -> Callable[[F], F]:
+    """Sets the options of one method of an actor class."""
+    given = _options.merged({}, _options.checked("method", {"num_returns": num_returns, **options}))
+
+    def annotate(function: F) -> F:
+        setattr(getattr(function, "__func__", function), OPTIONS_ATTRIBUTE, given)
+        return function
+
+    return annotate
+
+
+def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
+    """A handle to this job's living actor of that name. `ValueError` if there is none."""
+    if not name:
+        raise ValueError("The actor's name must not be empty.")
+    _options.checked("actor", {"name": name, "namespace": namespace})
+    found = _native.find_actor(_qualified(name, namespace))
+    if found is None:
+        raise ValueError(
+            f"Failed to look up an actor with the name '{name}'. It may not have been created yet, may have ended, "
+            "or may be in another namespace or job."
+        )
+    return ActorHandle(*found)
+
+
+def _qualified(name: str, namespace: str | None) -> str:
+    _session.ensure_connected()
+    return repr((namespace or Setup.of_this_job().namespace, name))
+
+
+def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
+    """Ends an actor's process at once. Its unfinished calls fail, unless it restarts and they may be retried."""
+    if not isinstance(actor, ActorHandle):
+        raise ValueError(f"kill() takes an actor's handle, not {type(actor).__name__}. For a task, use cancel().")
+    _native.kill_actor(actor._treadle_ref, not no_restart)
+
+
+def exit_actor() -> NoReturn:
+    """Ends the calling actor in good order, and for good. The current call and any queued ones fail."""
+    if _current.actor is None:
+        raise TypeError("exit_actor() was called outside an actor.")
+    raise _current.ActorExit

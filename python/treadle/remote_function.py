@@ -1,0 +1,79 @@
+"""What `@remote` makes of a function."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable
+from typing import Any, Literal, Unpack, overload
+
+from treadle import _native, _options, _session, _templates
+from treadle._generator import ObjectRefGenerator
+from treadle._native import ObjectRef
+from treadle._options import Options, TaskOptions
+from treadle._signature import Signature, is_async, yields
+from treadle._submitter import Out_co, Submitter, Target_co
+from treadle._templates import Definition
+
+_DEFAULT_RETRIES = 3
+_MOST_VARIANTS = 1024
+
+
+class RemoteFunction(Submitter[Target_co, Out_co]):
+    def __init__(self, definition: Definition, options: Options) -> None:
+        function = definition.target
+        self._name = self.__name__ = getattr(function, "__name__", type(function).__name__)
+        self.__doc__ = function.__doc__
+        if is_async(function):
+            raise ValueError(f"'async def' is for actors' methods. In a task, call asyncio.run({self._name}(...)).")
+        if options.get("num_returns") == "streaming" and not yields(function):
+            raise ValueError(f"num_returns='streaming' needs a generator function, and {self._name} is not one.")
+        self._definition = definition
+        self._options = options
+        self._variants: dict[Hashable, RemoteFunction[Any, Any]] = {}
+
+    @overload
+    def options(self, **options: Unpack[TaskOptions]) -> RemoteFunction[Target_co, Out_co]: ...
+    @overload
+    def options(
+        self, *, num_returns: Literal["streaming"], **options: Unpack[TaskOptions]
+    ) -> RemoteFunction[Target_co, ObjectRefGenerator[Any]]: ...
+    @overload
+    def options(
+        self, *, num_returns: Literal[1], **options: Unpack[TaskOptions]
+    ) -> RemoteFunction[Target_co, ObjectRef[Any]]: ...
+    @overload
+    def options(self, *, num_returns: int, **options: Unpack[TaskOptions]) -> RemoteFunction[Target_co, Any]: ...
+    def options(self, **options: Any) -> RemoteFunction[Any, Any]:
+        """The same function, with these options in place of its own."""
+        if "max_calls" in _options.checked("task", options):
+            raise ValueError("Setting 'max_calls' is not supported in .options(). Give it to @remote.")
+        key = _templates.frozen(options)
+        variant = self._variants.get(key)
+        if variant is None:
+            if len(self._variants) >= _MOST_VARIANTS:
+                self._variants.clear()
+            variant = self._variants[key] = RemoteFunction(self._definition, _options.merged(self._options, options))
+        return variant
+
+    def _prepare(self) -> Callable[..., Any]:
+        options, function = self._options, self._definition.target
+        template = _native.Template(
+            "function",
+            self._definition.id,
+            options.get("name") or self._name,
+            function=self._definition.pickled(),
+            retries=options.get("max_retries", _DEFAULT_RETRIES),
+            # Libraries rarely give GPU memory back before their process ends.
+            max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
+            timeout=options.get("timeout"),
+            check=Signature(self._name, function).check,
+            **_templates.placement(options, default_cpus=1),
+            **_templates.calling(options, yields(function)),
+        )
+        _session.reset_at_shutdown(self)
+        return _templates.submitter(template, _templates.streams(options, yields(function)))
+
+    def __getstate__(self) -> dict[str, Any]:
+        return super().__getstate__() | {"_variants": {}}
+
+    def __repr__(self) -> str:
+        return f"RemoteFunction({self._name})"

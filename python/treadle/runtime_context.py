@@ -1,0 +1,88 @@
+"""Where the calling code is running."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from treadle import _current, _native, _session
+from treadle._handle import ActorHandle
+from treadle._job import Setup
+
+
+class RuntimeContext:
+    """Answers for the task, actor or driver that asks, at the time that it asks. Ids are hex."""
+
+    def get_job_id(self) -> str:
+        job_id = _native.identity()["job_id"]
+        assert job_id is not None, "a worker learns its job before it runs any of the job's code"
+        return job_id
+
+    def get_node_id(self) -> str:
+        return _native.identity()["node_id"]
+
+    def get_worker_id(self) -> str:
+        return _native.identity()["owner_id"]
+
+    def get_task_id(self) -> str | None:
+        task = _native.current_task()
+        return task.id if task else None
+
+    def get_task_name(self) -> str | None:
+        task = _native.current_task()
+        return task.name if task else None
+
+    def get_actor_id(self) -> str | None:
+        return _current.actor.id if _current.actor else None
+
+    def get_actor_name(self) -> str | None:
+        return _current.actor.name if _current.actor else None
+
+    def get_assigned_resources(self) -> dict[str, float]:
+        """What the actor, or else the task, holds."""
+        holder = _current.actor or _native.current_task()
+        return dict(holder.resources) if holder else {}
+
+    def get_accelerator_ids(self) -> dict[str, list[str]]:
+        return {"GPU": [str(gpu) for gpu in _current.gpu_ids]}
+
+    def is_canceled(self) -> bool:
+        """Whether the running task was cancelled. A method that is not async has no other way to know."""
+        task = _native.current_task()
+        return task is not None and task.cancelled
+
+    @property
+    def namespace(self) -> str:
+        return Setup.of_this_job().namespace
+
+    @property
+    def runtime_env(self) -> dict[str, Any]:
+        env_vars = Setup.of_this_job().env_vars
+        return {"env_vars": env_vars} if env_vars else {}
+
+    @property
+    def was_current_actor_reconstructed(self) -> bool:
+        return _this_actor().restarted
+
+    @property
+    def current_actor(self) -> ActorHandle[Any]:
+        """A handle like any other: an actor that stores its own does not end until it is killed."""
+        actor, task = _this_actor(), _native.current_task()
+        if task is None:
+            raise RuntimeError("An actor can get its own handle only during its constructor or one of its methods.")
+        return ActorHandle(task.actor(), actor.interface)
+
+
+def _this_actor() -> _current.Actor:
+    if _current.actor is None:
+        raise RuntimeError("This is only available in an actor.")
+    return _current.actor
+
+
+def get_runtime_context() -> RuntimeContext:
+    _session.ensure_connected()
+    return RuntimeContext()
+
+
+def get_gpu_ids() -> list[int | str]:
+    """The GPUs that this task or actor holds, as in its `CUDA_VISIBLE_DEVICES`."""
+    return list(_current.gpu_ids)
