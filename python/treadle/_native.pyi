@@ -60,7 +60,10 @@ class Hooks(Protocol):
         """The task of the running coroutine. Asked only in a worker, on a thread that is not inside `Task.run`."""
 
     def ref_future(self, ref: ObjectRef[_T], /) -> concurrent.futures.Future[_T]:
-        """`ObjectRef.future`. `as_future` and `__await__` wrap the result with `asyncio.wrap_future`."""
+        """`ObjectRef.future`."""
+
+    def ref_asyncio_future(self, ref: ObjectRef[_T], /) -> asyncio.Future[_T]:
+        """`ObjectRef.as_future`, which `__await__` awaits."""
 
 # ---- The session
 

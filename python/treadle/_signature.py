@@ -22,7 +22,7 @@ class Signature:
             del parameters[0]
         self._name = name
         self._parameters = [(each.name, int(each.kind), each.default is not Parameter.empty) for each in parameters]
-        self._accepted: set[tuple[int | str, ...]] = set()
+        self._accepted: set[tuple[object, ...]] = set()
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_accepted": set()}

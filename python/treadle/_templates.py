@@ -86,7 +86,7 @@ def streams(options: Options, yields: bool) -> bool:
 
 def submitter(template: _native.Template, streaming: bool) -> Callable[..., Any]:
     if streaming:
-        return lambda /, *args, **kwargs: ObjectRefGenerator(template(*args, **kwargs))
+        return lambda *args, **kwargs: ObjectRefGenerator(template(*args, **kwargs))
     return template
 
 

@@ -43,7 +43,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def _prepare(self) -> Callable[..., Any]:
         options = self._options
-        inherited = {option: options[option] for option in ("max_task_retries", "copies") if option in options}
+        inherited = {option: value for option, value in options.items() if option in ("max_task_retries", "copies")}
         interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
         template = self._template(interface)
         name = options.get("name")

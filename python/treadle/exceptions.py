@@ -5,6 +5,8 @@ Where Ray raises a bare builtin, the class here derives from that builtin as wel
 
 from __future__ import annotations
 
+from operator import attrgetter
+from types import MemberDescriptorType
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -57,8 +59,6 @@ def _as_instanceof_cause(*fields: Any) -> RayTaskError:
 
 def _blank_dual(cause: Exception) -> RayTaskError:
     """An instance of a new class derived from both `RayTaskError` and the cause's, which reads like the cause."""
-    from types import MemberDescriptorType
-
     kind: Any = type(cause)
     members: dict[str, Any] = {
         "__module__": __name__,
@@ -68,7 +68,7 @@ def _blank_dual(cause: Exception) -> RayTaskError:
     for base in kind.__mro__[:-2]:
         for name, member in vars(base).items():
             if isinstance(member, MemberDescriptorType) and not name.startswith("__") and name != "cause":
-                members[name] = property(lambda _self, name=name: getattr(cause, name))
+                members[name] = property(attrgetter(f"cause.{name}"))
     dual: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
     if isinstance(cause, ExceptionGroup):
         error: RayTaskError = ExceptionGroup.__new__(dual, cause.message, cause.exceptions)
