@@ -1,13 +1,120 @@
-"""The native `treadle` program that ships inside this package."""
+"""The native `treadle` program that ships inside this package, and nodes run as children of this process."""
 
+import json
+import math
 import os
+import socket
+import subprocess
 import sys
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import NoReturn
+from typing import Literal, NoReturn
+
+from treadle.exceptions import RaySystemError
 
 PROGRAM = Path(__file__).with_name("bin") / "treadle"
+_BAD_USAGE = 2
 
 
 def main() -> NoReturn:
     """The `treadle` command. It becomes the native program, so that no interpreter stays behind in a node."""
     os.execve(PROGRAM, ["treadle", *sys.argv[1:]], os.environ | {"TREADLE_PYTHON": sys.executable})
+
+
+def run(*arguments: str) -> str:
+    """Runs a `treadle` command and returns what it printed."""
+    done = subprocess.run([PROGRAM, *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    if done.returncode != 0:
+        raise RaySystemError(done.stderr.removeprefix("error: ").strip())
+    return done.stdout
+
+
+def capacity(
+    num_cpus: float | None,
+    num_gpus: float | None,
+    resources: Mapping[str, float] | None,
+    object_store_memory: float | None,
+) -> dict[str, object]:
+    """Checks what a node is to offer, and puts it in the command line's terms. None leaves the choice to the node."""
+    if not isinstance(resources, Mapping | None):
+        raise TypeError(f"resources must be a dict of names and amounts, not {resources!r}")
+    amounts = {"num_cpus": num_cpus, "num_gpus": num_gpus, "object_store_memory": object_store_memory}
+    amounts |= {f"resources[{name!r}]": amount for name, amount in (resources or {}).items()}
+    for name, amount in amounts.items():
+        if not isinstance(amount, int | float | None) or isinstance(amount, bool):
+            raise TypeError(f"{name} must be a number, not {amount!r}")
+        if amount is not None and not 0 <= amount < math.inf:
+            raise ValueError(f"{name} must be zero or more, not {amount!r}")
+    if resources and not {"CPU", "GPU"}.isdisjoint(resources):
+        raise ValueError("Give CPUs and GPUs as num_cpus and num_gpus, not in resources")
+    return {
+        "cpus": num_cpus,
+        "gpus": num_gpus,
+        "resources": json.dumps(dict(resources)) if resources else None,
+        "object_store_memory": None if object_store_memory is None else int(object_store_memory),
+    }
+
+
+class Node:
+    """A node that ends with this process, however this process ends.
+
+    Its standard input is a socket, the tether: the node reports on it that it has started, and leaves when it closes.
+    """
+
+    def __init__(self, launcher: Literal["cluster", "driver"], **options: object) -> None:
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+        self._tether, far_end = socket.socketpair()
+        with far_end:
+            # In a session of its own, so that Ctrl-C interrupts the program and not the cluster under it.
+            self._process = subprocess.Popen(
+                [PROGRAM, "node", f"--launcher={launcher}", f"--python={sys.executable}", *flags],
+                stdin=far_end,
+                start_new_session=True,
+            )
+        entry = self._await_start()
+        self.pid = self._process.pid
+        self.node_id = entry["node_id"]
+        self.address = entry["address"]
+        self.port = int(self.address.rpartition(":")[2])
+        self.folder = Path(entry["folder"])
+        self.key_file = Path(entry["key_file"])
+
+    def __repr__(self) -> str:
+        return f"Node({self.node_id}, address={self.address!r}, pid={self.pid})"
+
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
+    def kill(self) -> None:
+        """Ends it as a crash would: it tells nobody, and its files stay."""
+        self._process.kill()
+        self._reap()
+
+    def stop(self) -> None:
+        stop_all([self])
+
+    def _await_start(self) -> dict[str, str]:
+        try:
+            with self._tether.makefile() as reports:
+                report = json.loads(reports.readline() or "{}")
+        except BaseException:
+            self._reap()
+            raise
+        if "Ok" in report:
+            return dict(report["Ok"])
+        self._reap()
+        if self._process.returncode == _BAD_USAGE:
+            raise ValueError("The node refused its options, and has said why on standard error.")
+        raise RaySystemError(report.get("Err", f"The node ended with status {self._process.returncode} as it started."))
+
+    def _reap(self) -> None:
+        self._tether.close()
+        self._process.wait()
+
+
+def stop_all(nodes: Iterable[Node]) -> None:
+    """Leaves no process or file of these nodes, be they running, paused or already dead."""
+    if nodes := list(nodes):
+        run("down", *(f"--node={node.node_id}" for node in nodes))
+    for node in nodes:
+        node._reap()
