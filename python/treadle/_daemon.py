@@ -63,12 +63,13 @@ class Node:
 
     def __init__(self, launcher: Literal["cluster", "driver"], **options: object) -> None:
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+        self._creator = os.getpid()
         self._tether, far_end = socket.socketpair()
         with far_end:
             # In a session of its own, so that Ctrl-C interrupts the program and not the cluster under it.
             self._process = subprocess.Popen(
                 [PROGRAM, "node", f"--launcher={launcher}", f"--python={sys.executable}", *flags],
-                stdin=far_end,
+                stdin=far_end.fileno(),
                 start_new_session=True,
             )
         entry = self._await_start()
@@ -108,13 +109,16 @@ class Node:
         raise RaySystemError(report.get("Err", f"The node ended with status {self._process.returncode} as it started."))
 
     def _reap(self) -> None:
-        self._tether.close()
+        if self._tether.fileno() != -1:
+            self._tether.shutdown(socket.SHUT_RDWR)  # Closing is not enough while a forked child holds a copy.
+            self._tether.close()
         self._process.wait()
 
 
 def stop_all(nodes: Iterable[Node]) -> None:
     """Leaves no process or file of these nodes, be they running, paused or already dead."""
-    if nodes := list(nodes):
+    # A forked child inherits the handles, and not the nodes.
+    if nodes := [node for node in nodes if node._creator == os.getpid()]:
         run("down", *(f"--node={node.node_id}" for node in nodes))
     for node in nodes:
         node._reap()

@@ -36,7 +36,6 @@ class Cluster:
         self.connected = False
         self._members: list[Node] = []
         self._removed: list[Node] = []
-        self._creator = os.getpid()
         if shutdown_at_exit:
             atexit.register(self.shutdown)
         if initialize_head:
@@ -124,8 +123,6 @@ class Cluster:
 
     def shutdown(self) -> None:
         """Stops every node and removes its files."""
-        if os.getpid() != self._creator:
-            return  # A forked child inherits the handle, and not the cluster.
         if self.connected:
             self.connected = False
             treadle.shutdown()
