@@ -134,6 +134,11 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// For waiting on the link without holding either half.
+    pub fn socket(&self) -> Arc<UnixStream> {
+        self.socket.clone()
+    }
+
     /// Reads once without blocking, appends the frames that this completes, and says whether more may be waiting.
     /// The end of the link is [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<bool> {

@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     Caller,
     Answerer,
     Heartbeat,
+    Fingerprint,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +47,11 @@ impl ClusterKey {
             return Err(bad_file(path, io::Error::other(format!("it must hold {SHORTEST_SECRET} bytes or more"))));
         }
         Ok(Self::from_secret(secret))
+    }
+
+    /// Tells clusters apart, and gives away nothing of the key.
+    pub fn fingerprint(&self) -> [u8; 8] {
+        *self.prove(Purpose::Fingerprint, &[]).first_chunk().expect("a proof is longer")
     }
 
     fn from_secret(secret: &[u8]) -> Self {
