@@ -1,0 +1,61 @@
+//! Creating, finding and ending actors. A handle to one is a ref to object zero of its constructor's record.
+
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use treadle_core::owner::{Answer, NamedActor, Submission};
+
+use super::failure::Failure;
+use crate::refs::ObjectRef;
+use crate::session::{self, Session};
+
+/// The new actor; or, if the name is taken, its holder and the holder's description.
+pub(super) fn create<'py>(
+    py: Python<'py>,
+    session: &Session,
+    constructor: Submission,
+    name: Option<String>,
+    description: &[u8],
+) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
+    let actor = session.with(|owner| owner.reserve_actor())?;
+    let named = name.is_some();
+    if let Some(name) = name {
+        let claim = NamedActor { actor, description: description.to_vec().into() };
+        if let Some((holder, description)) = resolve(py, session, name, Some(claim))? {
+            return Ok((holder, Some(description)));
+        }
+    }
+    session.with(|owner| owner.create_actor(actor, constructor, named))?;
+    session.flush_soon();
+    Ok((ObjectRef::adopt(session, actor.object(0)), None))
+}
+
+#[pyfunction]
+pub fn find_actor(py: Python<'_>, name: String) -> PyResult<Option<(ObjectRef, Bound<'_, PyBytes>)>> {
+    resolve(py, &*session::connect::current(py)?, name, None)
+}
+
+fn resolve<'py>(
+    py: Python<'py>,
+    session: &Session,
+    name: String,
+    claim: Option<NamedActor>,
+) -> PyResult<Option<(ObjectRef, Bound<'py, PyBytes>)>> {
+    // A name ends with the last handle, and the caller may have only just dropped that.
+    session.take_in_drops()?;
+    match session.ask(py, |owner| owner.resolve_name(name, claim))? {
+        Answer::Name(None) => Ok(None),
+        Answer::Name(Some(NamedActor { actor, description })) => {
+            Ok(Some((ObjectRef::acquire(session, actor.object(0))?, PyBytes::new(py, &description))))
+        }
+        Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
+        answer => unreachable!("a name was resolved to {answer:?}"),
+    }
+}
+
+#[pyfunction]
+pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
+    let (object, session) = actor.locate()?;
+    session.with(|owner| owner.kill_actor(object.record, restart))?;
+    session.flush();
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! Looking at the cluster, and at this owner.
+
+use std::collections::BTreeMap;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use treadle_core::ids::NodeId;
+use treadle_core::member::{Listing, Standing};
+use treadle_core::node::{Counters, Report};
+use treadle_core::owner::{Answer, Owner};
+use treadle_core::resources::Resources;
+
+use crate::session;
+
+/// Copies fields of a struct into a dict, under their own names.
+macro_rules! fill {
+    ($dict:expr, $from:expr, $($field:ident),+) => {{ $($dict.set_item(stringify!($field), &$from.$field)?;)+ }};
+}
+
+pub fn parse_node_id(hex: &str) -> PyResult<NodeId> {
+    let bits = u64::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 16);
+    bits.map(NodeId::from_bits)
+        .ok_or_else(|| PyValueError::new_err(format!("{hex:?} is not a node's id. Take a \"NodeID\" from nodes().")))
+}
+
+pub fn amounts(resources: &Resources) -> BTreeMap<&str, f64> {
+    resources.amounts().collect()
+}
+
+#[pyfunction]
+pub fn roster(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
+    match session::connect::current(py)?.ask(py, Owner::roster)? {
+        Answer::Roster(listings) => listings.iter().map(|listing| describe_listing(py, listing)).collect(),
+        Answer::Failed(object, failure) => Err(super::failure::Failure::new(object, &failure).into_error(py)),
+        answer => unreachable!("the roster came as {answer:?}"),
+    }
+}
+
+#[pyfunction]
+pub fn reports(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
+    match session::connect::current(py)?.ask(py, Owner::reports)? {
+        Answer::Reports(reports) => reports.iter().map(|report| describe_report(py, report)).collect(),
+        Answer::Failed(object, failure) => Err(super::failure::Failure::new(object, &failure).into_error(py)),
+        answer => unreachable!("reports came as {answer:?}"),
+    }
+}
+
+#[pyfunction]
+pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
+    let session = session::connect::current(py)?;
+    session.take_in_drops()?;
+    session.flush();
+    let (census, dict) = (session.with(|owner| owner.census())?, PyDict::new(py));
+    fill!(dict, census, owned_records, borrowed_records, tables, loans, tickets, backlog_bytes);
+    fill!(dict, census, messages_sent, packets_sent, reruns, backups);
+    Ok(dict)
+}
+
+fn describe_listing<'py>(py: Python<'py>, Listing { member, standing, .. }: &Listing) -> PyResult<Bound<'py, PyDict>> {
+    let standing = match standing {
+        Standing::Alive => "alive",
+        Standing::Draining => "draining",
+        Standing::Silent => "silent",
+        Standing::Dead => "dead",
+    };
+    let dict = PyDict::new(py);
+    fill!(dict, member, host, port, http_port, pid, store_bytes);
+    dict.set_item("node_id", member.id.to_string())?;
+    dict.set_item("address", member.address())?;
+    dict.set_item("resources", amounts(&member.resources))?;
+    dict.set_item("standing", standing)?;
+    Ok(dict)
+}
+
+fn describe_report<'py>(py: Python<'py>, report: &Report) -> PyResult<Bound<'py, PyDict>> {
+    let dict = describe_listing(py, &report.listing)?;
+    fill!(dict, report, workers, tasks_queued, tasks_running, stored_parts, memory_bytes, spilled_bytes, subscriptions);
+    dict.set_item("available", amounts(&report.available))?;
+    dict.set_item("jobs", report.jobs.iter().map(|job| job.driver.to_string()).collect::<Vec<_>>())?;
+    dict.set_item("counters", describe_counters(py, &report.counters)?)?;
+    Ok(dict)
+}
+
+fn describe_counters<'py>(py: Python<'py>, counters: &Counters) -> PyResult<Bound<'py, PyDict>> {
+    let dict = PyDict::new(py);
+    fill!(dict, counters, tasks_finished, workers_started, peers_suspected, peers_given_up);
+    fill!(dict, counters, corrupt_copies, bytes_pushed, bytes_fetched);
+    Ok(dict)
+}

@@ -1,0 +1,63 @@
+//! Why an object has no value, laid out for Python to make an exception from.
+
+use pyo3::prelude::*;
+use treadle_core::failure::{self, Loss};
+use treadle_core::ids::ObjectId;
+
+use crate::hooks;
+
+#[pyclass(frozen, get_all, module = "treadle._native")]
+#[derive(Debug, Default)]
+pub struct Failure {
+    kind: &'static str,
+    object_id: String,
+    payload: Option<Vec<u8>>,
+    reason: Option<String>,
+    node_id: Option<String>,
+    task_id: Option<String>,
+    actor_id: Option<String>,
+    seconds: Option<f64>,
+    loss: Option<&'static str>,
+}
+
+impl Failure {
+    pub fn new(object: ObjectId, failure: &failure::Failure) -> Self {
+        use failure::Failure::*;
+        let of = |kind| Self { kind, object_id: object.to_string(), ..Self::default() };
+        match failure.clone() {
+            Raised(error) => Self { payload: Some(error.to_vec()), ..of("raised") },
+            WorkerCrashed { reason } => Self { reason: Some(reason), ..of("worker_crashed") },
+            NodeDied(node) => Self { node_id: Some(node.to_string()), ..of("node_died") },
+            Cancelled { task } => Self { task_id: Some(task.to_string()), ..of("cancelled") },
+            TimedOut(limit) => Self { seconds: Some(limit.as_secs_f64()), ..of("timed_out") },
+            Unschedulable { reason } => Self { reason: Some(reason), ..of("unschedulable") },
+            ActorDied { actor, reason, cause } => Self {
+                actor_id: Some(actor.to_string()),
+                reason: Some(reason),
+                payload: cause.map(|error| error.to_vec()),
+                ..of("actor_died")
+            },
+            ActorUnavailable { actor, reason } => {
+                Self { actor_id: Some(actor.to_string()), reason: Some(reason), ..of("actor_unavailable") }
+            }
+            NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
+            EndOfStream => of("end_of_stream"),
+            Lost { object, cause } => Self { object_id: object.to_string(), loss: Some(name_of(cause)), ..of("lost") },
+        }
+    }
+
+    pub fn into_error(self, py: Python<'_>) -> PyErr {
+        hooks::error(py, "failure_error", (self,))
+    }
+}
+
+fn name_of(loss: Loss) -> &'static str {
+    match loss {
+        Loss::OwnerDied => "owner_died",
+        Loss::OwnerSilent => "owner_silent",
+        Loss::NoCopy => "no_copy",
+        Loss::RerunTooSlow => "rerun_too_slow",
+        Loss::Unreachable => "unreachable",
+        Loss::Freed => "freed",
+    }
+}

@@ -1,0 +1,153 @@
+//! `get`: from refs to checked values.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+use treadle_core::ids::Span;
+use treadle_core::owner::{Answer, Owner, Status};
+use treadle_core::time::Time;
+
+use super::failure::Failure;
+use super::feed::Feed;
+use crate::clock::{self, NEVER};
+use crate::hooks::Problem;
+use crate::refs::ObjectRef;
+use crate::session::Session;
+use crate::values::decode::Checked;
+
+/// How many objects are asked for at once. It bounds each hold of the owner, and the undecoded bytes.
+const CHUNK: usize = 4096;
+/// However short its timeout, a get of saved objects has this long to fetch them. Otherwise polling with a timeout of
+/// zero would start a fetch and abandon it, for ever.
+const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
+/// Reads after a checksum has failed. Each lets the nodes find and drop a bad copy.
+pub const CAREFUL_READS: usize = 3;
+
+#[pyfunction]
+#[pyo3(signature = (refs, timeout = None))]
+pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+    let deadline = clock::deadline(timeout)?;
+    if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
+        let (object, session) = reference.get().locate()?;
+        let spans = [object.span()];
+        let pieces = Reading::new(py, &session, &spans, deadline)?.checked(&spans)?;
+        return pieces[0].decode(py, &session);
+    }
+    // The copy holds the refs, whatever other threads do to the list meanwhile.
+    let refs = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
+    let mut spans = Vec::new();
+    for item in &refs {
+        Span::push(&mut spans, item.cast_exact::<ObjectRef>().map_err(|_| not_refs(&item))?.get().id()?);
+    }
+    let Some(first) = refs.iter().next() else { return Ok(refs.into_any()) };
+    let (_, session) = first.cast_exact::<ObjectRef>()?.get().locate()?;
+    Ok(Reading::new(py, &session, &spans, deadline)?.values(&spans)?.into_any())
+}
+
+fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
+    PyValueError::new_err(format!("get() takes an ObjectRef or a list of ObjectRefs, but found {}.", found.get_type()))
+}
+
+fn timed_out() -> PyErr {
+    Problem::Timeout.error("get() timed out: some objects are not ready. They are still being computed.")
+}
+
+fn any_pending(owner: &Owner, spans: &[Span]) -> bool {
+    spans.iter().any(|span| owner.status(span.record) == Status::Pending)
+}
+
+struct Reading<'py, 's> {
+    py: Python<'py>,
+    session: &'s Arc<Session>,
+    deadline: Time,
+}
+
+impl<'py, 's> Reading<'py, 's> {
+    fn new(py: Python<'py>, session: &'s Arc<Session>, spans: &[Span], mut deadline: Time) -> PyResult<Self> {
+        if deadline != NEVER && !session.with(|owner| any_pending(owner, spans))? {
+            deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
+        }
+        Ok(Self { py, session, deadline })
+    }
+
+    fn values(&self, spans: &[Span]) -> PyResult<Bound<'py, PyList>> {
+        let chunks = chunks(spans);
+        if chunks.len() > 1 {
+            self.settle(spans)?;
+        }
+        let values = PyList::empty(self.py);
+        for chunk in chunks {
+            for piece in self.checked(&chunk)? {
+                values.append(piece.decode(self.py, self.session)?)?;
+            }
+            self.py.check_signals()?;
+        }
+        Ok(values)
+    }
+
+    /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
+    fn settle(&self, spans: &[Span]) -> PyResult<()> {
+        let feed = Feed::open(self.session)?;
+        let mut tokens = 0..;
+        for chunk in spans.chunks(CHUNK) {
+            feed.follow_all(chunk.iter().map(|span| span.record).zip(&mut tokens))?;
+        }
+        let mut left = spans.len();
+        while left > 0 {
+            let tokens = feed.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;
+            left -= tokens.len();
+            let settled = tokens.into_iter().map(|token| spans[token as usize]);
+            let failed: Vec<Span> = self
+                .session
+                .with(|owner| settled.filter(|span| owner.status(span.record) != Status::Saved).collect())?;
+            // Asking raises the failure, unless it was a loss and the object has been found again.
+            for span in failed {
+                self.fetch(&[span.first().span()], false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn checked(&self, spans: &[Span]) -> PyResult<Vec<Checked>> {
+        for read in 0..=CAREFUL_READS {
+            if let Some(pieces) = Checked::all(self.py, self.fetch(spans, read > 0)?) {
+                return Ok(pieces);
+            }
+        }
+        Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
+    }
+
+    fn fetch(&self, spans: &[Span], careful: bool) -> PyResult<Vec<Bytes>> {
+        let question = |owner: &mut Owner| owner.get(spans, careful);
+        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
+            Some(Answer::Pieces(pieces)) => Ok(pieces),
+            Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
+            Some(answer) => unreachable!("a get was answered with {answer:?}"),
+            None => Err(timed_out()),
+        }
+    }
+}
+
+/// The same objects in the same order, at most [`CHUNK`] to a list.
+fn chunks(spans: &[Span]) -> Vec<Vec<Span>> {
+    let mut chunks = Vec::new();
+    let (mut chunk, mut room) = (Vec::new(), CHUNK as u32);
+    for mut span in spans.iter().copied() {
+        while span.start < span.end {
+            let taken = room.min(span.end - span.start);
+            chunk.push(span.record.span(span.start..span.start + taken));
+            span.start += taken;
+            room -= taken;
+            if room == 0 {
+                chunks.push(std::mem::take(&mut chunk));
+                room = CHUNK as u32;
+            }
+        }
+    }
+    chunks.extend((!chunk.is_empty()).then_some(chunk));
+    chunks
+}

@@ -1,0 +1,82 @@
+//! Calls about one object.
+
+use std::{mem, slice};
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use treadle_core::owner::{CannotForce, Progress, Status};
+
+use super::failure::Failure;
+use super::wait;
+use crate::clock::NEVER;
+use crate::refs::ObjectRef;
+use crate::session::waiting::Slot;
+use crate::session::{self, Session};
+use crate::values::encode::Encoded;
+use crate::values::pack;
+
+#[pyfunction]
+#[pyo3(signature = (value, second_copy = true))]
+pub fn put(py: Python<'_>, value: &Bound<'_, PyAny>, second_copy: bool) -> PyResult<ObjectRef> {
+    if value.is_exact_instance_of::<ObjectRef>() {
+        return Err(PyTypeError::new_err("put() was given an ObjectRef. To store the ref itself, wrap it in a list."));
+    }
+    let session = session::connect::current(py)?;
+    let reference = put_encoded(py, &session, Encoded::with_hints(value, &session)?, second_copy)?;
+    let object = reference.id()?;
+    loop {
+        match session.with(|owner| owner.status(object.record))? {
+            Status::Saved => return Ok(reference),
+            Status::Failed(failure) => return Err(Failure::new(object, &failure).into_error(py)),
+            Status::Pending => wait::until_ready(py, &session, &[object.span()], 1, NEVER, Slot::Keep)?,
+        };
+    }
+}
+
+/// Does not wait for a large value to be stored.
+pub fn put_encoded(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
+    let piece = pack::pieces(py, slice::from_ref(&value))?;
+    let object = session.with(|owner| owner.put(piece, mem::take(&mut value.nested.spans), second_copy))?;
+    session.flush_later();
+    Ok(ObjectRef::adopt(session, object))
+}
+
+#[pyfunction]
+pub fn cancel(r#ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+    let (object, session) = r#ref.locate()?;
+    let cancelled = session.with(|owner| owner.cancel(object.record, force, recursive))?;
+    session.flush_soon();
+    cancelled.map_err(|CannotForce| {
+        PyValueError::new_err("An actor's method cannot be cancelled with force=True. To end the actor, use kill().")
+    })
+}
+
+#[pyfunction]
+pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
+    let (object, session) = r#ref.locate()?;
+    session.with(|owner| owner.status(object.record) != Status::Pending)
+}
+
+#[pyfunction]
+pub fn failure_of(r#ref: &ObjectRef) -> PyResult<Option<Failure>> {
+    let (object, session) = r#ref.locate()?;
+    Ok(match session.with(|owner| owner.status(object.record))? {
+        Status::Failed(failure) => Some(Failure::new(object, &failure)),
+        Status::Pending | Status::Saved => None,
+    })
+}
+
+#[pyfunction]
+pub fn progress(r#ref: &ObjectRef) -> PyResult<(&'static str, Option<String>)> {
+    let (object, session) = r#ref.locate()?;
+    session.flush();
+    Ok(match session.with(|owner| owner.progress(object.record))? {
+        Progress::Ready => ("ready", None),
+        Progress::Borrowed => ("borrowed", None),
+        Progress::WaitingForInput(record) => ("input", Some(record.task().to_string())),
+        Progress::WaitingForActor(actor) => ("actor", Some(actor.to_string())),
+        Progress::Queued { feasible: true } => ("queued", None),
+        Progress::Queued { feasible: false } => ("infeasible", None),
+        Progress::Placed(node) => ("placed", Some(node.to_string())),
+    })
+}

@@ -1,0 +1,44 @@
+//! The caller's end of a task that yields.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use treadle_core::ids::RecordId;
+
+use crate::refs::ObjectRef;
+use crate::refs::ledger::{Dropped, Ledger};
+use crate::session::Session;
+
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct Stream {
+    task: RecordId,
+    ledger: Arc<Ledger>,
+    #[pyo3(get)]
+    completed: Py<ObjectRef>,
+}
+
+impl Stream {
+    /// Takes over the count on a task that was just submitted.
+    pub fn adopt(py: Python<'_>, session: &Session, task: RecordId) -> PyResult<Self> {
+        let completed = Py::new(py, ObjectRef::adopt(session, task.object(0)))?;
+        Ok(Self { task, ledger: Arc::clone(&session.ledger), completed })
+    }
+}
+
+#[pymethods]
+impl Stream {
+    fn next_ref(&self) -> PyResult<ObjectRef> {
+        let (_, session) = self.completed.get().locate()?;
+        let item = session.with(|owner| owner.next_item(self.task))?;
+        session.flush_later();
+        Ok(ObjectRef::adopt(&session, item))
+    }
+}
+
+impl Drop for Stream {
+    // This runs before the fields are dropped, so the stream is closed before its task's record is released.
+    fn drop(&mut self) {
+        self.ledger.push(Dropped::Stream(self.task));
+    }
+}

@@ -1,0 +1,225 @@
+//! Submitting. All that calls have in common is prepared once, so that a call only encodes its arguments.
+
+use std::collections::BTreeMap;
+use std::slice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyTuple};
+use treadle_core::ids::{FunctionId, RecordId};
+use treadle_core::owner::{Backpressure, Submission, Target};
+use treadle_core::resources::Resources;
+use treadle_core::task::{self, Kind, Returns, Strategy};
+
+use super::actors;
+use super::cluster::parse_node_id;
+use super::stream::Stream;
+use crate::clock;
+use crate::hooks::Problem;
+use crate::refs::ObjectRef;
+use crate::session::waiting::{Look, Slot};
+use crate::session::{self, Session};
+use crate::values::arguments::Arguments;
+use crate::values::encode::Encoded;
+use crate::values::pack;
+use crate::worker::running;
+
+/// How long a submission waits for room in the backlog.
+const BACKPRESSURE_LIMIT: Duration = Duration::from_secs(10);
+
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct Function {
+    code: bytes::Bytes,
+    captured: Vec<Py<ObjectRef>>,
+    /// Shared by every template, since nodes keep the code for as long as this lives. The first template gives the id.
+    shared: std::sync::OnceLock<Arc<task::Function>>,
+}
+
+#[pymethods]
+impl Function {
+    #[new]
+    fn new(target: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let encoded = Encoded::repeatable(target)?;
+        let code = pack::pieces(target.py(), slice::from_ref(&encoded))?;
+        Ok(Self { code, captured: encoded.nested.refs, shared: Default::default() })
+    }
+}
+
+#[derive(Debug)]
+struct Prepared {
+    template: Arc<task::Template>,
+    function: Option<Py<Function>>,
+    returns_nothing: bool,
+    check: Option<Py<PyAny>>,
+    /// The number of positional arguments that `check` last accepted.
+    accepted: AtomicUsize,
+}
+
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct Template {
+    prepared: Arc<Prepared>,
+    actor: Option<Py<ObjectRef>>,
+}
+
+#[pymethods]
+impl Template {
+    #[new]
+    #[pyo3(signature = (
+        kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
+        soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, details = b"".as_slice(),
+        check = None,
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
+    fn new(
+        kind: &str,
+        function_id: [u8; 16],
+        name: String,
+        function: Option<Py<Function>>,
+        num_returns: Option<u32>,
+        resources: Option<BTreeMap<String, f64>>,
+        spread: bool,
+        node_id: Option<&str>,
+        soft: bool,
+        retries: i64,
+        max_calls: u32,
+        timeout: Option<f64>,
+        second_copy: bool,
+        details: &[u8],
+        check: Option<Py<PyAny>>,
+    ) -> PyResult<Self> {
+        let kind = match (kind, &function) {
+            ("function", Some(_)) => Kind::Function,
+            ("actor", Some(_)) => Kind::Actor,
+            ("method", None) => Kind::Method,
+            _ => return Err(PyValueError::new_err("A template is of a method, or has a function or class to call.")),
+        };
+        let strategy = match node_id {
+            Some(node) => Strategy::OnNode { node: parse_node_id(node)?, soft },
+            None if spread => Strategy::Spread,
+            None => Strategy::Default,
+        };
+        let template = Arc::new(task::Template {
+            kind,
+            function: FunctionId(function_id),
+            name,
+            returns: num_returns.map_or(Returns::Stream, |count| Returns::Fixed(count.max(1))),
+            demand: Resources::from_amounts(resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount))),
+            strategy,
+            retries: retries.try_into().unwrap_or(u32::MAX),
+            max_calls,
+            timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
+            second_copy,
+            details: details.to_vec().into(),
+        });
+        let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
+        Ok(Self { prepared: Arc::new(Prepared { template, function, returns_nothing, check, accepted }), actor: None })
+    }
+
+    fn bind(&self, actor: Py<ObjectRef>) -> Self {
+        Self { prepared: Arc::clone(&self.prepared), actor: Some(actor) }
+    }
+
+    #[pyo3(signature = (*args, **kwargs))]
+    fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
+        let py = args.py();
+        self.check(args, kwargs)?;
+        let session = self.session(py)?;
+        let task = self.submit(py, &session, &Arguments::encode(&session, args, kwargs)?)?;
+        session.flush_soon();
+        match self.prepared.template.returns {
+            Returns::Fixed(1) if self.prepared.returns_nothing => {
+                session.ledger.release(task.span(0..1));
+                Ok(py.None())
+            }
+            Returns::Fixed(1) => ObjectRef::adopt(&session, task.object(0)).into_py_any(py),
+            Returns::Fixed(count) => ObjectRef::adopt_all(py, &session, &[task.span(0..count)])?.into_py_any(py),
+            Returns::Stream => Stream::adopt(py, &session, task)?.into_py_any(py),
+        }
+    }
+
+    #[pyo3(signature = (args, kwargs, name = None, description = b"".as_slice()))]
+    fn create_actor<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        kwargs: &Bound<'py, PyDict>,
+        name: Option<String>,
+        description: &[u8],
+    ) -> PyResult<(ObjectRef, Option<Bound<'py, PyBytes>>)> {
+        let py = args.py();
+        self.check(args, Some(kwargs))?;
+        let session = self.session(py)?;
+        let arguments = Arguments::encode(&session, args, Some(kwargs))?;
+        actors::create(py, &session, self.submission(py, &session, &arguments)?, name, description)
+    }
+}
+
+impl Template {
+    fn session(&self, py: Python<'_>) -> PyResult<Arc<Session>> {
+        match &self.actor {
+            Some(actor) => Ok(actor.get().locate()?.1),
+            None => session::connect::current(py),
+        }
+    }
+
+    fn check(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
+        let Prepared { check: Some(check), accepted, .. } = &*self.prepared else { return Ok(()) };
+        let py = args.py();
+        if let Some(kwargs) = kwargs.filter(|kwargs| !kwargs.is_empty()) {
+            check.call1(py, (args, kwargs))?;
+        } else if accepted.load(Ordering::Relaxed) != args.len() {
+            check.call1(py, (args, PyDict::new(py)))?;
+            accepted.store(args.len(), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn submission(&self, py: Python<'_>, session: &Session, arguments: &Arguments) -> PyResult<Submission> {
+        let template = Arc::clone(&self.prepared.template);
+        let mut nested: Vec<_> = arguments.nested().collect();
+        let target = match (&self.prepared.function, &self.actor) {
+            (Some(function), _) => {
+                let Function { code, captured, shared } = function.get();
+                for reference in captured {
+                    nested.push(reference.get().id()?.span());
+                }
+                let share = || Arc::new(task::Function { id: template.function, code: code.clone().into() });
+                Target::Function(Arc::clone(shared.get_or_init(share)))
+            }
+            (None, Some(actor)) => Target::Actor(actor.get().id()?.record),
+            (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
+        };
+        let parent = if session.is_worker { running::current_task(py)?.map(|task| task.get().record()) } else { None };
+        let (inputs, arguments) = (arguments.inputs.clone(), arguments.to_bytes(py)?);
+        Ok(Submission { template, target, arguments, inputs, nested, parent })
+    }
+
+    /// Waits for room if the backlog is full.
+    fn submit(&self, py: Python<'_>, session: &Session, arguments: &Arguments) -> PyResult<RecordId> {
+        let deadline = clock::now() + BACKPRESSURE_LIMIT;
+        loop {
+            // A refused submission is used up, so being woken only means that it is worth making another.
+            let mut submission = Some(self.submission(py, session, arguments)?);
+            let submitted = session.block_on(py, deadline, |state, visit| {
+                match submission.take().map(|submission| state.owner.submit(submission)) {
+                    Some(Ok(task)) => Look::Found(Some(task)),
+                    Some(Err(Backpressure(ticket))) => visit.hold(&mut state.owner, ticket, Slot::GiveUp),
+                    None => Look::Found(None),
+                }
+            })?;
+            match submitted.flatten() {
+                Some(task) => return Ok(task),
+                None if clock::now() < deadline => {}
+                None => return Err(Problem::Backpressure.error(BACKLOG_FULL)),
+            }
+        }
+    }
+}
+
+const BACKLOG_FULL: &str = "This task was not submitted, because too many earlier ones are still waiting to run. Wait \
+    for some of them to finish, for example with wait() or as_completed(), and submit it again.";

@@ -1,0 +1,170 @@
+//! `wait`: splits a list of refs into ready and not. Programs call it in a loop on long lists, so it reads each ref
+//! once, stops asking at the last one that it needs, and builds its answer from slices.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+use treadle_core::Set;
+use treadle_core::failure;
+use treadle_core::ids::{RecordId, Span};
+use treadle_core::owner::{Owner, Status, Waited};
+use treadle_core::time::Time;
+
+use super::failure::Failure;
+use crate::refs::ObjectRef;
+use crate::session::waiting::{Look, Slot};
+use crate::session::{self, Session};
+use crate::{clock, hooks};
+
+type Lists<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
+type Lost = Vec<(Span, Arc<failure::Failure>)>;
+
+#[pyfunction]
+#[pyo3(signature = (refs, num_returns = 1, timeout = None))]
+pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64>) -> PyResult<Lists<'py>> {
+    let py = refs.py();
+    // The copy holds the refs, whatever other threads do to the list meanwhile.
+    let items = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
+    let deadline = clock::deadline(timeout)?;
+    if items.is_empty() {
+        return Ok((PyList::empty(py), items));
+    }
+    let (spans, _stand_ins) = spans_of(&items)?;
+    if overlap(&spans) {
+        return Err(PyValueError::new_err("wait() needs a list of unique refs, but this one has a ref twice."));
+    }
+    let needed = usize::try_from(num_returns).ok().filter(|needed| (1..=items.len()).contains(needed));
+    let needed = needed.ok_or_else(|| {
+        PyValueError::new_err(format!("'num_returns' must be from 1 to {}, the number of refs.", items.len()))
+    })?;
+
+    let session = session::connect::current(py)?;
+    let mut ready = session.with(|owner| first_ready(owner, &spans, needed))?;
+    if ready.iter().map(Range::len).sum::<usize>() < needed {
+        let lost = until_ready(py, &session, &spans, needed, deadline, Slot::GiveUp)?;
+        if !lost.is_empty() {
+            return Err(lost_error(&items, &lost)?);
+        }
+        ready = session.with(|owner| first_ready(owner, &spans, needed))?;
+    }
+    split(items, &ready)
+}
+
+/// Returns when enough are ready or time is up, or else with those that are lost.
+pub fn until_ready(
+    py: Python<'_>,
+    session: &Session,
+    spans: &[Span],
+    needed: usize,
+    deadline: Time,
+    slot: Slot,
+) -> PyResult<Lost> {
+    let lost = session.block_on(py, deadline, |state, visit| match state.owner.wait(spans, needed) {
+        Waited::Enough => Look::Found(Vec::new()),
+        Waited::Lost(lost) => Look::Found(lost),
+        Waited::Pending(ticket) => visit.hold(&mut state.owner, ticket, slot),
+    })?;
+    Ok(lost.unwrap_or_default())
+}
+
+fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
+    PyTypeError::new_err(format!("wait() takes a list of ObjectRefs or generators, but found {}.", found.get_type()))
+}
+
+/// The ref that an item stands for: itself, or a generator's next.
+fn ref_of(item: Bound<'_, PyAny>) -> PyResult<Bound<'_, ObjectRef>> {
+    item.cast_into_exact().or_else(|other| {
+        let other = other.into_inner();
+        let method = other.getattr_opt(intern!(other.py(), "_ref_to_wait_on"))?.ok_or_else(|| not_refs(&other))?;
+        Ok(method.call0()?.cast_into_exact()?)
+    })
+}
+
+/// The objects listed, and the refs that stand in for items which are not refs.
+fn spans_of<'py>(items: &Bound<'py, PyList>) -> PyResult<(Vec<Span>, Vec<Bound<'py, ObjectRef>>)> {
+    let (mut spans, mut stand_ins) = (Vec::with_capacity(items.len().min(1 << 14)), Vec::new());
+    for item in items {
+        if let Ok(reference) = item.cast_exact::<ObjectRef>() {
+            Span::push(&mut spans, reference.get().id()?);
+        } else {
+            let reference = ref_of(item)?;
+            Span::push(&mut spans, reference.get().id()?);
+            stand_ins.push(reference);
+        }
+    }
+    Ok((spans, stand_ins))
+}
+
+fn overlap(spans: &[Span]) -> bool {
+    let apart = |before: &Span, after: &Span| (before.record, before.end) <= (after.record, after.start);
+    // Refs are mostly listed in the order that they were made.
+    if spans.is_sorted_by(apart) {
+        return false;
+    }
+    let mut sorted = spans.to_vec();
+    sorted.sort();
+    !sorted.is_sorted_by(apart)
+}
+
+/// The places in the list of the first `needed` objects that are ready, or of all that are.
+fn first_ready(owner: &Owner, spans: &[Span], mut needed: usize) -> Vec<Range<usize>> {
+    let mut ready: Vec<Range<usize>> = Vec::new();
+    let mut place = 0;
+    for span in spans {
+        let is_ready = match owner.status(span.record) {
+            Status::Pending => false,
+            Status::Saved => true,
+            Status::Failed(failure) => !failure.is_loss(),
+        };
+        if is_ready {
+            let taken = span.count().min(needed);
+            match ready.last_mut() {
+                Some(run) if run.end == place => run.end += taken,
+                _ => ready.push(place..place + taken),
+            }
+            needed -= taken;
+            if needed == 0 {
+                break;
+            }
+        }
+        place += span.count();
+    }
+    ready
+}
+
+fn split<'py>(items: Bound<'py, PyList>, ready: &[Range<usize>]) -> PyResult<Lists<'py>> {
+    if let [run] = ready {
+        let taken = items.get_slice(run.start, run.end);
+        items.del_slice(run.start, run.end)?;
+        return Ok((taken, items));
+    }
+    let (taken, rest) = (PyList::empty(items.py()), PyList::empty(items.py()));
+    let extend = |list: &Bound<'py, PyList>, run: Range<usize>| {
+        list.set_slice(usize::MAX, usize::MAX, &items.get_slice(run.start, run.end))
+    };
+    let mut place = 0;
+    for run in ready {
+        extend(&rest, place..run.start)?;
+        extend(&taken, run.clone())?;
+        place = run.end;
+    }
+    extend(&rest, place..items.len())?;
+    Ok((taken, rest))
+}
+
+fn lost_error(items: &Bound<'_, PyList>, lost: &Lost) -> PyResult<PyErr> {
+    let records: Set<RecordId> = lost.iter().map(|(span, _)| span.record).collect();
+    let mut refs = Vec::new();
+    for item in items {
+        let reference = ref_of(item)?;
+        if records.contains(&reference.get().id()?.record) {
+            refs.push(reference);
+        }
+    }
+    let (span, failure) = &lost[0];
+    Ok(hooks::error(items.py(), "lost_error", (refs, Failure::new(span.first(), failure))))
+}

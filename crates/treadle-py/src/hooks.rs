@@ -1,0 +1,46 @@
+//! The way back into Python, for what is better written there: `treadle._hooks`.
+
+use std::fmt::Display;
+
+use pyo3::call::PyCallArgs;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+pub fn call<'py>(py: Python<'py>, name: &str, arguments: impl PyCallArgs<'py>) -> PyResult<Bound<'py, PyAny>> {
+    static HOOKS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    let hooks = HOOKS.get_or_try_init(py, || py.import("treadle._hooks").map(Bound::unbind))?;
+    hooks.bind(py).call_method1(name, arguments)
+}
+
+/// The exception that a hook makes, or else the one that it raised.
+pub fn error<'py>(py: Python<'py>, name: &str, arguments: impl PyCallArgs<'py>) -> PyErr {
+    call(py, name, arguments).map_or_else(|raised| raised, PyErr::from_value)
+}
+
+/// What can go wrong in the extension itself. Python chooses the class for each.
+#[derive(Clone, Copy, Debug)]
+pub enum Problem {
+    Timeout,
+    Backpressure,
+    StaleRef,
+    Disconnected,
+    Corrupt,
+    Unreachable,
+    Refused,
+}
+
+impl Problem {
+    /// Runs Python, so the caller must hold no lock.
+    pub fn error(self, message: impl Display) -> PyErr {
+        let name = match self {
+            Self::Timeout => "timeout",
+            Self::Backpressure => "backpressure",
+            Self::StaleRef => "stale_ref",
+            Self::Disconnected => "disconnected",
+            Self::Corrupt => "corrupt",
+            Self::Unreachable => "unreachable",
+            Self::Refused => "refused",
+        };
+        Python::attach(|py| error(py, "problem_error", (name, message.to_string())))
+    }
+}

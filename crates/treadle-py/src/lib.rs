@@ -1,0 +1,43 @@
+//! The Python extension: a shell around [`treadle_core::owner::Owner`]. `python/treadle/_native.pyi` says what it
+//! offers; this crate says how.
+//!
+//! One rule keeps it free of deadlock: no thread wants the GIL, or runs any Python, while it holds one of our locks.
+//! So the lock around the owner is only ever given plain Rust data, and dropping a ref only queues its id.
+
+mod calls;
+mod clock;
+mod hooks;
+mod refs;
+mod session;
+mod values;
+mod worker;
+
+use std::sync::{Mutex, MutexGuard};
+
+use pyo3::prelude::*;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("an earlier panic left this state half changed")
+}
+
+#[pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::calls::{
+        actors::{find_actor, kill_actor},
+        cluster::{census, reports, roster},
+        failure::Failure,
+        feed::Feed,
+        get::get,
+        objects::{cancel, failure_of, is_ready, progress, put},
+        stream::Stream,
+        template::{Function, Template},
+        wait::wait,
+    };
+    #[pymodule_export]
+    use crate::refs::{ObjectRef, pickling::restore_ref};
+    #[pymodule_export]
+    use crate::session::connect::{connect_driver, connect_worker, disconnect, identity, is_connected, job_setup};
+    #[pymodule_export]
+    use crate::worker::{running::current_task, serve::serve, task::Task};
+}

@@ -1,0 +1,208 @@
+//! The socket to the node, and who is watching it. That is the background thread, except while a blocked Python thread
+//! has taken the lead: then what it waits for wakes it directly.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{self, EventfdFlags, PollFd, PollFlags};
+use treadle_core::frame::Frame;
+use treadle_net::{Receiver, Sender};
+
+use crate::clock::{self, Alarm};
+use crate::lock;
+
+const SOCKET: EventData = EventData::new_u64(0);
+const ALARM: EventData = EventData::new_u64(1);
+
+/// The socket in use, where a forked child can find it without a lock.
+static DESCRIPTOR: AtomicI32 = AtomicI32::new(-1);
+
+#[derive(Debug)]
+pub struct Link {
+    outbound: Mutex<Outbound>,
+    inbound: Mutex<Receiver>,
+    watch: Mutex<Watch>,
+    /// What the background thread sleeps on.
+    epoll: OwnedFd,
+    /// Wakes the leader.
+    doorbell: OwnedFd,
+}
+
+#[derive(Debug)]
+pub struct Outbound {
+    sender: Sender,
+    failed: bool,
+}
+
+#[derive(Debug)]
+struct Watch {
+    /// `None` while the link is broken.
+    socket: Option<Arc<UnixStream>>,
+    led: bool,
+    /// The socket would not take all that was queued.
+    stalled: bool,
+}
+
+impl Outbound {
+    /// A broken link drops frames, which the owner's channels send again. Says whether this one was kept.
+    pub fn queue(&mut self, frame: &Frame) -> bool {
+        if !self.failed {
+            self.sender.queue(frame);
+        }
+        !self.failed
+    }
+}
+
+impl Link {
+    pub fn new(sender: Sender, receiver: Receiver, alarm: &Alarm) -> io::Result<Self> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let socket = receiver.socket();
+        epoll::add(&epoll, alarm, ALARM, EventFlags::IN)?;
+        epoll::add(&epoll, &socket, SOCKET, EventFlags::IN)?;
+        let doorbell = event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        DESCRIPTOR.store(socket.as_raw_fd(), Ordering::SeqCst);
+        Ok(Self {
+            outbound: Mutex::new(Outbound { sender, failed: false }),
+            inbound: Mutex::new(receiver),
+            watch: Mutex::new(Watch { socket: Some(socket), led: false, stalled: false }),
+            epoll,
+            doorbell,
+        })
+    }
+
+    pub fn outbound(&self) -> MutexGuard<'_, Outbound> {
+        lock(&self.outbound)
+    }
+
+    pub fn inbound(&self) -> MutexGuard<'_, Receiver> {
+        lock(&self.inbound)
+    }
+
+    /// Writes what the socket will take now, and has the background thread write the rest.
+    pub fn write(&self, outbound: &mut Outbound) {
+        if outbound.failed || outbound.sender.queued_bytes() == 0 {
+            return;
+        }
+        let written = outbound.sender.flush();
+        if written.is_err() {
+            // Whoever reads next will find the link ended, and deal with it.
+            outbound.failed = true;
+            outbound.sender.close();
+        }
+        let mut watch = lock(&self.watch);
+        if watch.stalled != matches!(written, Ok(false)) {
+            watch.stalled = !watch.stalled;
+            self.rewatch(&watch);
+        }
+    }
+
+    fn rewatch(&self, watch: &Watch) {
+        let Some(socket) = &watch.socket else { return };
+        let mut interest = EventFlags::empty();
+        interest.set(EventFlags::IN, !watch.led);
+        interest.set(EventFlags::OUT, watch.stalled);
+        epoll::modify(&self.epoll, socket, SOCKET, interest).expect("the socket is being watched");
+    }
+
+    /// Stops watching the socket, and returns it unless that was already done.
+    fn unwatch(&self, watch: &mut Watch) -> Option<Arc<UnixStream>> {
+        let socket = watch.socket.take()?;
+        epoll::delete(&self.epoll, &socket).expect("the socket was being watched");
+        DESCRIPTOR.store(-1, Ordering::SeqCst);
+        self.ring_leader();
+        Some(socket)
+    }
+
+    /// Says whether this is news.
+    pub fn mark_broken(&self) -> bool {
+        self.unwatch(&mut lock(&self.watch)).is_some()
+    }
+
+    /// Switches to a new socket, and calls `switched` before any frame crosses it. Returns the old one, if it is open.
+    pub fn replace(&self, sender: Sender, receiver: Receiver, switched: impl FnOnce()) -> Option<Arc<UnixStream>> {
+        let (mut outbound, mut inbound) = (self.outbound(), self.inbound());
+        switched();
+        let mut watch = lock(&self.watch);
+        let (old, socket) = (self.unwatch(&mut watch), receiver.socket());
+        (*outbound, *inbound) = (Outbound { sender, failed: false }, receiver);
+        epoll::add(&self.epoll, &socket, SOCKET, EventFlags::empty()).expect("there is room to watch one socket");
+        DESCRIPTOR.store(socket.as_raw_fd(), Ordering::SeqCst);
+        (watch.socket, watch.stalled) = (Some(socket), false);
+        self.rewatch(&watch);
+        self.ring_leader();
+        old
+    }
+
+    /// Writes what is queued, unless the node stops taking it, and ends the link.
+    pub fn close(&self, deadline: Instant) {
+        let mut outbound = self.outbound();
+        let _the_node_will_see_the_link_end_anyway = outbound.sender.flush_by(deadline);
+        self.mark_broken();
+        outbound.failed = true;
+        outbound.sender.close();
+    }
+
+    /// For a forked child. A node knows that a process has died when its socket closes, so no child may keep it open.
+    pub fn close_inherited() {
+        let descriptor = DESCRIPTOR.swap(-1, Ordering::SeqCst);
+        if descriptor >= 0 {
+            // SAFETY: a child never uses its parent's session. Nor does it drop it, as that would take the background
+            // thread, which the fork left behind.
+            unsafe { rustix::io::close(descriptor) };
+        }
+    }
+
+    /// The background thread's sleep. Says whether there may be something to read.
+    pub fn wait_in_background(&self, events: &mut Vec<epoll::Event>) -> bool {
+        events.clear();
+        let _interrupted = epoll::wait(&self.epoll, spare_capacity(events), None);
+        events.iter().any(|&epoll::Event { data, flags }| data == SOCKET && flags != EventFlags::OUT)
+    }
+
+    /// `None` if another thread has the lead.
+    pub fn take_lead(&self) -> Option<Lead<'_>> {
+        let mut watch = lock(&self.watch);
+        (!watch.led).then(|| {
+            watch.led = true;
+            self.rewatch(&watch);
+            Lead(self)
+        })
+    }
+
+    pub fn ring_leader(&self) {
+        rustix::io::write(&self.doorbell, &1_u64.to_ne_bytes()).expect("the count is far from full");
+    }
+}
+
+/// While this exists, the background thread does not read.
+#[derive(Debug)]
+pub struct Lead<'l>(&'l Link);
+
+impl Lead<'_> {
+    /// Sleeps, and says whether there may be something to read. `None` if a signal came.
+    pub fn wait(&self, timeout: Duration) -> Option<bool> {
+        let socket = lock(&self.0.watch).socket.clone();
+        let doorbell = self.0.doorbell.as_fd();
+        let mut watched = [doorbell, socket.as_ref().map_or(doorbell, AsFd::as_fd)]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        event::poll(&mut watched, Some(&clock::timespec(timeout))).ok()?;
+        if !watched[0].revents().is_empty() {
+            let _already_quiet = rustix::io::read(doorbell, &mut [0; 8]);
+        }
+        Some(socket.is_some() && !watched[1].revents().is_empty())
+    }
+}
+
+impl Drop for Lead<'_> {
+    fn drop(&mut self) {
+        let mut watch = lock(&self.0.watch);
+        watch.led = false;
+        self.0.rewatch(&watch);
+    }
+}

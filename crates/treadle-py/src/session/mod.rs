@@ -1,0 +1,214 @@
+//! One owner and its link. Any thread may call the owner, poll it, write to the link or read from it; the background
+//! thread does whatever they leave undone. Waking a thread costs more than most calls do, so a thread that has work for
+//! the link does that work itself, unless more is sure to follow.
+//!
+//! Locks are taken in this order: the link's outbound half, its inbound half, the state, and then any other.
+
+mod background;
+pub mod connect;
+mod link;
+mod reattach;
+mod sleepers;
+pub mod waiting;
+
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use treadle_core::Map;
+use treadle_core::ids::RecordId;
+use treadle_core::owner::{Effect, Owner};
+use treadle_core::time::Time;
+
+use self::link::Link;
+use self::reattach::Reattachment;
+use self::sleepers::Sleepers;
+use self::waiting::Bell;
+use crate::hooks::Problem;
+use crate::refs::ledger::Ledger;
+use crate::worker::running::Cancellation;
+use crate::{clock, lock};
+
+/// Calls this close to the last packet are part of a burst, and share the next one.
+const BURST: Duration = Duration::from_micros(200);
+/// The longest that the end of a burst waits to be sent.
+const LINGER: Duration = Duration::from_millis(1);
+/// How many polls or reads a thread does in a row, before it leaves the rest to the background thread.
+const TURNS: usize = 4;
+
+/// The fingerprint of a cluster's key.
+pub type ClusterId = [u8; 8];
+
+#[derive(Debug)]
+pub struct Session {
+    pub ledger: Arc<Ledger>,
+    pub cluster: ClusterId,
+    pub is_worker: bool,
+    state: Mutex<State>,
+    link: Link,
+    last_sent: AtomicU64,
+    /// `None` for a worker, which never outlives its node.
+    reattachment: Option<Reattachment>,
+}
+
+#[derive(Debug)]
+pub struct State {
+    pub owner: Owner,
+    sleepers: Sleepers,
+    /// The tasks that this worker has taken and not ended.
+    pub running: Map<RecordId, Arc<Cancellation>>,
+    /// Those of them whose cancellation Python has not heard of.
+    pub newly_cancelled: Vec<RecordId>,
+    /// Whether this worker should exit.
+    pub dismissed: bool,
+}
+
+impl Session {
+    /// The caller must run no Python until it lets go.
+    pub fn state(&self) -> PyResult<MutexGuard<'_, State>> {
+        self.check_open()?;
+        Ok(lock(&self.state))
+    }
+
+    /// `call` must run no Python. Nothing is sent until a flush.
+    pub fn with<T>(&self, call: impl FnOnce(&mut Owner) -> T) -> PyResult<T> {
+        Ok(call(&mut self.state()?.owner))
+    }
+
+    fn check_open(&self) -> PyResult<()> {
+        if self.ledger.is_open() {
+            return Ok(());
+        }
+        Err(Problem::Disconnected.error("Treadle was shut down, or this process was forked. Call init() again."))
+    }
+
+    /// Tells the owner of every ref dropped so far.
+    pub fn take_in_drops(&self) -> PyResult<()> {
+        while self.with(|owner| self.ledger.settle(owner))? {}
+        Ok(())
+    }
+
+    /// Flushes within a millisecond, at no cost to the caller.
+    pub fn flush_later(&self) {
+        self.ledger.alarm.ring_by(clock::now() + LINGER);
+    }
+
+    /// Flushes now after a quiet moment, and later during a burst.
+    pub fn flush_soon(&self) {
+        let now = clock::now();
+        if now - Time(self.last_sent.load(Ordering::Relaxed)) < BURST {
+            self.ledger.alarm.ring_by(now + LINGER);
+        } else {
+            self.flush();
+        }
+    }
+
+    /// Polls the owner and carries out what it asks. Never blocks on the link.
+    pub fn flush(&self) {
+        let mut due = None;
+        for _ in 0..TURNS {
+            due = self.turn();
+            if due.is_none_or(|due| due > clock::now()) {
+                break;
+            }
+        }
+        if let Some(due) = due {
+            self.ledger.alarm.ring_by(due);
+        }
+    }
+
+    /// Polls once, and returns when to do so again.
+    fn turn(&self) -> Option<Time> {
+        // Holding this from the poll to the write keeps frames in order, and leaves the owner free during the write.
+        let mut outbound = self.link.outbound();
+        let mut effects = Vec::new();
+        let mut state = lock(&self.state);
+        let now = clock::now();
+        let more_drops = self.ledger.settle(&mut state.owner);
+        let due = state.owner.poll(now, &mut effects);
+        let woken: Vec<_> = effects.iter().filter_map(|effect| state.note(effect)).collect();
+        let woken: Vec<_> = woken.into_iter().flat_map(|bell| state.sleepers.take(bell)).collect();
+        drop(state);
+
+        woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
+        let mut sent = false;
+        for effect in effects {
+            match effect {
+                Effect::Send(frame) => sent |= outbound.queue(&frame),
+                Effect::Warn(warning) => warn(&warning),
+                Effect::Reattach(nodes) => self.reattachment.iter().for_each(|driver| driver.request(&nodes, self)),
+                Effect::Wake(_) | Effect::TaskArrived | Effect::Interrupt(_) | Effect::Exit => {}
+            }
+        }
+        self.link.write(&mut outbound);
+        if sent {
+            self.last_sent.store(clock::now().0, Ordering::Relaxed);
+        }
+        if more_drops { Some(now) } else { due }
+    }
+
+    /// Hands the owner what has arrived. Flush afterwards.
+    fn receive(&self) {
+        let mut inbound = self.link.inbound();
+        for _ in 0..TURNS {
+            let mut frames = Vec::new();
+            let more = inbound.receive(&mut frames);
+            if !frames.is_empty() {
+                let (mut state, now) = (lock(&self.state), clock::now());
+                frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
+            }
+            match more {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(error) => return self.lose_link(&error),
+            }
+        }
+    }
+
+    fn lose_link(&self, error: &treadle_net::Error) {
+        if !matches!(error, treadle_net::Error::Closed) {
+            warn(&format!("the link to this process's node broke: {error}"));
+        }
+        if self.is_worker && self.ledger.is_open() {
+            // SAFETY: this ends the process and runs nothing on the way, which is why it needs no GIL or other lock.
+            unsafe { libc::_exit(1) }
+        }
+        if self.link.mark_broken() {
+            lock(&self.state).owner.link_broke();
+        }
+    }
+}
+
+impl State {
+    fn new(owner: Owner) -> Self {
+        Self {
+            owner,
+            sleepers: Sleepers::default(),
+            running: Map::default(),
+            newly_cancelled: vec![],
+            dismissed: false,
+        }
+    }
+
+    /// Records an effect that is meant for this process's threads, and says who should hear of it.
+    fn note(&mut self, effect: &Effect) -> Option<Bell> {
+        match effect {
+            Effect::Wake(ticket) => return Some(Bell::Ticket(*ticket)),
+            Effect::TaskArrived => {}
+            Effect::Exit => self.dismissed = true,
+            Effect::Interrupt(task) => {
+                self.running.get(task)?.ask();
+                self.newly_cancelled.push(*task);
+            }
+            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) => return None,
+        }
+        Some(Bell::Work)
+    }
+}
+
+/// Straight to standard error, since Python's logging would need the GIL.
+fn warn(warning: &str) {
+    let _nobody_to_tell = io::stderr().write_all(format!("treadle: warning: {warning}\n").as_bytes());
+}

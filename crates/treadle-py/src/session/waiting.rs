@@ -1,0 +1,176 @@
+//! Blocking. Every call that waits is a look at the state, repeated whenever a bell rings. A thread signs up for the
+//! bell under the same lock as its look, so it cannot miss it.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use treadle_core::ids::Ticket;
+use treadle_core::owner::{Answer, Owner, Step};
+use treadle_core::time::Time;
+
+use super::sleepers::Sleeper;
+use super::{Session, State};
+use crate::clock::{self, NEVER};
+use crate::lock;
+use crate::worker::running;
+
+/// How long the main thread can miss a signal that the kernel gave to another thread.
+const SIGNAL_SLICE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Bell {
+    Ticket(Ticket),
+    /// Something for a worker's main loop.
+    Work,
+}
+
+#[derive(Debug)]
+pub enum Look<T> {
+    Found(T),
+    Again(Bell),
+}
+
+/// What a function task does with its slot while it waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slot {
+    Keep,
+    /// It waits for other tasks, which may need the slot.
+    GiveUp,
+}
+
+/// What one blocking call has left with the owner. However the call ends, this takes it back.
+#[derive(Debug)]
+pub struct Visit<'s> {
+    session: &'s Session,
+    deadline: Time,
+    ticket: Option<Ticket>,
+    gave_up_slot: bool,
+}
+
+impl Visit<'_> {
+    /// Waits for this ticket, in place of any earlier one.
+    pub fn hold<T>(&mut self, owner: &mut Owner, ticket: Ticket, slot: Slot) -> Look<T> {
+        if let Some(earlier) = self.ticket.replace(ticket) {
+            owner.forget(earlier);
+        }
+        if slot == Slot::GiveUp {
+            self.give_up_slot(owner);
+        }
+        Look::Again(Bell::Ticket(ticket))
+    }
+
+    pub fn give_up_slot(&mut self, owner: &mut Owner) {
+        if !self.gave_up_slot && running::holds_slot() && clock::now() < self.deadline {
+            self.gave_up_slot = true;
+            owner.set_blocked(true);
+        }
+    }
+}
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        if (self.ticket.is_none() && !self.gave_up_slot) || !self.session.ledger.is_open() {
+            return;
+        }
+        let mut state = lock(&self.session.state);
+        if let Some(ticket) = self.ticket {
+            state.owner.forget(ticket);
+        }
+        if self.gave_up_slot {
+            state.owner.set_blocked(false);
+        }
+        drop(state);
+        self.session.flush_later();
+    }
+}
+
+impl Session {
+    /// Looks until `look` finds something, or once more after time has run out. `look` must run no Python.
+    pub fn block_on<T>(
+        &self,
+        py: Python<'_>,
+        deadline: Time,
+        mut look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
+    ) -> PyResult<Option<T>> {
+        let mut visit = Visit { session: self, deadline, ticket: None, gave_up_slot: false };
+        let mut expired = false;
+        loop {
+            let mut state = self.state()?;
+            let bell = match look(&mut state, &mut visit) {
+                Look::Found(found) => return Ok(Some(found)),
+                Look::Again(_) if expired => return Ok(None),
+                Look::Again(bell) => bell,
+            };
+            let sleeper = state.sleepers.add_this_thread(bell);
+            drop(state);
+            let slept = self.sleep(py, &sleeper, bell, deadline);
+            if !sleeper.is_woken() {
+                self.state()?.sleepers.remove(bell, &sleeper);
+            }
+            slept?;
+            expired = deadline != NEVER && clock::now() >= deadline;
+        }
+    }
+
+    /// Asks the owner something that it may not know yet.
+    pub fn ask(&self, py: Python<'_>, question: impl FnOnce(&mut Owner) -> Step) -> PyResult<Answer> {
+        Ok(self.ask_idly(py, NEVER, question, |_| false)?.expect("there was no deadline"))
+    }
+
+    /// Gives up the slot if `idle` says that the answer waits for other tasks. `None` if time ran out.
+    pub fn ask_idly(
+        &self,
+        py: Python<'_>,
+        deadline: Time,
+        question: impl FnOnce(&mut Owner) -> Step,
+        idle: impl Fn(&Owner) -> bool,
+    ) -> PyResult<Option<Answer>> {
+        let mut question = Some(question);
+        self.block_on(py, deadline, |State { owner, .. }, visit| match visit.ticket {
+            Some(ticket) => owner.take_answer(ticket).map_or(Look::Again(Bell::Ticket(ticket)), Look::Found),
+            None => match question.take().expect("the first look leaves a ticket")(owner) {
+                Step::Done(answer) => Look::Found(answer),
+                Step::Pending(ticket) => {
+                    let slot = if running::holds_slot() && idle(owner) { Slot::GiveUp } else { Slot::Keep };
+                    visit.hold(owner, ticket, slot)
+                }
+            },
+        })
+    }
+
+    /// Until woken or out of time, or a signal's handler raises.
+    fn sleep(&self, py: Python<'_>, sleeper: &Arc<Sleeper>, bell: Bell, deadline: Time) -> PyResult<()> {
+        // Only the main thread runs signal handlers, and an idle worker should not wake just to look for some.
+        let sliced = bell != Bell::Work && running::on_main_thread();
+        loop {
+            let until = if sliced { deadline.min(clock::now() + SIGNAL_SLICE) } else { deadline };
+            py.detach(|| self.doze(sleeper, until));
+            py.check_signals()?;
+            self.check_open()?;
+            if sleeper.is_woken() || clock::now() >= deadline {
+                return Ok(());
+            }
+        }
+    }
+
+    /// May return early.
+    fn doze(&self, sleeper: &Sleeper, until: Time) {
+        // Before the flush, so that even the quickest reply does not wake the background thread.
+        let lead = self.link.take_lead();
+        sleeper.set_leading(lead.is_some());
+        self.flush();
+        while !sleeper.is_woken() && clock::now() < until {
+            let Some(lead) = &lead else {
+                thread::park_timeout(until - clock::now());
+                continue;
+            };
+            let Some(readable) = lead.wait(until - clock::now()) else { return };
+            if readable {
+                self.receive();
+                self.flush();
+            }
+        }
+    }
+}

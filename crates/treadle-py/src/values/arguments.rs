@@ -1,0 +1,122 @@
+//! A call's arguments, as a row of pieces. A ref that is a whole argument leaves only a gap, and neighbouring gaps
+//! are one piece, so a call with 2,000 refs has 32 bytes of arguments.
+
+use std::{iter, mem};
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyString, PyTuple};
+use smallvec::SmallVec;
+use treadle_core::ids::{ObjectId, Span};
+use treadle_core::piece::{self, Header};
+
+use super::decode::{Checked, malformed};
+use super::encode::{Encoded, Part};
+use super::{Tag, pack};
+use crate::calls::objects;
+use crate::refs::ObjectRef;
+use crate::session::Session;
+
+/// A larger argument is put, and passed as an input, so that it does not sit in queues and cross again at each retry.
+const INLINE_BYTES: usize = 100 << 10;
+
+#[derive(Debug, Default)]
+pub struct Arguments {
+    row: SmallVec<[Encoded; 2]>,
+    /// How many of the last inputs have no gap in `row` yet.
+    gap: u64,
+    pub inputs: Vec<ObjectId>,
+    /// The large arguments, which must live until the task is submitted.
+    puts: Vec<ObjectRef>,
+}
+
+impl Arguments {
+    pub fn encode(session: &Session, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
+        let mut arguments = Self::default();
+        for value in args.iter_borrowed() {
+            arguments.add(session, &value)?;
+        }
+        for (name, value) in kwargs.into_iter().flatten() {
+            arguments.append(Encoded::simple(Tag::Keyword, Part::Str(name.extract()?)));
+            arguments.add(session, &value)?;
+        }
+        arguments.close_gap();
+        Ok(arguments)
+    }
+
+    fn add(&mut self, session: &Session, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        if let Ok(reference) = value.cast_exact::<ObjectRef>() {
+            return self.add_input(reference.get());
+        }
+        let encoded = Encoded::with_hints(value, session)?;
+        if encoded.body_bytes() <= INLINE_BYTES {
+            self.append(encoded);
+        } else {
+            let reference = objects::put_encoded(value.py(), session, encoded, true)?;
+            self.add_input(&reference)?;
+            self.puts.push(reference);
+        }
+        Ok(())
+    }
+
+    fn add_input(&mut self, reference: &ObjectRef) -> PyResult<()> {
+        self.inputs.push(reference.id()?);
+        self.gap += 1;
+        Ok(())
+    }
+
+    fn append(&mut self, encoded: Encoded) {
+        self.close_gap();
+        self.row.push(encoded);
+    }
+
+    fn close_gap(&mut self) {
+        if self.gap > 0 {
+            self.row.push(Encoded::simple(Tag::Inputs, Part::Word(mem::take(&mut self.gap).to_le_bytes())));
+        }
+    }
+
+    pub fn to_bytes(&self, py: Python<'_>) -> PyResult<Bytes> {
+        pack::pieces(py, &self.row)
+    }
+
+    pub fn nested(&self) -> impl Iterator<Item = Span> {
+        self.row.iter().flat_map(|encoded| &encoded.nested.spans).copied()
+    }
+}
+
+/// The pieces of a row, if each is as it was written.
+pub fn check(py: Python<'_>, mut row: Bytes) -> Option<SmallVec<[Checked; 2]>> {
+    let mut pieces = SmallVec::new();
+    while !row.is_empty() {
+        let length = piece::padded_len(Header::split(&row)?.0.body_bytes).min(row.len());
+        pieces.push(Checked::new(py, row.split_to(length))?);
+    }
+    Some(pieces)
+}
+
+pub type Call<'py> = (Bound<'py, PyTuple>, Option<Bound<'py, PyDict>>);
+
+pub fn decode<'py>(py: Python<'py>, session: &Session, row: &[Checked], inputs: &[Checked]) -> PyResult<Call<'py>> {
+    let mut args = Vec::with_capacity(row.len() + inputs.len());
+    let mut names = Vec::new();
+    let mut inputs = inputs.iter();
+    for piece in row {
+        match piece.tag {
+            Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
+            Tag::Inputs => {
+                for _ in 0..u64::from_le_bytes(piece.word()?) {
+                    args.push(inputs.next().ok_or_else(|| malformed("an input is missing"))?.decode(py, session)?);
+                }
+            }
+            _ => args.push(piece.decode(py, session)?),
+        }
+    }
+    // Keyword arguments come last, so the names belong to the last values.
+    let kwargs = (!names.is_empty()).then(|| PyDict::new(py));
+    if let Some(kwargs) = &kwargs {
+        let values = args.split_off(args.len() - names.len());
+        iter::zip(names, values).try_for_each(|(name, value)| kwargs.set_item(name, value))?;
+    }
+    Ok((PyTuple::new(py, args)?, kwargs))
+}

@@ -1,0 +1,123 @@
+//! Pieces to values. Only a piece that has passed its checksum can be decoded.
+
+use std::fmt::Display;
+use std::num::NonZero;
+use std::thread;
+
+use bytes::{Buf, Bytes};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
+use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header};
+use treadle_core::wire;
+
+use super::view::View;
+use super::{DETACH_FROM_BYTES, Envelope, Tag};
+use crate::hooks::Problem;
+use crate::refs::ObjectRef;
+use crate::session::Session;
+
+/// More would only wait for memory.
+const MOST_SUMMING_THREADS: usize = 8;
+
+/// A piece that is as it was written.
+#[derive(Debug)]
+pub struct Checked {
+    pub(super) tag: Tag,
+    pub(super) body: Bytes,
+}
+
+impl Checked {
+    pub fn new(py: Python<'_>, piece: Bytes) -> Option<Self> {
+        if piece.len() < DETACH_FROM_BYTES { Self::check(piece) } else { py.detach(|| Self::check(piece)) }
+    }
+
+    pub fn all(py: Python<'_>, pieces: Vec<Bytes>) -> Option<Vec<Self>> {
+        let large = pieces.iter().map(Bytes::len).sum::<usize>() >= DETACH_FROM_BYTES;
+        let check = || pieces.into_iter().map(Self::check).collect();
+        if large { py.detach(check) } else { check() }
+    }
+
+    fn check(mut piece: Bytes) -> Option<Self> {
+        let (header, body) = Header::split(&piece)?;
+        let tag = Tag::from_repr(header.tag).filter(|_| header_of(header.tag, body) == header)?;
+        piece.advance(HEADER_BYTES);
+        piece.truncate(header.body_bytes);
+        Some(Self { tag, body: piece })
+    }
+
+    pub fn decode<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+        Ok(match self.tag {
+            Tag::None => py.None().into_bound(py),
+            Tag::False | Tag::True => PyBool::new(py, self.tag == Tag::True).to_owned().into_any(),
+            Tag::Int => PyInt::new(py, i64::from_le_bytes(self.word()?)).into_any(),
+            Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
+            Tag::Bytes => PyBytes::new(py, &self.body).into_any(),
+            Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
+            Tag::Refs => {
+                let (Envelope { refs, hints, .. }, _) = self.envelope()?;
+                session.with(|owner| owner.acquire(&refs, hints))?;
+                session.flush_later();
+                ObjectRef::adopt_all(py, session, &refs)?.into_any()
+            }
+            Tag::Pickle => loads(py)?.call1((View::new(self.body.clone()),))?,
+            Tag::Parcel => self.unpack_parcel(py, session)?,
+            Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
+        })
+    }
+
+    fn unpack_parcel<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+        let (Envelope { refs, hints, lengths }, mut end) = self.envelope()?;
+        let mut parts = lengths.into_iter().map(|length| {
+            let start = end.next_multiple_of(ALIGNMENT);
+            end = start + length;
+            View::new(self.body.slice(start..end)).into_memoryview(py)
+        });
+        let pickle = parts.next().ok_or_else(|| malformed("it has no pickle"))??;
+        let options = PyDict::new(py);
+        options.set_item(intern!(py, "buffers"), parts.collect::<PyResult<Vec<_>>>()?)?;
+        // Each ref counts itself as it is unpickled. These counts only keep the hints until then.
+        if !refs.is_empty() {
+            session.with(|owner| owner.acquire(&refs, hints))?;
+        }
+        let value = loads(py).and_then(|loads| loads.call((pickle,), Some(&options)));
+        refs.into_iter().for_each(|span| session.ledger.release(span));
+        value
+    }
+
+    /// The first eight bytes.
+    pub(super) fn word(&self) -> PyResult<[u8; 8]> {
+        self.body.first_chunk().copied().ok_or_else(|| malformed("it is too short"))
+    }
+
+    /// The envelope, and where it ends.
+    fn envelope(&self) -> PyResult<(Envelope, usize)> {
+        let end = 8 + u64::from_le_bytes(self.word()?) as usize;
+        Ok((wire::from_bytes(&self.body[8..end]).map_err(malformed)?, end))
+    }
+}
+
+/// [`Header::of`], on several threads if the body is long.
+fn header_of(tag: u8, body: &[u8]) -> Header {
+    let blocks = body.len().div_ceil(BLOCK_BYTES);
+    if blocks <= 2 {
+        return Header::of(tag, body);
+    }
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_SUMMING_THREADS);
+    thread::scope(|scope| {
+        let sum = |run: &[u8]| run.chunks(BLOCK_BYTES).map(piece::block_sum).collect::<Vec<_>>();
+        let runs = body.chunks(blocks.div_ceil(threads) * BLOCK_BYTES);
+        let runs: Vec<_> = runs.map(|run| scope.spawn(move || sum(run))).collect();
+        Header::from_block_sums(tag, body.len(), runs.into_iter().flat_map(|run| run.join().expect("sums cannot fail")))
+    })
+}
+
+fn loads(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    LOADS.import(py, "pickle", "loads")
+}
+
+pub(super) fn malformed(why: impl Display) -> PyErr {
+    Problem::Corrupt.error(format_args!("A value cannot be decoded: {why}. Run the same Treadle on every machine."))
+}

@@ -1,0 +1,192 @@
+//! Takes a value apart into slices of memory. Nothing large is copied until [`super::pack`] writes it.
+
+use std::slice;
+
+use pyo3::buffer::PyBuffer;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use smallvec::{SmallVec, smallvec};
+use treadle_core::ids::Span;
+use treadle_core::owner::Hints;
+use treadle_core::piece::ALIGNMENT;
+use treadle_core::wire;
+
+use super::{Envelope, Tag};
+use crate::hooks;
+use crate::refs::{ObjectRef, pickling};
+use crate::session::Session;
+
+const PICKLE_PROTOCOL: u8 = 5;
+/// Past these, cloudpickle's cost of starting no longer shows, so it is not worth looking further.
+const PLAIN_ITEMS: usize = 256;
+const PLAIN_DEPTH: usize = 8;
+
+#[derive(Debug)]
+pub(super) enum Part {
+    Word([u8; 8]),
+    Owned(Vec<u8>),
+    Bytes(PyBackedBytes),
+    Str(PyBackedStr),
+    Buffer(PyBuffer<u8>),
+}
+
+impl Part {
+    fn as_slice(&self) -> &[u8] {
+        match self {
+            Self::Word(word) => word,
+            Self::Owned(bytes) => bytes,
+            Self::Bytes(bytes) => bytes,
+            Self::Str(text) => text.as_bytes(),
+            Self::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
+            // SAFETY: `PickleBuffer.raw` gives contiguous memory, which stays in place while we hold the export. We
+            // only copy it and then sum the copy, so a thread that writes to it meanwhile spoils only its own value.
+            Self::Buffer(buffer) => unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) },
+        }
+    }
+}
+
+/// A value, ready to be written as a piece. It keeps the refs inside the value alive.
+#[derive(Debug)]
+pub struct Encoded {
+    pub(super) tag: Tag,
+    parts: SmallVec<[Part; 1]>,
+    pub nested: Nested,
+}
+
+#[derive(Debug, Default)]
+pub struct Nested {
+    pub spans: Vec<Span>,
+    pub refs: Vec<Py<ObjectRef>>,
+}
+
+impl Nested {
+    fn of(refs: Vec<Py<ObjectRef>>) -> PyResult<Self> {
+        let mut spans = Vec::new();
+        for reference in &refs {
+            Span::push(&mut spans, reference.get().id()?);
+        }
+        Ok(Self { spans, refs })
+    }
+}
+
+impl Encoded {
+    /// For a result or a function. The same value gives the same bytes, so a rerun gives the same digest.
+    pub fn repeatable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Self::new(value, None)
+    }
+
+    /// For an argument or a put. What is known of the refs inside goes along, so that the reader need not ask.
+    pub fn with_hints(value: &Bound<'_, PyAny>, session: &Session) -> PyResult<Self> {
+        Self::new(value, Some(session))
+    }
+
+    fn new(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
+        if let Some(scalar) = Self::scalar(value) {
+            return Ok(scalar);
+        }
+        if let Some(refs) = list_of_refs(value) {
+            return Self::enveloped(Tag::Refs, Vec::new(), refs, hints_from);
+        }
+        if is_plain(value, PLAIN_DEPTH, &mut { PLAIN_ITEMS }) {
+            static DUMPS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+            let pickle = DUMPS.import(value.py(), "pickle", "dumps")?.call1((value, PICKLE_PROTOCOL))?;
+            return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
+        }
+        let (parts, refs) = pickling::collecting(|| cloudpickle(value));
+        match parts? {
+            mut parts if parts.len() == 1 && refs.is_empty() => Ok(Self::simple(Tag::Pickle, parts.remove(0))),
+            parts => Self::enveloped(Tag::Parcel, parts, refs, hints_from),
+        }
+    }
+
+    pub(super) fn simple(tag: Tag, body: Part) -> Self {
+        Self { tag, parts: smallvec![body], nested: Nested::default() }
+    }
+
+    /// Only exact types: a subclass must come back as itself.
+    fn scalar(value: &Bound<'_, PyAny>) -> Option<Self> {
+        let (tag, body) = if let Ok(bytes) = value.cast_exact::<PyBytes>() {
+            (Tag::Bytes, Part::Bytes(bytes.clone().into()))
+        } else if value.is_exact_instance_of::<PyInt>() {
+            (Tag::Int, Part::Word(value.extract::<i64>().ok()?.to_le_bytes()))
+        } else if value.is_none() {
+            (Tag::None, Part::Owned(Vec::new()))
+        } else if let Ok(text) = value.cast_exact::<PyString>() {
+            (Tag::Str, Part::Str(text.clone().try_into().ok()?))
+        } else if let Ok(number) = value.cast_exact::<PyFloat>() {
+            (Tag::Float, Part::Word(number.value().to_le_bytes()))
+        } else {
+            let truth = value.cast_exact::<PyBool>().ok()?.is_true();
+            (if truth { Tag::True } else { Tag::False }, Part::Owned(Vec::new()))
+        };
+        Some(Self::simple(tag, body))
+    }
+
+    fn enveloped(tag: Tag, parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
+        let nested = Nested::of(refs)?;
+        let hints = match hints_from {
+            Some(session) if !nested.spans.is_empty() => session.with(|owner| owner.hints(&nested.spans))?,
+            _ => Hints::default(),
+        };
+        let lengths = parts.iter().map(|part| part.as_slice().len()).collect();
+        let envelope = wire::to_bytes(&Envelope { refs: nested.spans.clone(), hints, lengths });
+        let head = Part::Owned([&(envelope.len() as u64).to_le_bytes()[..], &envelope].concat());
+        Ok(Self { tag, parts: [head].into_iter().chain(parts).collect(), nested })
+    }
+
+    /// Each part, and where in the body it starts.
+    pub(super) fn layout(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.parts.iter().map(Part::as_slice).scan(0_usize, |end, part| {
+            let start = end.next_multiple_of(ALIGNMENT);
+            *end = start + part.len();
+            Some((start, part))
+        })
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.layout().last().map_or(0, |(start, part)| start + part.len())
+    }
+}
+
+fn list_of_refs(value: &Bound<'_, PyAny>) -> Option<Vec<Py<ObjectRef>>> {
+    let list = value.cast_exact::<PyList>().ok().filter(|list| !list.is_empty())?;
+    list.iter().map(|item| item.cast_into_exact::<ObjectRef>().ok().map(Bound::unbind)).collect()
+}
+
+/// Whether the value is made only of builtin containers and scalars, which the C pickler can take directly.
+fn is_plain(value: &Bound<'_, PyAny>, depth: usize, items_left: &mut usize) -> bool {
+    if depth == 0 || *items_left == 0 {
+        return false;
+    }
+    *items_left -= 1;
+    let mut plain = |item: Bound<'_, PyAny>| is_plain(&item, depth - 1, items_left);
+    if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+        tuple.iter().all(plain)
+    } else if let Ok(list) = value.cast_exact::<PyList>() {
+        list.iter().all(plain)
+    } else if let Ok(dict) = value.cast_exact::<PyDict>() {
+        dict.iter().all(|(key, item)| plain(key) && plain(item))
+    } else {
+        value.is_exact_instance_of::<PyInt>()
+            || value.is_exact_instance_of::<PyString>()
+            || value.is_exact_instance_of::<PyFloat>()
+            || value.is_exact_instance_of::<PyBytes>()
+            || value.is_exact_instance_of::<PyBool>()
+            || value.is_none()
+    }
+}
+
+/// The pickle, and then its out-of-band buffers.
+fn cloudpickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
+    let py = value.py();
+    let buffers = PyList::empty(py);
+    let pickle = hooks::call(py, "dumps", (value, buffers.getattr(intern!(py, "append"))?))?;
+    let mut parts = vec![Part::Bytes(pickle.extract()?)];
+    for buffer in buffers {
+        parts.push(Part::Buffer(PyBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));
+    }
+    Ok(parts)
+}

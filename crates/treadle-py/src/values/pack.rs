@@ -1,0 +1,79 @@
+//! Writes encoded values as pieces, straight into the one buffer that will carry them.
+
+use std::{io, mem};
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header};
+use treadle_core::segment::Segment;
+use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_net::memory::Buffer;
+
+use super::DETACH_FROM_BYTES;
+use super::encode::Encoded;
+
+/// The values' pieces, back to back.
+pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
+    match values.iter().map(piece_bytes).sum() {
+        0 => Ok(Bytes::new()),
+        total @ ..DETACH_FROM_BYTES => Ok(write_all(values, total)?),
+        total => Ok(py.detach(|| write_all(values, total))?),
+    }
+}
+
+pub fn segment(py: Python<'_>, values: &[Encoded]) -> PyResult<Segment> {
+    let ends = values.iter().scan(0, |end, value| {
+        *end += piece_bytes(value) as u64;
+        Some(*end)
+    });
+    Ok(Segment::new(ends, pieces(py, values)?))
+}
+
+fn piece_bytes(value: &Encoded) -> usize {
+    piece::padded_len(value.body_bytes())
+}
+
+fn write_all(values: &[Encoded], total: usize) -> io::Result<Bytes> {
+    let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
+    let mut buffer = if shared { Buffer::shared(total)? } else { Buffer::private(total)? };
+    buffer.prepare(0..total);
+    let mut rest = &mut buffer[..];
+    for value in values {
+        let piece;
+        (piece, rest) = mem::take(&mut rest).split_at_mut(piece_bytes(value));
+        write(value, piece);
+    }
+    Ok(buffer.freeze())
+}
+
+/// Sums each block right after copying it, while it is in the cache.
+fn write(value: &Encoded, piece: &mut [u8]) {
+    let (header, rest) = piece.split_at_mut(HEADER_BYTES);
+    let (body, padding) = rest.split_at_mut(value.body_bytes());
+    padding.fill(0);
+    let written = if body.len() <= BLOCK_BYTES {
+        copy_block(value, 0, body);
+        Header::of(value.tag as u8, body)
+    } else {
+        let sums = Buffer::fill_blocks(body, BLOCK_BYTES, |offset, block| {
+            copy_block(value, offset, block);
+            piece::block_sum(block)
+        });
+        Header::from_block_sums(value.tag as u8, body.len(), sums)
+    };
+    header.copy_from_slice(&written.to_bytes());
+}
+
+/// Fills `block` with the body from `offset` on. The gaps between parts are zeroed, since the buffer may be reused.
+fn copy_block(value: &Encoded, offset: usize, block: &mut [u8]) {
+    let mut filled = 0;
+    for (start, part) in value.layout() {
+        let (from, to) = (start.max(offset), (start + part.len()).min(offset + block.len()));
+        if from < to {
+            block[filled..from - offset].fill(0);
+            block[from - offset..to - offset].copy_from_slice(&part[from - start..to - start]);
+            filled = to - offset;
+        }
+    }
+    block[filled..].fill(0);
+}

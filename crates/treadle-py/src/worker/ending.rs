@@ -1,0 +1,103 @@
+//! What a task gives back: its values or its exception, encoded and handed to the owner.
+
+use std::mem;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use pyo3::exceptions::asyncio::CancelledError;
+use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
+use pyo3::prelude::*;
+use smallvec::{SmallVec, smallvec};
+use treadle_core::owner::{Ending, Output};
+use treadle_core::task::{Kind, Returns, Template};
+
+use super::task::Task;
+use crate::values::encode::Encoded;
+use crate::values::pack;
+use crate::{clock, hooks, lock};
+
+type Values = SmallVec<[Encoded; 1]>;
+
+pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
+    let mut values = [Encoded::repeatable(value)?];
+    let output = output(value.py(), &mut values)?;
+    task.session.with(|owner| owner.yield_item(task.record, output))?;
+    task.session.flush_soon();
+    Ok(())
+}
+
+pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
+    let encoded = encode_returns(&task.get().template, value);
+    match encoded.and_then(|mut values| Ok((output(task.py(), &mut values)?, values))) {
+        Ok((output, _holding_the_nested_refs)) => end(task.get(), Ending::Returned(output)),
+        Err(error) => raised(task, error),
+    }
+}
+
+pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
+    let py = task.py();
+    let interrupted = || error.is_instance_of::<PyKeyboardInterrupt>(py) || error.is_instance_of::<CancelledError>(py);
+    let ending = if task.get().cancellation.is_asked() && interrupted() {
+        Ending::Cancelled
+    } else {
+        match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<(Vec<u8>, bool)>>()? {
+            Some((error, retryable)) => Ending::Raised { error: error.into(), retryable },
+            None => Ending::ActorExited,
+        }
+    };
+    end(task.get(), ending)
+}
+
+/// Only the first ending counts.
+pub fn end(task: &Task, ending: Ending) -> PyResult<()> {
+    if task.ended.swap(true, Ordering::Relaxed) {
+        return Ok(());
+    }
+    let took = lock(&task.started).map_or(Duration::ZERO, |started| clock::now() - started);
+    task.session.take_in_drops()?;
+    let more_is_coming = {
+        let mut state = task.session.state()?;
+        state.running.remove(&task.record);
+        state.owner.finish(task.record, ending, took);
+        state.owner.next_task_is_brief()
+    };
+    if more_is_coming {
+        task.session.flush_soon();
+    } else {
+        task.session.flush();
+    }
+    Ok(())
+}
+
+fn encode_returns(template: &Template, value: Bound<'_, PyAny>) -> PyResult<Values> {
+    let py = value.py();
+    match (template.kind, template.returns) {
+        (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::repeatable(py.None().bind(py))?]),
+        (_, Returns::Fixed(1)) => Ok(smallvec![Encoded::repeatable(&value)?]),
+        (_, Returns::Fixed(count)) => split_returns(template, &value, count as usize),
+    }
+}
+
+fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) -> PyResult<Values> {
+    let wrong = |found: String| {
+        PyValueError::new_err(format!("{} has num_returns={count}, but it returned {found}.", template.name))
+    };
+    let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
+    let mut values = Values::with_capacity(count);
+    for item in items.by_ref().take(count) {
+        values.push(Encoded::repeatable(&item?)?);
+    }
+    if values.len() < count {
+        return Err(wrong(format!("{} values", values.len())));
+    }
+    match items.next().transpose()? {
+        Some(_) => Err(wrong(value.len().map_or("more values".to_owned(), |found| format!("{found} values")))),
+        None => Ok(values),
+    }
+}
+
+fn output(py: Python<'_>, values: &mut [Encoded]) -> PyResult<Output> {
+    let segment = pack::segment(py, values)?;
+    let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
+    Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
+}

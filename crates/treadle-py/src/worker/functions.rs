@@ -1,0 +1,42 @@
+//! The functions that this worker has unpickled. Each is loaded once, so its globals last from call to call.
+
+use std::sync::{Arc, LazyLock, Mutex, Weak};
+
+use pyo3::prelude::*;
+use treadle_core::Map;
+use treadle_core::ids::FunctionId;
+use treadle_core::task::Function;
+
+use crate::hooks::Problem;
+use crate::lock;
+use crate::session::Session;
+use crate::values::decode::Checked;
+
+/// From this many, loading another drops those that the owner no longer has.
+const KEEP_ANYWAY: usize = 64;
+
+#[derive(Debug)]
+struct Loaded {
+    source: Weak<Function>,
+    object: Py<PyAny>,
+}
+
+static LOADED: LazyLock<Mutex<Map<FunctionId, Loaded>>> = LazyLock::new(Mutex::default);
+
+pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyResult<Py<PyAny>> {
+    if let Some(loaded) = lock(&LOADED).get(&function.id) {
+        return Ok(loaded.object.clone_ref(py));
+    }
+    let code = Checked::new(py, function.code.0.clone());
+    let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
+    let object = code.decode(py, session)?.unbind();
+
+    let mut loaded = lock(&LOADED);
+    let crowded = loaded.len() >= KEEP_ANYWAY;
+    let unused: Vec<_> = loaded.extract_if(|_, entry| crowded && entry.source.strong_count() == 0).collect();
+    let replaced =
+        loaded.insert(function.id, Loaded { source: Arc::downgrade(function), object: object.clone_ref(py) });
+    // Dropping a function can run any Python, so the lock goes first.
+    drop((loaded, unused, replaced));
+    Ok(object)
+}
