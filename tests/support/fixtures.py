@@ -4,17 +4,18 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-import treadle
 from treadle.cluster_utils import Cluster
 
+import treadle
 from support import MIB, ON_RAY, leaks
+from support.signals import Gate, Log
 
 _shared_cluster_is_up = False
 
 
 @pytest.fixture(autouse=True)
 def _no_leaks() -> Iterator[None]:
-    """Checks after each test, or after the module while its tests share a cluster. Ray keeps its logs, so not on Ray."""
+    """Checks after each test, or after the module while its tests share a cluster. Not on Ray, which keeps logs."""
     yield
     treadle.shutdown()
     if not ON_RAY and not _shared_cluster_is_up:
@@ -60,3 +61,13 @@ def cluster() -> Iterator[Cluster]:
     yield cluster
     treadle.shutdown()
     cluster.shutdown()
+
+
+@pytest.fixture
+def gate(tmp_path: Path) -> Gate:
+    return Gate(tmp_path / "gate")
+
+
+@pytest.fixture
+def log(tmp_path: Path) -> Log:
+    return Log(tmp_path / "log")

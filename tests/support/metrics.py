@@ -1,0 +1,35 @@
+"""What the nodes say of themselves at their metrics addresses."""
+
+import urllib.request
+from collections.abc import Iterable
+
+import treadle
+
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def metrics_urls() -> list[str]:
+    return [node["MetricsUrl"] for node in treadle.nodes() if node["Alive"]]
+
+
+def total(*names: str, urls: Iterable[str] | None = None) -> float:
+    """The sum of these metrics over these nodes, or over all."""
+    found = 0.0
+    for url in urls or metrics_urls():
+        with _DIRECT.open(url, timeout=10) as response:
+            samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#")
+        found += sum(float(samples[name]) for name in names)
+    return found
+
+
+def stored_bytes(urls: Iterable[str] | None = None) -> float:
+    """Every copy, in memory or on disk."""
+    return total("treadle_store_memory_bytes", "treadle_store_spilled_bytes", urls=urls)
+
+
+def spilled_bytes() -> float:
+    return total("treadle_store_spilled_bytes")
+
+
+def workers(urls: Iterable[str] | None = None) -> float:
+    return total("treadle_workers", urls=urls)

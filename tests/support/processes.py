@@ -1,0 +1,49 @@
+"""Other processes: whether they live, and drivers that a test can signal."""
+
+import contextlib
+import subprocess
+import sys
+import textwrap
+from collections.abc import Iterator
+
+import psutil
+
+
+def is_gone(pid: int) -> bool:
+    try:
+        return bool(psutil.Process(pid).status() == psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return True
+
+
+class Driver:
+    """A Python program that talks to its test in lines. `say(...)` writes one, apart from whatever else is printed."""
+
+    PREFIX = "said: "
+    PRELUDE = f"import treadle\ndef say(*words): print({PREFIX!r} + ' '.join(map(str, words)), flush=True)\n"
+
+    def __init__(self, program: str) -> None:
+        command = [sys.executable, "-c", self.PRELUDE + textwrap.dedent(program)]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def hear(self) -> str:
+        assert self.process.stdout
+        for line in self.process.stdout:
+            if line.startswith(self.PREFIX):
+                return line.removeprefix(self.PREFIX).strip()
+        raise AssertionError(f"the driver ended with status {self.process.wait()}")
+
+    def resume(self) -> None:
+        """Lets the program past an `input()`."""
+        assert self.process.stdin
+        print(file=self.process.stdin, flush=True)
+
+
+@contextlib.contextmanager
+def driver(program: str) -> Iterator[Driver]:
+    started = Driver(program)
+    with started.process:
+        try:
+            yield started
+        finally:
+            started.process.kill()

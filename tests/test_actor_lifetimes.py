@@ -1,0 +1,220 @@
+"""How actors end, and how they come back."""
+
+import os
+import signal
+
+import pytest
+from treadle.exceptions import ActorDiedError, RayActorError
+
+import treadle
+from support import eventually
+from support.processes import is_gone
+from support.tasks import Boom, Keeper, after, echo, fail, on, stays_pending
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def assert_dead(keeper):
+    with pytest.raises(ActorDiedError):
+        treadle.get(keeper.pid.remote())
+
+
+def pid_once_back(keeper, old_pid):
+    def ask():
+        try:
+            return (pid := treadle.get(keeper.pid.remote())) != old_pid and pid
+        except RayActorError:
+            return None
+
+    return eventually(ask)
+
+
+def test_an_actor_ends_when_its_last_handle_goes():
+    keeper = Keeper.remote()
+    pid = treadle.get(keeper.pid.remote())
+    del keeper
+    eventually(lambda: is_gone(pid))
+
+
+def test_queued_calls_finish_after_the_last_handle_goes(gate):
+    keeper = Keeper.remote()
+    refs = [keeper.hold.remote(gate), keeper.add.remote(after.remote(gate)), keeper.pid.remote()]
+    del keeper
+    assert stays_pending(*refs)
+    gate.open()
+    _, count, pid = treadle.get(refs)
+    assert count == 1
+    eventually(lambda: is_gone(pid))
+
+
+def test_a_borrowed_handle_keeps_an_actor_alive():
+    holder = on("c", Keeper).remote()
+    treadle.get(holder.add.remote(on("b", Keeper).remote()))
+    pid = treadle.get(holder.call.remote(lambda items: treadle.get(items[0].pid.remote())))
+    treadle.get(holder.clear.remote())
+    eventually(lambda: is_gone(pid))
+
+
+def test_an_actor_ends_with_its_creator():
+    creator = on("a", Keeper).remote()
+    keeper = treadle.get(creator.call.remote(lambda _: on("b", Keeper).remote()))
+    pid = treadle.get(keeper.pid.remote())
+    treadle.kill(creator)
+    eventually(lambda: is_gone(pid))
+    with pytest.raises(RayActorError):
+        treadle.get(keeper.pid.remote())
+
+
+def test_kill_fails_running_queued_and_later_calls_but_keeps_earlier_results(gate):
+    keeper = Keeper.options(max_restarts=-1).remote(bytes(2_000_000))
+    earlier, running, queued = keeper.all.remote(), keeper.hold.remote(gate), keeper.pid.remote()
+    treadle.wait([earlier], fetch_local=False)
+    [pid] = gate.wait_for()
+    treadle.kill(keeper)
+    for ref in (running, queued):
+        with pytest.raises(RayActorError):
+            treadle.get(ref)
+    assert_dead(keeper)
+    eventually(lambda: is_gone(pid))
+    assert treadle.get(earlier) == [bytes(2_000_000)]
+
+
+def test_a_borrower_may_kill():
+    keeper = on("a", Keeper).remote()
+    pid = treadle.get(keeper.pid.remote())
+    treadle.get(on("b", treadle.remote(lambda handle: treadle.kill(handle))).remote(keeper))
+    eventually(lambda: is_gone(pid))
+    assert_dead(keeper)
+
+
+def test_an_actor_can_be_killed_before_it_has_started():
+    keeper = Keeper.options(resources={"unheard of": 1}).remote()
+    ref = keeper.pid.remote()
+    treadle.kill(keeper)
+    with pytest.raises(ActorDiedError):
+        treadle.get(ref)
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        lambda keeper: keeper.call.remote(lambda _: treadle.actor.exit_actor()),
+        lambda keeper: keeper.__ray_terminate__.remote(),
+    ],
+    ids=["exit_actor", "terminate"],
+)
+def test_an_actor_that_exits_finishes_earlier_calls_and_is_not_restarted(leave):
+    keeper = Keeper.options(max_restarts=-1).remote()
+    earlier = keeper.pid.remote()
+    leave(keeper)
+    assert_dead(keeper)
+    eventually(lambda: is_gone(treadle.get(earlier)))
+
+
+def test_an_async_actor_can_exit():
+    @treadle.remote
+    class Leaver:
+        async def leave(self):
+            treadle.actor.exit_actor()
+
+    leaver = Leaver.remote()
+    with pytest.raises(ActorDiedError):
+        treadle.get(leaver.leave.remote())
+
+
+def test_a_constructor_that_raises_fails_every_call_with_its_traceback(log):
+    @treadle.remote(max_restarts=3)
+    class Broken:
+        def __init__(self):
+            log.add()
+            raise Boom("no such model")
+
+        def method(self):
+            pass
+
+    broken = Broken.remote()
+    borrowed = treadle.remote(lambda: treadle.get(broken.method.remote())).remote()
+    for ref in (broken.method.remote(), borrowed):
+        with pytest.raises(RayActorError, match="no such model"):
+            treadle.get(ref)
+    assert len(log.lines()) == 1
+
+
+def test_a_failed_constructor_argument_kills_the_actor():
+    assert_dead(Keeper.remote(fail.remote()))
+
+
+def test_a_dead_actor_is_ready_and_fails_dependents():
+    keeper = Keeper.remote()
+    ref = keeper.call.remote(lambda _: os._exit(1))
+    assert treadle.wait([ref]) == ([ref], [])
+    with pytest.raises(RayActorError):
+        treadle.get(echo.remote(ref))
+
+
+def test_a_restart_runs_the_constructor_again_max_restarts_times():
+    keeper = Keeper.options(max_restarts=2).remote("initial")
+    pid = None
+    for life in range(3):
+        pid = pid_once_back(keeper, pid)
+        assert treadle.get(keeper.add.remote("lost")) == 2
+        assert treadle.get(
+            keeper.call.remote(lambda _: treadle.get_runtime_context().was_current_actor_reconstructed)
+        ) == (life > 0)
+        os.kill(pid, signal.SIGKILL)
+    with pytest.raises(RayActorError):
+        treadle.get(keeper.pid.remote())
+
+
+@pytest.mark.differs_from_ray("Ray frees them, and the restart fails")
+def test_a_restart_still_has_constructor_arguments_that_the_creator_dropped():
+    keeper = Keeper.options(max_restarts=1).remote(treadle.put("initial" * 100_000))
+    pid = treadle.get(keeper.pid.remote())
+    os.kill(pid, signal.SIGKILL)
+    pid_once_back(keeper, pid)
+    assert treadle.get(keeper.all.remote()) == ["initial" * 100_000]
+
+
+def test_kill_may_allow_a_restart():
+    keeper = Keeper.options(max_restarts=1).remote()
+    pid = treadle.get(keeper.pid.remote())
+    treadle.kill(keeper, no_restart=False)
+    pid_once_back(keeper, pid)
+
+
+def test_a_call_runs_at_most_once_by_default(gate):
+    keeper = Keeper.options(max_restarts=1).remote()
+    ref = keeper.hold.remote(gate)
+    [pid] = gate.wait_for()
+    os.kill(pid, signal.SIGKILL)
+    with pytest.raises(RayActorError):
+        treadle.get(ref)
+    pid_once_back(keeper, pid)
+    assert gate.arrivals() == [pid]
+
+
+def test_max_task_retries_runs_calls_again_on_the_restarted_actor(gate):
+    keeper = on("b", Keeper, max_restarts=1, max_task_retries=-1).remote()
+    borrowed = on("c", treadle.remote(lambda: treadle.get(keeper.hold.remote(gate)))).remote()
+    [pid] = gate.wait_for()
+    queued = [keeper.add.remote(number) for number in range(5)]
+    os.kill(pid, signal.SIGKILL)
+    gate.open()
+    treadle.get(borrowed)
+    assert sorted(treadle.get(queued)) == [1, 2, 3, 4, 5]
+    assert len(set(gate.arrivals())) == 2
+
+
+def test_a_method_may_retry_exceptions_and_a_call_overrides_how_often(log):
+    @treadle.remote(max_task_retries=5)
+    class Flaky:
+        @treadle.method(max_task_retries=2, retry_exceptions=True)
+        def fail(self, label):
+            log.add(label)
+            raise Boom
+
+    flaky = Flaky.remote()
+    for label, method in (("method", flaky.fail), ("call", flaky.fail.options(max_task_retries=1))):
+        with pytest.raises(Boom):
+            treadle.get(method.remote(label))
+    assert log.lines() == ["method"] * 3 + ["call"] * 2

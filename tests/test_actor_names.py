@@ -1,0 +1,88 @@
+"""Finding actors by name."""
+
+import pytest
+from treadle.exceptions import ActorAlreadyExistsError
+
+import treadle
+from support import eventually
+from support.processes import driver
+from support.tasks import Keeper, on
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def is_unknown(name):
+    try:
+        treadle.get_actor(name)
+    except ValueError:
+        return True
+    return False
+
+
+def test_a_name_is_found_from_any_process_of_the_job():
+    keeper = Keeper.options(name="shared").remote()
+    add = treadle.remote(lambda: treadle.get(treadle.get_actor("shared").add.remote(None)))
+    assert sorted(treadle.get([on(node, add).remote() for node in "abc"])) == [1, 2, 3]
+    assert treadle.get(treadle.get_actor("shared").pid.remote()) == treadle.get(keeper.pid.remote())
+
+
+def test_a_name_given_by_a_worker_is_found_by_the_driver():
+    creator = on("b", Keeper).remote()
+    treadle.get(creator.call.remote(lambda items: items.append(Keeper.options(name="child").remote(1))))
+    assert treadle.get(treadle.get_actor("child").all.remote()) == [1]
+
+
+@pytest.mark.parametrize("name", ["", "nobody"])
+def test_an_unknown_name_is_refused(name):
+    assert is_unknown(name)
+
+
+def test_a_duplicate_name_is_refused_and_the_first_actor_keeps_it():
+    first = Keeper.options(name="taken").remote("first")
+    with pytest.raises(ActorAlreadyExistsError, match="taken"):
+        Keeper.options(name="taken").remote("second")
+    assert treadle.get([first.all.remote(), treadle.get_actor("taken").all.remote()]) == [["first"]] * 2
+
+
+def test_a_name_is_free_straight_after_kill():
+    for generation in range(3):
+        keeper = Keeper.options(name="reused").remote(generation)
+        assert treadle.get(treadle.get_actor("reused").all.remote()) == [generation]
+        treadle.kill(keeper)
+        assert is_unknown("reused")
+
+
+def test_a_name_does_not_keep_its_actor_alive():
+    treadle.get(Keeper.options(name="fleeting").remote().pid.remote())
+    eventually(lambda: is_unknown("fleeting"))
+
+
+def test_racing_get_if_exists_runs_one_constructor(gate, log):
+    @treadle.remote
+    class Single:
+        def __init__(self):
+            log.add()
+
+    @treadle.remote(num_cpus=0.5)
+    def race():
+        gate.hold()
+        return Single.options(name="single", get_if_exists=True).remote()
+
+    racers = [race.remote() for _ in range(6)]
+    gate.wait_for(6)
+    gate.open()
+    treadle.get([handle.__ray_ready__.remote() for handle in treadle.get(racers)])
+    assert len(log.lines()) == 1
+
+
+def test_another_job_has_names_of_its_own(shared_cluster):
+    keeper = Keeper.options(name="common").remote("ours")
+    program = f"""
+        from support.tasks import Keeper
+        treadle.init(address={shared_cluster.address!r})
+        keeper = Keeper.options(name="common").remote("theirs")
+        say(*treadle.get(treadle.get_actor("common").all.remote()))
+    """
+    with driver(program) as other:
+        assert other.hear() == "theirs"
+    assert treadle.get(keeper.all.remote()) == ["ours"]

@@ -1,0 +1,214 @@
+"""Cancelling tasks and actor calls, and the `timeout` option, which cancels on a clock."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+from treadle.exceptions import TaskCancelledError, WorkerCrashedError
+
+import treadle
+from support import eventually
+from support.processes import is_gone
+from support.tasks import Keeper, after, echo, on, stays_pending
+from treadle import exceptions
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def assert_cancelled(ref):
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref)
+
+
+@treadle.remote
+def stubborn(gate):
+    while True:
+        with contextlib.suppress(BaseException):
+            gate.hold()
+
+
+def test_a_task_cancelled_while_it_waits_for_an_input_never_runs(gate, log):
+    source = after.remote(gate)
+    ref = treadle.remote(lambda _: log.add()).remote(source)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+    gate.open()
+    treadle.get(echo.remote(source))
+    assert log.lines() == []
+
+
+def test_a_task_cancelled_while_it_waits_for_a_slot_never_runs(gate, log):
+    on("a", after, num_cpus=2).remote(gate)
+    gate.wait_for()
+    ref = on("a", treadle.remote(lambda: log.add()), num_cpus=2).remote()
+    assert stays_pending(ref)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+    gate.open()
+    treadle.get(on("a", echo, num_cpus=2).remote(1))
+    assert log.lines() == []
+
+
+def test_a_task_that_no_node_can_run_can_be_cancelled():
+    ref = echo.options(resources={"unheard of": 1}).remote(1)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+
+
+@pytest.mark.parametrize(
+    "nap_s", [0.01, pytest.param(3600, marks=pytest.mark.differs_from_ray("Ray lets a sleep end"))]
+)
+def test_a_running_task_is_interrupted_and_not_retried(log, nap_s):
+    @treadle.remote(retry_exceptions=True)
+    def sleep():
+        try:
+            log.add("started")
+            while True:
+                time.sleep(nap_s)
+        except KeyboardInterrupt:
+            log.add("interrupted")
+            raise
+
+    ref = sleep.remote()
+    log.wait_for(1)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+    assert log.wait_for(2) == ["started", "interrupted"]
+
+
+def test_force_kills_a_task_that_ignores_interrupts(gate):
+    ref = stubborn.remote(gate)
+    [pid] = gate.wait_for()
+    treadle.cancel(ref, force=True)
+    with pytest.raises((TaskCancelledError, WorkerCrashedError)):
+        treadle.get(ref)
+    eventually(lambda: is_gone(pid))
+    assert set(gate.arrivals()) == {pid}
+
+
+def test_cancelling_a_finished_task_changes_nothing():
+    ref = echo.remote(1)
+    treadle.get(ref)
+    treadle.cancel(ref)
+    treadle.cancel(ref, force=True)
+    assert treadle.get(ref) == 1
+
+
+def test_a_cancelled_task_is_ready_and_fails_its_dependents(gate):
+    ref = after.remote(gate)
+    dependent = echo.remote(ref)
+    gate.wait_for()
+    treadle.cancel(ref)
+    assert treadle.wait([ref]) == ([ref], [])
+    assert_cancelled(dependent)
+
+
+def test_cancelling_some_tasks_never_hits_the_others():
+    @treadle.remote
+    def brief(number):
+        time.sleep(0.002)
+        return number
+
+    refs = [brief.remote(number) for number in range(400)]
+    for number in range(1, 400, 2):
+        treadle.cancel(refs[number])
+        assert treadle.get(refs[number - 1]) == number - 1
+    assert len(treadle.wait(refs, num_returns=400)[0]) == 400
+
+
+@pytest.mark.parametrize("recursive", [True, False])
+def test_children_are_cancelled_only_if_recursive(gate, recursive):
+    @treadle.remote
+    def parent(keeper):
+        child = after.remote(gate, "finished")
+        treadle.get(keeper.add.remote([child]))
+        return treadle.get(child)
+
+    keeper = Keeper.remote()
+    ref = parent.remote(keeper)
+    [[child]] = eventually(lambda: treadle.get(keeper.all.remote()))
+    gate.wait_for()
+    treadle.cancel(ref, recursive=recursive)
+    assert_cancelled(ref)
+    if recursive:
+        assert_cancelled(child)
+    else:
+        gate.open()
+        assert treadle.get(child) == "finished"
+
+
+def test_a_borrower_may_cancel(gate):
+    ref = on("a", after).remote(gate)
+    gate.wait_for()
+    treadle.get(on("b", treadle.remote(lambda refs: treadle.cancel(refs[0]))).remote([ref]))
+    assert_cancelled(ref)
+
+
+@pytest.mark.differs_from_ray("Ray may report it cancelled and run it all the same")
+def test_a_queued_actor_call_is_cancelled_and_later_ones_still_run(gate):
+    keeper = Keeper.remote()
+    keeper.hold.remote(gate)
+    gate.wait_for()
+    cancelled, _ = keeper.add.remote("cancelled"), keeper.add.remote("kept")
+    treadle.cancel(cancelled)
+    assert_cancelled(cancelled)
+    gate.open()
+    assert treadle.get(keeper.all.remote()) == ["kept"]
+
+
+def test_an_actor_call_cannot_be_cancelled_by_force(gate):
+    keeper = Keeper.remote()
+    with pytest.raises(ValueError, match="force"):
+        treadle.cancel(keeper.hold.remote(gate), force=True)
+
+
+def test_an_async_method_gets_asyncio_cancellation(log):
+    @treadle.remote
+    class Sleeper:
+        async def sleep(self, seconds):
+            try:
+                log.add("started")
+                await asyncio.sleep(seconds)
+            except asyncio.CancelledError:
+                log.add("cancelled")
+                raise
+
+    sleeper = Sleeper.remote()
+    ref = sleeper.sleep.remote(3600)
+    log.wait_for(1)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+    assert log.wait_for(2) == ["started", "cancelled"]
+    treadle.get(sleeper.sleep.remote(0))
+
+
+def test_a_sync_method_can_see_that_it_was_cancelled(log):
+    def run_until_cancelled(_):
+        log.add("started")
+        eventually(treadle.get_runtime_context().is_canceled)
+        log.add("noticed")
+
+    keeper = Keeper.remote()
+    ref = keeper.call.remote(run_until_cancelled)
+    log.wait_for(1)
+    treadle.cancel(ref)
+    assert log.wait_for(2) == ["started", "noticed"]
+
+
+@pytest.mark.treadle_only("the timeout option")
+def test_a_task_that_overruns_its_timeout_fails_and_frees_its_slot(gate):
+    with pytest.raises(exceptions.TaskTimeoutError):
+        treadle.get(on("a", stubborn, num_cpus=2, timeout=0.3).remote(gate))
+    assert treadle.get(on("a", echo, num_cpus=2).remote(1)) == 1
+    eventually(lambda: all(map(is_gone, gate.arrivals())))
+
+
+@pytest.mark.treadle_only("the timeout option")
+def test_a_timeout_counts_only_running_time(gate):
+    blocker = on("a", after, num_cpus=2).remote(gate, 1)
+    gate.wait_for()
+    refs = [echo.options(timeout=2).remote(blocker), on("a", echo, timeout=2).remote(2)]
+    assert treadle.wait(refs, timeout=2.5) == ([], refs)
+    gate.open()
+    assert treadle.get(refs) == [1, 2]

@@ -1,0 +1,155 @@
+"""An object is freed when its last holder lets go, and a job's all when its driver ends."""
+
+import os
+import signal
+
+import pytest
+
+import treadle
+from support import KIB, MIB, eventually, metrics
+from support.processes import driver, is_gone
+from support.tasks import Keeper, after, echo, fail, on
+
+pytestmark = [pytest.mark.treadle_only("reads the nodes' metrics"), pytest.mark.usefixtures("job")]
+
+SIZE = 4 * MIB
+# What a dead process held is kept for 30 s, in case it was on its way to someone else.
+AFTER_GRACE_S = 60
+
+make = treadle.remote(lambda: os.urandom(SIZE))
+
+
+def assert_stored():
+    assert metrics.stored_bytes() >= SIZE
+
+
+def assert_freed(within_s=25):
+    eventually(lambda: metrics.stored_bytes() == 0, within_s)
+
+
+@pytest.fixture(autouse=True)
+def _start_empty(job):
+    assert_freed()
+
+
+@pytest.mark.parametrize("create", [lambda: treadle.put(bytes(SIZE)), lambda: make.remote()], ids=["put", "result"])
+def test_dropping_the_last_ref_frees_every_copy(create):
+    ref = create()
+    treadle.get([on(node, treadle.remote(lambda value: len(value))).remote(ref) for node in "abc"])
+    assert_stored()
+    del ref
+    assert_freed()
+
+
+def test_many_small_objects_are_freed():
+    refs = [treadle.put(os.urandom(4 * KIB)) for _ in range(2000)]
+    refs += echo.options(num_returns=2000).remote([os.urandom(4 * KIB) for _ in range(2000)])
+    treadle.get(refs)
+    assert_stored()
+    del refs
+    assert_freed()
+
+
+def test_a_result_that_nobody_wants_is_freed(gate):
+    after.remote(gate, make.remote())
+    gate.wait_for()
+    assert_stored()
+    gate.open()
+    assert_freed()
+
+
+def test_the_inputs_of_a_finished_task_are_freed_while_its_result_is_held():
+    length = treadle.remote(lambda value: len(value)).remote(make.remote())
+    assert treadle.get(length) == SIZE
+    assert_freed()
+
+
+def test_the_inputs_of_failed_and_cancelled_tasks_are_freed(gate):
+    two = treadle.remote(lambda *_: None)
+    refs = [two.remote(make.remote(), fail.remote()), two.remote(make.remote(), after.remote(gate))]
+    treadle.cancel(refs[1])
+    treadle.wait(refs, num_returns=2)
+    assert_freed()
+
+
+def test_an_object_is_freed_when_its_last_borrower_lets_go():
+    box = [treadle.put(bytes(SIZE))]
+    keepers = [on(node, Keeper).remote() for node in "abc"]
+    treadle.get([keeper.add.remote(box) for keeper in keepers])
+    del box
+    for keeper in keepers:
+        assert_stored()
+        treadle.get(keeper.clear.remote())
+    assert_freed()
+
+
+def test_dropping_an_outer_object_frees_those_inside():
+    outer = on("a", treadle.remote(lambda: [treadle.put([on("b", make).remote()])])).remote()
+    treadle.wait(treadle.get(treadle.get(outer)[0]))
+    assert_stored()
+    del outer
+    assert_freed()
+
+
+def test_dropping_a_function_frees_the_refs_in_its_closure():
+    def run(ref):
+        return treadle.get(treadle.remote(lambda: len(treadle.get(ref))).remote())
+
+    assert run(treadle.put(bytes(SIZE))) == SIZE
+    assert_freed()
+
+
+def test_dropping_a_generator_frees_the_items_not_yet_taken():
+    @treadle.remote
+    def stream():
+        for _ in range(4):
+            yield bytes(SIZE)
+
+    generator = stream.remote()
+    treadle.get(generator.completed())
+    assert_stored()
+    del generator
+    assert_freed()
+
+
+def test_an_actor_that_ends_lets_go_of_what_it_held():
+    keeper = on("b", Keeper).remote([treadle.put(bytes(SIZE))])
+    treadle.get(keeper.call.remote(lambda items: items.append(treadle.put(bytes(SIZE)))))
+    assert_stored()
+    del keeper
+    assert_freed(AFTER_GRACE_S)
+
+
+def test_what_a_killed_borrower_held_is_freed():
+    keeper = on("b", Keeper).remote()
+    treadle.get(keeper.add.remote([treadle.put(bytes(SIZE))]))
+    os.kill(treadle.get(keeper.pid.remote()), signal.SIGKILL)
+    assert_freed(AFTER_GRACE_S)
+
+
+@pytest.mark.parametrize(
+    "ending", ["treadle.shutdown(); input()", "pass", "1 / 0", "os._exit(0)", "os.kill(os.getpid(), 9)"]
+)
+def test_all_that_a_job_held_is_released_however_its_driver_ends(shared_cluster, gate, ending):
+    program = f"""
+        import os, pathlib
+        from support.signals import Gate
+        from support.tasks import Keeper, after, on
+
+        treadle.init(address={shared_cluster.address!r})
+        keeper = on("b", Keeper).remote([treadle.put(bytes({SIZE}))])
+        borrowed = treadle.get(keeper.call.remote(lambda _: [treadle.put(bytes({SIZE}))]))
+        tasks = [after.remote(Gate(pathlib.Path({str(gate.path)!r})), borrowed) for _ in range(20)]
+        say(treadle.get(keeper.pid.remote()))
+        input()
+        {ending}
+    """
+    with driver(program) as other:
+        actor = int(other.hear())
+        gate.wait_for(3)
+        assert_stored()
+        other.resume()
+        assert_freed()
+        eventually(lambda: metrics.workers() == 0)
+        eventually(lambda: all(map(is_gone, [actor, *gate.arrivals()])))
+        eventually(lambda: treadle.available_resources() == treadle.cluster_resources())

@@ -1,0 +1,99 @@
+"""Refs as asyncio awaitables, as concurrent futures, and in order of completion."""
+
+import asyncio
+import concurrent.futures
+import queue
+
+import pytest
+
+import treadle
+from support import MIB
+from support.tasks import Boom, after, echo, fail, on
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def test_a_ref_can_be_awaited_again_and_in_another_loop():
+    async def twice(ref):
+        return [await ref, await ref]
+
+    ref = on("c", echo).remote(bytes(2 * MIB))
+    assert asyncio.run(twice(ref)) == asyncio.run(twice(ref)) == [bytes(2 * MIB)] * 2
+
+
+def test_gather_returns_values_and_exceptions():
+    async def gather():
+        return await asyncio.gather(*map(echo.remote, range(100)), fail.remote(), return_exceptions=True)
+
+    *values, error = asyncio.run(gather())
+    assert values == list(range(100))
+    assert isinstance(error, Boom)
+
+
+def test_awaiting_leaves_the_loop_running_and_giving_up_leaves_the_task_running(gate):
+    async def impatient():
+        ref = after.remote(gate, 1)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(ref, 0.05)
+        asyncio.get_running_loop().call_soon(gate.open)
+        return await ref
+
+    assert asyncio.run(impatient()) == 1
+
+
+def test_a_future_gives_the_value_or_the_exception(gate):
+    slow, failed = after.remote(gate, 1).future(), fail.remote().future()
+    assert concurrent.futures.wait([slow, failed], return_when="FIRST_COMPLETED") == ({failed}, {slow})
+    assert isinstance(failed.exception(), Boom)
+    gate.open()
+    assert slow.result() == 1
+
+
+def test_cancelling_a_future_does_not_cancel_its_task(gate):
+    ref = after.remote(gate, 1)
+    assert ref.future().cancel()
+    gate.open()
+    assert ref.future().result() == 1
+
+
+@pytest.mark.differs_from_ray("Ray runs callbacks on the thread that would deliver the result")
+def test_a_callback_may_submit_and_get(gate):
+    results = queue.Queue()
+    after.remote(gate, 1).future().add_done_callback(lambda done: results.put(treadle.get(echo.remote(done.result()))))
+    gate.open()
+    assert results.get(timeout=25) == 1
+
+
+@pytest.mark.treadle_only("as_completed")
+class TestAsCompleted:
+    def test_refs_come_in_the_order_they_finish(self, gate):
+        slow, failed = after.remote(gate), fail.remote()
+        completed = treadle.as_completed([slow, failed])
+        assert next(completed) == failed
+        gate.open()
+        assert list(completed) == [slow]
+
+    def test_every_ref_comes_once(self):
+        refs = [
+            *map(echo.remote, range(2000)),
+            *echo.options(num_returns=50).remote(range(2000, 2050)),
+            treadle.put(2050),
+        ]
+        assert sorted(treadle.get(list(treadle.as_completed(refs)))) == list(range(2051))
+        assert list(treadle.as_completed([])) == []
+
+    def test_more_refs_can_be_added_on_the_way(self):
+        completed, seen = treadle.as_completed([echo.remote(0)]), []
+        for ref in completed:
+            seen.append(treadle.get(ref))
+            if len(seen) < 50:
+                completed.add(echo.remote(len(seen)))
+        assert seen == list(range(50))
+
+    def test_a_task_may_use_it_on_borrowed_refs_and_gives_up_its_slot(self, gate):
+        @treadle.remote
+        def collect(borrowed):
+            own = on("a", treadle.remote(lambda: gate.open() or 2), num_cpus=2).remote()
+            return sorted(map(treadle.get, treadle.as_completed([*borrowed, own])))
+
+        assert treadle.get(on("a", collect, num_cpus=2).remote([on("b", after).remote(gate, 1)])) == [1, 2]

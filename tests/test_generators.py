@@ -1,0 +1,132 @@
+"""A generator task streams refs to its caller as it goes."""
+
+import asyncio
+import os
+
+import pytest
+from treadle.exceptions import TaskCancelledError, WorkerCrashedError
+
+import treadle
+from support import MIB
+from support.tasks import Boom, echo, on, stays_pending
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+@treadle.remote
+def stream(*steps):
+    """Yields each step, except that it calls those that can be called."""
+    for step in steps:
+        if callable(step):
+            step()
+        else:
+            yield step
+
+
+def boom():
+    raise Boom
+
+
+@pytest.mark.parametrize("count", [0, 1, 500])
+def test_items_arrive_in_order_and_then_the_stream_ends(count):
+    assert [treadle.get(ref) for ref in stream.remote(*range(count))] == list(range(count))
+
+
+def test_an_item_is_there_before_the_task_ends(gate):
+    generator = stream.remote(1, gate.hold, 2)
+    assert treadle.get(next(generator)) == 1
+    assert stays_pending(generator.completed())
+    gate.open()
+    assert treadle.get(list(generator)) == [2]
+
+
+def test_the_task_runs_ahead_of_its_reader():
+    generator = stream.remote(1, 2, 3)
+    treadle.get(generator.completed())
+    assert treadle.get(list(generator)) == [1, 2, 3]
+
+
+def test_items_are_ordinary_refs_that_outlive_their_generator():
+    values = [b"small", os.urandom(3 * MIB)]
+    refs = list(on("b", stream).remote(*values))
+    assert treadle.get([on("c", echo).remote(ref) for ref in refs]) == values
+    assert treadle.get(on("a", treadle.remote(lambda box: treadle.get(box))).remote(refs)) == values
+
+
+def test_an_item_may_hold_refs():
+    @treadle.remote
+    def boxes():
+        for number in range(3):
+            yield [treadle.put(number)]
+
+    assert [treadle.get(box) for box in treadle.get(list(boxes.remote()))] == [[0], [1], [2]]
+
+
+def test_an_exception_arrives_as_the_last_item():
+    first, failure = stream.remote(1, boom, 2)
+    assert treadle.get(first) == 1
+    with pytest.raises(Boom):
+        treadle.get(failure)
+
+
+def test_a_crash_ends_the_stream_with_an_error():
+    *_, last = stream.options(max_retries=0).remote(1, lambda: os._exit(1))
+    with pytest.raises(WorkerCrashedError):
+        treadle.get(last)
+
+
+def test_a_retry_does_not_repeat_items(log):
+    generator = stream.remote(1, 2, lambda: log.add() == 1 and os._exit(1), 3)
+    assert [treadle.get(ref) for ref in generator] == [1, 2, 3]
+
+
+def test_wait_reports_a_generator_that_has_a_next_item(gate):
+    slow, quick = stream.remote(gate.hold, 1), stream.remote(2, gate.hold)
+    assert treadle.wait([slow, quick]) == ([quick], [slow])
+    assert treadle.get(next(quick)) == 2
+    assert stays_pending(slow, quick)
+
+
+def test_a_generator_can_be_cancelled(gate):
+    generator = stream.remote(1, gate.hold, 2)
+    first = next(generator)
+    gate.wait_for()
+    treadle.cancel(generator)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(next(generator))
+    assert treadle.get(first) == 1
+
+
+def test_a_generator_is_also_an_async_iterator():
+    async def read():
+        return [await ref async for ref in stream.remote(1, 2, 3)]
+
+    assert asyncio.run(read()) == [1, 2, 3]
+
+
+def test_actor_methods_stream_too():
+    @treadle.remote
+    class Plain:
+        def count(self):
+            yield 0
+            yield 1
+            yield 2
+
+    @treadle.remote
+    class Async:
+        async def count(self):
+            for number in range(3):
+                yield number
+
+    for actor in (Plain.remote(), Async.remote()):
+        assert treadle.get(list(actor.count.remote())) == [0, 1, 2]
+
+
+def test_a_task_that_reads_a_stream_gives_up_its_slot():
+    read = treadle.remote(lambda: treadle.get(list(on("a", stream, num_cpus=2).remote(1, 2))))
+    assert treadle.get(on("a", read, num_cpus=2).remote()) == [1, 2]
+
+
+def test_a_generator_cannot_be_sent_to_a_task():
+    with pytest.raises(TypeError):
+        echo.remote(stream.remote(1))

@@ -1,0 +1,131 @@
+"""What a task asks for decides where and when it runs."""
+
+import os
+from collections import Counter
+
+import pytest
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+import treadle
+from support import eventually
+from support.tasks import Keeper, after, echo, on, stays_pending, where
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def node_ids():
+    return {name: node["NodeID"] for node in treadle.nodes() for name in "abc" if name in node["Resources"]}
+
+
+def assert_available(**amounts):
+    eventually(lambda: {name: treadle.available_resources().get(name, 0) for name in amounts} == amounts)
+
+
+def test_nodes_and_cluster_resources_describe_the_cluster():
+    assert [(node["Alive"], node["Resources"]["CPU"]) for node in treadle.nodes()] == [(True, 2)] * 3
+    assert treadle.cluster_resources().items() >= {"CPU": 6, "a": 100, "b": 100, "c": 100}.items()
+
+
+@pytest.mark.parametrize(
+    ("options", "at_once"),
+    [
+        ({}, 6),
+        ({"num_cpus": 2}, 3),
+        ({"num_cpus": 1.5}, 3),
+        ({"num_cpus": 0.4, "resources": {"a": 1}}, 5),
+        ({"num_cpus": 0, "resources": {"b": 25}}, 4),
+    ],
+    ids=str,
+)
+def test_as_many_tasks_run_at_once_as_fit_and_no_more(gate, options, at_once):
+    refs = [after.options(**options).remote(gate) for _ in range(at_once + 3)]
+    gate.wait_for(at_once)
+    assert stays_pending(*refs)
+    assert len(gate.arrivals()) == at_once
+    gate.open()
+    treadle.get(refs)
+
+
+def test_a_custom_resource_picks_the_node():
+    assert {name: treadle.get(on(name, where).remote()) for name in "abc"} == node_ids()
+
+
+def test_a_long_task_strands_nothing_while_other_slots_are_free(gate):
+    blocked = [after.remote(gate) for _ in range(5)]
+    assert treadle.get([echo.remote(number) for number in range(200)]) == list(range(200))
+    gate.open()
+    treadle.get(blocked)
+
+
+def test_available_resources_fall_and_come_back(gate):
+    ref = after.options(num_cpus=0.5, resources={"b": 30}).remote(gate)
+    assert_available(CPU=5.5, b=70)
+    gate.open()
+    treadle.get(ref)
+    assert_available(CPU=6, b=100)
+
+
+def test_an_actor_holds_no_cpu_by_default():
+    keepers = [Keeper.remote() for _ in range(8)]
+    treadle.get([keeper.pid.remote() for keeper in keepers])
+    assert_available(CPU=6)
+
+
+def test_an_actor_holds_what_it_asks_for_until_it_ends():
+    first = on("a", Keeper, num_cpus=2).remote()
+    treadle.get(first.call.remote(lambda _: treadle.get(on("b", echo).remote(1))))
+    assert_available(CPU=4, a=99)
+    second = on("a", Keeper, num_cpus=2).remote()
+    ref = second.add.remote(1)
+    assert stays_pending(ref)
+    del first
+    assert treadle.get(ref) == 1
+
+
+def test_actors_go_where_there_is_room():
+    keepers = [Keeper.options(num_cpus=1).remote() for _ in range(6)]
+    nodes = treadle.get(
+        [keeper.call.remote(lambda _: treadle.get_runtime_context().get_node_id()) for keeper in keepers]
+    )
+    assert Counter(nodes) == dict.fromkeys(node_ids().values(), 2)
+
+
+def test_spread_uses_every_node_even_when_one_would_do():
+    spread = where.options(scheduling_strategy="SPREAD")
+    assert {treadle.get(spread.remote()) for _ in range(30)} == set(node_ids().values())
+
+
+@pytest.mark.parametrize("soft", [False, True])
+def test_node_affinity_picks_the_node_for_tasks_and_actors(soft):
+    for node in node_ids().values():
+        strategy = NodeAffinitySchedulingStrategy(node, soft=soft)
+        keeper = Keeper.options(scheduling_strategy=strategy).remote()
+        assert treadle.get(where.options(scheduling_strategy=strategy).remote()) == node
+        assert treadle.get(keeper.call.remote(lambda _: treadle.get_runtime_context().get_node_id())) == node
+
+
+def test_num_cpus_sets_the_thread_count_of_numeric_libraries():
+    threads = treadle.remote(lambda: os.environ["OMP_NUM_THREADS"])
+    assert treadle.get(threads.options(num_cpus=2).remote()) == os.environ.get("OMP_NUM_THREADS", "2")
+
+
+def test_the_runtime_context_says_who_is_running():
+    def describe(_=None):
+        context = treadle.get_runtime_context()
+        return context.get_job_id(), context.get_task_id(), context.get_actor_id()
+
+    job, *in_driver = describe()
+    assert in_driver == [None, None]
+    ref = treadle.remote(describe).remote()
+    assert treadle.get(ref) == (job, ref.task_id().hex(), None)
+    keeper = Keeper.remote()
+    first, second = treadle.get([keeper.call.remote(describe) for _ in range(2)])
+    assert first[0] == job
+    assert first[1] != second[1]
+    assert first[2] == second[2] is not None
+    assert treadle.get_runtime_context().get_node_id() in node_ids().values()
+
+
+def test_the_runtime_context_says_what_was_assigned():
+    assigned = treadle.remote(lambda: treadle.get_runtime_context().get_assigned_resources())
+    assert treadle.get(assigned.options(num_cpus=0.5, resources={"c": 2}).remote()) == {"CPU": 0.5, "c": 2}

@@ -1,0 +1,134 @@
+"""An exception in a task reaches whoever reads its result."""
+
+import threading
+
+import pytest
+from treadle.exceptions import RayError, RayTaskError
+
+import treadle
+from support.tasks import Boom, Keeper, echo, fail, on
+from treadle import exceptions
+
+pytestmark = pytest.mark.usefixtures("job")
+
+
+def test_an_exception_is_raised_as_its_own_class_with_the_remote_traceback():
+    def innermost():
+        raise KeyError("missing")
+
+    with pytest.raises(KeyError) as caught:
+        treadle.get(treadle.remote(lambda: innermost()).remote())
+    assert isinstance(caught.value, RayTaskError)
+    assert type(caught.value.cause) is KeyError
+    assert caught.value.cause.args == ("missing",)
+    assert "in innermost" in str(caught.value)
+
+
+def test_an_exception_keeps_its_attributes():
+    @treadle.remote
+    def refuse():
+        error = Boom("refused")
+        error.status = 403
+        raise error
+
+    with pytest.raises(Boom) as caught:
+        treadle.get(refuse.remote())
+    assert caught.value.status == 403
+
+
+def test_every_return_of_a_failed_task_raises_every_time():
+    for ref in fail.options(num_returns=3).remote() * 2:
+        with pytest.raises(Boom):
+            treadle.get(ref)
+
+
+def test_a_failed_input_fails_its_dependents_without_running_them(log):
+    dependent = on("b", treadle.remote(lambda _: log.add())).remote(on("a", fail).remote("the first cause"))
+    with pytest.raises(Boom, match="the first cause"):
+        treadle.get(on("c", echo).remote(dependent))
+    assert log.lines() == []
+
+
+def test_a_failed_input_fails_an_actor_call_and_the_actor_carries_on():
+    keeper = Keeper.remote()
+    failed, following = keeper.add.remote(fail.remote()), keeper.add.remote(1)
+    with pytest.raises(Boom):
+        treadle.get(failed)
+    assert treadle.get(following) == 1
+
+
+def test_an_exception_keeps_its_class_through_nested_tasks():
+    @treadle.remote
+    def descend(depth):
+        return treadle.get(descend.remote(depth - 1) if depth else fail.remote("deep"))
+
+    with pytest.raises(Boom, match="deep"):
+        treadle.get(descend.remote(2))
+
+
+def test_an_exception_that_is_returned_is_only_a_value():
+    assert isinstance(treadle.get(echo.remote(Boom())), Boom)
+
+
+def test_an_exception_group_keeps_its_members():
+    @treadle.remote
+    def several():
+        raise ExceptionGroup("several", [Boom(), KeyError()])
+
+    with pytest.raises(ExceptionGroup) as caught:
+        treadle.get(several.remote())
+    assert [type(member) for member in caught.value.exceptions] == [Boom, KeyError]
+
+
+def test_a_class_that_cannot_be_subclassed_arrives_as_the_cause():
+    class Final(Exception):
+        def __init_subclass__(cls):
+            raise TypeError("final")
+
+    @treadle.remote
+    def raise_final():
+        raise Final
+
+    with pytest.raises(RayTaskError) as caught:
+        treadle.get(raise_final.remote())
+    assert isinstance(caught.value.cause, Final)
+
+
+def test_an_exception_that_cannot_be_pickled_is_still_described():
+    @treadle.remote
+    def raise_with_lock():
+        raise Boom("holding a lock", threading.Lock())
+
+    with pytest.raises(RayTaskError, match="holding a lock"):
+        treadle.get(raise_with_lock.remote())
+    assert treadle.get(echo.remote(1)) == 1
+
+
+def test_an_exception_that_cannot_be_unpickled_is_still_described():
+    class Picky(Exception):
+        def __init__(self, first, second):
+            super().__init__(f"{first} and {second}")
+
+    @treadle.remote
+    def raise_picky():
+        raise Picky("this", "that")
+
+    with pytest.raises(RayError, match="this and that"):
+        treadle.get(raise_picky.remote())
+
+
+def test_errors_have_the_ancestry_that_programs_catch_them_by():
+    parents = {
+        "RayTaskError": RayError,
+        "TaskCancelledError": RayError,
+        "WorkerCrashedError": RayError,
+        "ObjectStoreFullError": RayError,
+        "OutOfDiskError": RayError,
+        "TaskUnschedulableError": RayError,
+        "ActorUnschedulableError": RayError,
+        "ActorDiedError": exceptions.RayActorError,
+        "ActorUnavailableError": exceptions.RayActorError,
+        "OwnerDiedError": exceptions.ObjectLostError,
+        "ActorAlreadyExistsError": ValueError,
+    }
+    assert [name for name, parent in parents.items() if not issubclass(getattr(exceptions, name), parent)] == []
