@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     import asyncio
     import concurrent.futures
 
-    from treadle._native import ObjectRef, Problem
+    from treadle._native import ObjectRef, _Problem
 
 __all__ = [
     "ambient_task",
@@ -31,7 +31,7 @@ __all__ = [
 
 T = TypeVar("T")
 
-_PROBLEMS: dict[Problem, type[exceptions.RayError]] = {
+_PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
     "timeout": exceptions.GetTimeoutError,
     "backpressure": exceptions.BackpressureError,
     "stale_ref": exceptions.StaleReferenceError,
@@ -42,7 +42,7 @@ _PROBLEMS: dict[Problem, type[exceptions.RayError]] = {
 }
 
 
-def problem_error(problem: Problem, message: str) -> exceptions.RayError:
+def problem_error(problem: _Problem, message: str) -> exceptions.RayError:
     return _PROBLEMS[problem](message)
 
 

@@ -19,7 +19,7 @@ _T_co = TypeVar("_T_co", covariant=True)
 
 # ---- What the extension needs from Python
 
-Problem: TypeAlias = Literal[
+_Problem: TypeAlias = Literal[
     "timeout",  # `get` ran out of time.
     "backpressure",  # The backlog stayed full for ten seconds. Nothing was submitted.
     "stale_ref",  # The ref is nil, or comes from another cluster, an ended session, or the parent of a fork.
@@ -39,7 +39,7 @@ class Hooks(Protocol):
     def dumps(self, value: object, buffer_callback: Callable[[pickle.PickleBuffer], object], /) -> bytes:
         """Pickles with protocol 5 whatever has no faster path. What it raises reaches the caller unchanged."""
 
-    def problem_error(self, problem: Problem, message: str, /) -> BaseException:
+    def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """The exception for a problem that the extension found. The message says what to do."""
 
     def failure_error(self, failure: Failure, /) -> BaseException:
@@ -115,6 +115,8 @@ class ObjectRef(Generic[_T_co]):
     def future(self) -> concurrent.futures.Future[_T_co]: ...
     def as_future(self) -> asyncio.Future[_T_co]: ...
     def __await__(self) -> Generator[Any, None, _T_co]: ...
+    def __copy__(self) -> ObjectRef[_T_co]: ...
+    def __deepcopy__(self, memo: object, /) -> ObjectRef[_T_co]: ...
     def __class_getitem__(cls, item: Any, /) -> GenericAlias: ...
 
 @final
@@ -188,7 +190,7 @@ def progress(
 class Feed:
     """Reports refs as they stop being pending, at a cost that does not grow with their number."""
 
-    def __init__(self) -> None: ...
+    def __new__(cls) -> Feed: ...
     def follow(self, ref: ObjectRef[Any], token: int) -> None:
         """The caller keeps `ref` alive until it has taken `token`, an unsigned 64-bit number."""
 
@@ -215,14 +217,14 @@ class Stream:
 class Function:
     """A function or class, pickled now. It needs no session, and serves many unless it captured refs."""
 
-    def __init__(self, target: object) -> None: ...
+    def __new__(cls, target: object) -> Function: ...
 
 @final
 class Template:
     """Everything that calls with the same options share. Make one once, and call it often."""
 
-    def __init__(
-        self,
+    def __new__(
+        cls,
         kind: Literal["function", "actor", "method"],
         function_id: bytes,  # 16 bytes. Workers cache what they unpickle under it. For a method, one per method.
         name: str,
@@ -237,9 +239,9 @@ class Template:
         max_calls: int = 0,
         timeout: float | None = None,
         second_copy: bool = True,
-        details: bytes = b"",  # Comes back as `Task.details`.
+        details: bytes = ...,  # Comes back as `Task.details`.
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
-    ) -> None:
+    ) -> Template:
         """`check` raises if arguments do not fit. It is skipped for positional calls of a length it last accepted."""
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
@@ -249,7 +251,7 @@ class Template:
         """A method's template for one actor, which it keeps alive. Only a bound method can be called. Cheap."""
 
     def create_actor(
-        self, args: tuple[Any, ...], kwargs: dict[str, Any], name: str | None = None, description: bytes = b""
+        self, args: tuple[Any, ...], kwargs: dict[str, Any], name: str | None = None, description: bytes = ...
     ) -> tuple[ObjectRef[Any], bytes | None]:
         """Returns the new actor's ref and `None`. The actor ends when its last ref and call are gone.
 

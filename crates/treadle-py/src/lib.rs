@@ -40,4 +40,12 @@ mod _native {
     use crate::session::connect::{connect_driver, connect_worker, disconnect, identity, is_connected, job_setup};
     #[pymodule_export]
     use crate::worker::{running::current_task, serve::serve, task::Task};
+
+    use pyo3::prelude::*;
+
+    /// Nothing imports `*` from here, and the list would be one more thing for the stub to repeat.
+    #[pymodule_init]
+    fn drop_export_list(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        module.delattr("__all__")
+    }
 }

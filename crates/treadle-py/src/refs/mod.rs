@@ -168,6 +168,7 @@ impl ObjectRef {
         slf
     }
 
+    #[pyo3(signature = (_memo, /))]
     fn __deepcopy__(slf: Py<Self>, _memo: &Bound<'_, PyAny>) -> Py<Self> {
         slf
     }
