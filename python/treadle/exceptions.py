@@ -73,7 +73,11 @@ def _blank_dual(cause: Exception) -> RayTaskError:
     if isinstance(cause, ExceptionGroup):
         error: RayTaskError = ExceptionGroup.__new__(dual, cause.message, cause.exceptions)
     else:
-        error = next(base for base in kind.__mro__ if base.__module__ == "builtins").__new__(dual)
+        # Not the cause's own `__new__`, which may want arguments, but that of the builtin whose layout it has.
+        layout = dual
+        while layout.__module__ != "builtins":
+            layout = layout.__base__
+        error = layout.__new__(dual)
     error.args = cause.args
     vars(error).update(vars(cause))
     return error
