@@ -56,7 +56,7 @@ class ActorHandle(Generic[T_co]):
     @property
     def _actor_id(self) -> bytes:
         """Private in Ray too, but its only way to tell a handle's id: `handle._actor_id.hex()`."""
-        return bytes.fromhex(self._treadle_ref.task_id())
+        return self._treadle_ref.task_id()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return ActorHandle, (self._treadle_ref, self._treadle_interface)

@@ -108,8 +108,8 @@ class ObjectRef(Generic[_T_co]):
     def is_nil(self) -> bool: ...
     def hex(self) -> str: ...
     def binary(self) -> bytes: ...
-    def task_id(self) -> str:
-        """The task that makes the object. For an actor's ref, this is the actor's id."""
+    def task_id(self) -> bytes:
+        """The task that makes the object, or for an actor's ref the actor. Bytes, for Ray's `task_id().hex()`."""
 
     def owner_id(self) -> str: ...
     def future(self) -> concurrent.futures.Future[_T_co]: ...
@@ -297,7 +297,7 @@ class Task:
         """For a constructor or a method, a new ref to its actor. An actor that keeps one never ends by itself."""
 
     def function(self) -> Any:
-        """The function or class, unpickled once for each id. If this raises, pass the error to `fail`."""
+        """The function or class, unpickled once for each id unless it captured refs. Pass any error to `fail`."""
 
     def run(self, function: Callable[..., object]) -> None:
         """Does everything, on this thread: decodes the arguments, calls, iterates if the task streams, and finishes.

@@ -128,8 +128,8 @@ impl ObjectRef {
         py.get_type::<PyBytes>().call_method1("fromhex", (self.hex(),))
     }
 
-    fn task_id(&self) -> String {
-        self.record.id.task().to_string()
+    fn task_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        py.get_type::<PyBytes>().call_method1("fromhex", (self.record.id.task().to_string(),))
     }
 
     fn owner_id(&self) -> String {

@@ -67,6 +67,10 @@ impl Checked {
         })
     }
 
+    pub fn has_refs(&self) -> PyResult<bool> {
+        Ok(matches!(self.tag, Tag::Refs | Tag::Parcel) && !self.envelope()?.0.refs.is_empty())
+    }
+
     fn unpack_parcel<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
         let (Envelope { refs, hints, lengths }, mut end) = self.envelope()?;
         let mut parts = lengths.into_iter().map(|length| {

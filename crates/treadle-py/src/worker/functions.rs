@@ -1,4 +1,5 @@
 //! The functions that this worker has unpickled. Each is loaded once, so its globals last from call to call.
+//! One that captured refs is loaded for each task instead, since keeping it would keep their objects and actors alive.
 
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
@@ -23,6 +24,10 @@ struct Loaded {
 
 static LOADED: LazyLock<Mutex<Map<FunctionId, Loaded>>> = LazyLock::new(Mutex::default);
 
+pub fn is_kept(function: FunctionId) -> bool {
+    lock(&LOADED).contains_key(&function)
+}
+
 pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyResult<Py<PyAny>> {
     if let Some(loaded) = lock(&LOADED).get(&function.id) {
         return Ok(loaded.object.clone_ref(py));
@@ -30,6 +35,9 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyRe
     let code = Checked::new(py, function.code.0.clone());
     let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
     let object = code.decode(py, session)?.unbind();
+    if code.has_refs()? {
+        return Ok(object);
+    }
 
     let mut loaded = lock(&LOADED);
     let crowded = loaded.len() >= KEEP_ANYWAY;

@@ -8,9 +8,9 @@ use treadle_core::ids::{FunctionId, RecordId};
 use treadle_core::owner::Assignment;
 use treadle_core::task::{Kind, Template};
 
-use super::ending;
 use super::running::{self, Cancellation};
 use super::task::Task;
+use super::{ending, functions};
 use crate::clock::{self, NEVER};
 use crate::session::waiting::{Bell, Look};
 use crate::session::{self, State};
@@ -90,8 +90,10 @@ impl<'py> Routes<'py> {
         if function.is_none() {
             return Ok(None);
         }
-        let route = Route { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
-        self.0.insert(template.function, route);
+        if template.kind == Kind::Method || functions::is_kept(template.function) {
+            let route = Route { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
+            self.0.insert(template.function, route);
+        }
         Ok(Some(function))
     }
 }
