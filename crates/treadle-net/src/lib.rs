@@ -10,6 +10,7 @@ pub mod discovery;
 mod error;
 pub mod framing;
 mod handshake;
+pub mod heartbeat;
 mod key;
 mod link;
 pub mod memory;

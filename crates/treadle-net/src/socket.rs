@@ -1,8 +1,9 @@
 //! Sockets, with the options that every link wants.
 
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::net::sockopt;
@@ -14,6 +15,8 @@ use crate::error::{Error, Result};
 const BUFFER_BYTES: usize = 4 << 20;
 /// The kernel's retries grow further and further apart. Past this, a new link notices a healed cut sooner than they do.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 8000;
+/// Long enough for three tries at the first packet.
+const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const BACKLOG: u32 = 4096;
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
@@ -46,7 +49,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for address in lookup_host(address).await? {
-        match async { tcp_socket(address)?.connect(address).await }.await {
+        match connect(address).await {
             // Dialling a free port of this machine can pick that same port to dial from.
             Ok(stream) if stream.local_addr()? == address => failure = io::ErrorKind::ConnectionRefused.into(),
             Ok(stream) => return Ok(stream),
@@ -56,12 +59,24 @@ pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-/// Checks that a Unix socket leads to a process of this user, and says which.
-pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Pid> {
-    let peer = sockopt::socket_peercred(&socket)?;
-    if peer.uid != geteuid() {
-        return Err(Error::WrongUser { uid: peer.uid.as_raw() });
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    tokio::time::timeout(CONNECT_LIMIT, tcp_socket(address)?.connect(address)).await?
+}
+
+/// Checks that a Unix socket leads to a process of this user, and says which, if it is visible from here.
+pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Option<Pid>> {
+    // rustix's own call cannot express the pid of zero that a peer in another container has.
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (descriptor, mut len) = (socket.as_fd().as_raw_fd(), size_of_val(&peer) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes, and `peer` has the layout that this option gives.
+    if unsafe { libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &mut len) }
+        != 0
+    {
+        return Err(io::Error::last_os_error().into());
+    }
+    if peer.uid != geteuid().as_raw() {
+        return Err(Error::WrongUser { uid: peer.uid });
     }
     sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
-    Ok(peer.pid)
+    Ok(Pid::from_raw(peer.pid))
 }

@@ -55,7 +55,7 @@ impl Endpoint {
     pub async fn answer_unix(&self, mut socket: UnixStream) -> Result<Arrival> {
         let pid = socket::prepare_unix(&socket)?;
         let hello = handshake::answer(&mut socket, &self.key, &UNBOUND).await?;
-        Ok(Arrival { hello, pid: Some(pid), stream: Stream::Unix(socket) })
+        Ok(Arrival { hello, pid, stream: Stream::Unix(socket) })
     }
 }
 

@@ -41,14 +41,6 @@ impl Link {
         Self { transport, reader: FrameReader::keeping_descriptors(), writer }
     }
 
-    /// Whether the other end is known to be on this machine.
-    pub fn is_loopback(&self) -> bool {
-        match &self.transport {
-            Transport::Unix(_) => true,
-            Transport::Tls(tls) => tls.socket.peer_addr().is_ok_and(|peer| peer.ip().is_loopback()),
-        }
-    }
-
     /// Nothing is written until [`Self::poll_send`].
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);

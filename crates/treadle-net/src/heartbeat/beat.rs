@@ -1,0 +1,60 @@
+//! One heartbeat datagram: four numbers and a proof of the key.
+
+use treadle_core::ids::NodeId;
+use treadle_core::time::Time;
+
+use crate::key::{ClusterKey, Proof, Purpose};
+
+const BODY_BYTES: usize = 4 * size_of::<u64>();
+pub(super) const BYTES: usize = BODY_BYTES + size_of::<Proof>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Ping,
+    Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Beat {
+    pub kind: Kind,
+    pub from: NodeId,
+    pub to: NodeId,
+    /// When the ping was due, on its sender's clock. No two pings between the same nodes share one, and the answer
+    /// repeats it, so an answer cannot be used twice.
+    pub stamp: Time,
+}
+
+impl Beat {
+    pub fn seal(self, key: &ClusterKey) -> Vec<u8> {
+        let words = [self.kind as u64, self.from.bits(), self.to.bits(), self.stamp.0].map(u64::to_le_bytes);
+        [words.as_flattened(), &key.prove(Purpose::Heartbeat, words.as_flattened())].concat()
+    }
+
+    pub fn open(datagram: &[u8], key: &ClusterKey) -> Option<Self> {
+        let (body, proof) = datagram.split_at_checked(BODY_BYTES)?;
+        let [kind, from, to, stamp] = <[[u8; 8]; 4]>::try_from(body.as_chunks().0).ok()?.map(u64::from_le_bytes);
+        let kind = if kind == Kind::Ping as u64 { Kind::Ping } else { Kind::Answer };
+        let beat = Self { kind, from: NodeId::from_bits(from), to: NodeId::from_bits(to), stamp: Time(stamp) };
+        key.accepts(Purpose::Heartbeat, body, proof).then_some(beat)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_untouched_beat_with_our_key_opens() {
+        let key = ClusterKey::generate();
+        let beat = Beat { kind: Kind::Answer, from: NodeId::from_bits(1), to: NodeId::from_bits(2), stamp: Time(3) };
+        let sealed = beat.seal(&key);
+        assert_eq!(Beat::open(&sealed, &key), Some(beat));
+        assert_eq!(Beat::open(&sealed, &ClusterKey::generate()), None);
+        for position in 0..BYTES {
+            let mut changed = sealed.clone();
+            changed[position] ^= 1;
+            assert_eq!(Beat::open(&changed, &key), None);
+            assert_eq!(Beat::open(&sealed[..position], &key), None);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Heartbeats, on a thread and a socket of their own, so that no amount of other work can delay them.
+//!
+//! A node answers only while its core loop makes progress, so a wedged node is as silent as a dead one.
+
+mod beat;
+mod ledger;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::Histogram;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use treadle_core::ids::NodeId;
+use treadle_core::time::{SUSPECT_AFTER, Time};
+
+use self::beat::{Beat, Kind};
+use self::ledger::Ledger;
+use crate::{ClusterKey, now};
+
+const NICENESS: i32 = -10;
+const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// So that a flood of datagrams does not stop us from sending our own.
+const MOST_READS_A_TURN: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct Metrics {
+    /// Seconds from when a heartbeat was due to be sent until its answer was read.
+    pub round_trips: Histogram,
+    /// Heartbeats that had no answer when the next was due.
+    pub missed: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let buckets = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
+        Self { round_trips: Histogram::new(buckets), missed: Counter::default() }
+    }
+}
+
+/// The thread ends when this is dropped.
+#[derive(Debug)]
+pub struct Heartbeats(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    new_watch: Mutex<Option<Vec<(NodeId, SocketAddr)>>>,
+    progress: AtomicU64,
+    stopped: AtomicBool,
+    bell: OwnedFd,
+}
+
+impl Heartbeats {
+    /// `report` is given the nodes that have answered, a batch at a time. It must not block.
+    pub fn start(
+        socket: UdpSocket,
+        key: ClusterKey,
+        node: NodeId,
+        metrics: Metrics,
+        report: impl FnMut(Vec<NodeId>) + Send + 'static,
+    ) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+        let shared = Arc::new(Shared {
+            new_watch: Mutex::default(),
+            progress: now().0.into(),
+            stopped: false.into(),
+            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        });
+        let heart = Heart { socket, key, node, ledger: Ledger::new(metrics), shared: shared.clone() };
+        thread::Builder::new().name("heartbeat".into()).spawn(move || heart.run(report))?;
+        Ok(Self(shared))
+    }
+
+    /// From now on, sends heartbeats to exactly these nodes: to those that are new, at once.
+    pub fn watch(&self, nodes: Vec<(NodeId, SocketAddr)>) {
+        *self.0.new_watch.lock().expect("nothing panics with it locked") = Some(nodes);
+        self.ring();
+    }
+
+    /// The core loop calls this at least once a second.
+    pub fn note_progress(&self, now: Time) {
+        self.0.progress.store(now.0, Ordering::Relaxed);
+    }
+
+    fn ring(&self) {
+        rustix::io::write(&self.0.bell, &1u64.to_ne_bytes()).expect("the bell's count is far from its limit");
+    }
+}
+
+impl Drop for Heartbeats {
+    fn drop(&mut self) {
+        self.0.stopped.store(true, Ordering::Release);
+        self.ring();
+    }
+}
+
+struct Heart {
+    socket: UdpSocket,
+    key: ClusterKey,
+    node: NodeId,
+    ledger: Ledger,
+    shared: Arc<Shared>,
+}
+
+impl Heart {
+    fn run(mut self, mut report: impl FnMut(Vec<NodeId>)) {
+        // Most users may not do this. A thread that mostly sleeps is scheduled promptly even so.
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+        while !self.shared.stopped.load(Ordering::Acquire) {
+            for (to, address, stamp) in self.ledger.take_due(now()) {
+                self.send(Beat { kind: Kind::Ping, from: self.node, to, stamp }, address);
+            }
+            self.wait();
+            self.receive();
+            if let Some(answered) = self.ledger.take_answered(now()) {
+                report(answered);
+            }
+        }
+    }
+
+    fn wait(&mut self) {
+        let timeout = self.ledger.next_turn().and_then(|turn| (turn - now()).try_into().ok());
+        let mut sources = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.shared.bell, PollFlags::IN)];
+        if poll(&mut sources, timeout.as_ref()).is_ok() && !sources[1].revents().is_empty() {
+            let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+            if let Some(nodes) = self.shared.new_watch.lock().expect("nothing panics with it locked").take() {
+                self.ledger.watch(nodes, now());
+            }
+        }
+    }
+
+    fn receive(&mut self) {
+        let mut datagram = [0; beat::BYTES + 1];
+        for _ in 0..MOST_READS_A_TURN {
+            let Ok((len, address)) = self.socket.recv_from(&mut datagram) else { return };
+            let Some(beat) = Beat::open(&datagram[..len], &self.key).filter(|beat| beat.to == self.node) else {
+                continue;
+            };
+            match beat.kind {
+                Kind::Ping if self.core_is_wedged() => {}
+                Kind::Ping => self.send(Beat { kind: Kind::Answer, from: self.node, to: beat.from, ..beat }, address),
+                Kind::Answer => self.ledger.answered(beat.from, beat.stamp, now()),
+            }
+        }
+    }
+
+    fn core_is_wedged(&self) -> bool {
+        now() - Time(self.shared.progress.load(Ordering::Relaxed)) > SUSPECT_AFTER
+    }
+
+    fn send(&self, beat: Beat, address: SocketAddr) {
+        // One that cannot be sent is one more that was lost.
+        let _ = self.socket.send_to(&beat.seal(&self.key), address);
+    }
+}

@@ -1,0 +1,121 @@
+//! Answering callers. Until one has proved the key it has a bounded time, and a place in a bounded line.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use tokio::net::{TcpListener, UnixListener};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use treadle_core::ids::OwnerId;
+use treadle_net::{Arrival, Error, Hello, Link, Welcome};
+
+use super::Context;
+use super::inbox::{Inbox, Input};
+
+/// Generous, because giving up on a handshake that is merely slow only adds another to the load.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// Beyond this the oldest is dropped, so callers that say nothing cannot keep the others out.
+const MOST_HANDSHAKES: usize = 2048;
+/// Accepting fails when descriptors or memory have run out, and would fail again at once.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(HANDSHAKE_LIMIT, handshake).await.unwrap_or(Err(Error::TimedOut))
+}
+
+pub fn start(tcp: TcpListener, unix: UnixListener, context: Arc<Context>) {
+    tokio::spawn(Arc::new(Door { context, drivers: AtomicU32::new(0) }).run(tcp, unix));
+}
+
+struct Door {
+    context: Arc<Context>,
+    /// How many have been given an id.
+    drivers: AtomicU32,
+}
+
+impl Door {
+    async fn run(self: Arc<Self>, tcp: TcpListener, unix: UnixListener) {
+        let mut handshakes = VecDeque::<AbortHandle>::new();
+        loop {
+            match self.clone().accept(&tcp, &unix).await {
+                Ok(handshake) => handshakes.push_back(handshake),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a caller");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+            handshakes.retain(|handshake| !handshake.is_finished());
+            if handshakes.len() > MOST_HANDSHAKES {
+                handshakes.pop_front().inspect(|oldest| oldest.abort());
+            }
+        }
+    }
+
+    async fn accept(self: Arc<Self>, tcp: &TcpListener, unix: &UnixListener) -> io::Result<AbortHandle> {
+        let handshake = tokio::select! {
+            caller = tcp.accept() => {
+                let (socket, _) = caller?;
+                tokio::spawn(async move { self.greet(in_time(self.context.endpoint.answer_tcp(socket)).await).await })
+            }
+            caller = unix.accept() => {
+                let (socket, _) = caller?;
+                tokio::spawn(async move { self.greet(in_time(self.context.endpoint.answer_unix(socket)).await).await })
+            }
+        };
+        Ok(handshake.abort_handle())
+    }
+
+    async fn greet(&self, arrival: Result<Arrival, Error>) {
+        match async { self.admit(arrival?).await }.await {
+            Ok(()) => {}
+            Err(error @ (Error::WrongKey | Error::WrongVersion { .. })) => tracing::warn!(%error, "refused a caller"),
+            Err(error) => tracing::debug!(%error, "a handshake failed"),
+        }
+    }
+
+    async fn admit(&self, arrival: Arrival) -> Result<(), Error> {
+        let Context { member: us, inbox, .. } = &*self.context;
+        let (hello, pid) = (arrival.hello.clone(), arrival.pid);
+        let attachment = self.attachment(&hello);
+        let welcome = Welcome { member: us.clone(), owner: attachment.map(|(owner, _)| owner) };
+        let link = Box::new(arrival.welcome(&welcome).await?);
+        match (hello, attachment) {
+            (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
+            (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
+                inbox.send(Input::PeerLinked { member: Arc::new(member), lane, link }).await;
+            }
+            (Hello::Admin, _) => drop(tokio::spawn(serve_admin(*link, inbox.clone()))),
+            // It was looking for another node, and our welcome has told it so.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The caller's id and count of earlier attachments, if it is an owner.
+    fn attachment(&self, hello: &Hello) -> Option<(OwnerId, u32)> {
+        let home = self.context.member.id;
+        let new_driver = || (OwnerId::driver(home, self.drivers.fetch_add(1, Ordering::Relaxed)), 0);
+        match *hello {
+            Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
+            Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
+            Hello::Node { .. } | Hello::Admin => None,
+        }
+    }
+}
+
+async fn serve_admin(mut link: Link, inbox: Inbox) -> Option<()> {
+    let mut requests = Vec::new();
+    loop {
+        poll_fn(|cx| link.poll_receive(cx, &mut requests)).await.ok()?;
+        for request in requests.drain(..) {
+            link.queue(&inbox.ask(request).await?);
+            while !link.is_flushed() {
+                poll_fn(|cx| link.poll_send(cx)).await.ok()?;
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Work on bytes and files, done on threads that may block.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use treadle_core::Map;
+use treadle_core::node::{Chore, ChoreFailed, ChoreId, Event, Extent, FileId};
+use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_net::memory::Buffer;
+
+use super::Error;
+use super::inbox::Inbox;
+
+const MOST_AT_ONCE: usize = 16;
+const MOST_OPEN_FILES: usize = 256;
+
+pub struct Chores {
+    disk: Arc<Disk>,
+    threads: Arc<Semaphore>,
+    inbox: Inbox,
+}
+
+impl Chores {
+    pub fn new(folder: &Path, inbox: Inbox) -> Result<Self, Error> {
+        let disk = Disk::wiped(folder).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
+        Ok(Self { disk: Arc::new(disk), threads: Arc::new(Semaphore::new(MOST_AT_ONCE)), inbox })
+    }
+
+    pub fn start(&self, id: ChoreId, chore: Chore) {
+        self.run(move |disk| {
+            let result =
+                disk.perform(chore).inspect_err(|error| tracing::warn!(%error, "the store could not write or read"));
+            Some(Event::ChoreDone { id, result: result.map_err(|_| ChoreFailed) })
+        });
+    }
+
+    pub fn delete(&self, file: FileId) {
+        self.run(move |disk| {
+            disk.delete(file);
+            None
+        });
+    }
+
+    fn run(&self, work: impl FnOnce(&Disk) -> Option<Event> + Send + 'static) {
+        let (disk, threads, inbox) = (self.disk.clone(), self.threads.clone(), self.inbox.clone());
+        tokio::spawn(async move {
+            let _thread = threads.acquire().await;
+            if let Ok(Some(event)) = spawn_blocking(move || work(&disk)).await {
+                inbox.send(event).await;
+            }
+        });
+    }
+}
+
+/// Spill files are never synced: no later run of a node believes them.
+struct Disk {
+    folder: PathBuf,
+    open: Mutex<Map<FileId, Arc<File>>>,
+}
+
+impl Disk {
+    fn wiped(folder: &Path) -> io::Result<Self> {
+        if folder.try_exists()? {
+            fs::remove_dir_all(folder)?;
+        }
+        fs::create_dir_all(folder)?;
+        Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
+    }
+
+    fn perform(&self, chore: Chore) -> io::Result<Vec<Option<Bytes>>> {
+        match chore {
+            Chore::Spill { file, data } => {
+                fs::write(self.path(file), data).inspect_err(|_| self.delete(file))?;
+                Ok(Vec::new())
+            }
+            Chore::Load(extents) => Ok(extents.into_iter().map(|extent| self.load(extent)).collect()),
+            Chore::Pack(extents) => Ok(vec![Some(self.pack(&extents)?)]),
+        }
+    }
+
+    fn load(&self, extent: Extent) -> Option<Bytes> {
+        match extent {
+            Extent::Memory(bytes) => Some(bytes),
+            Extent::Disk { file, .. } => {
+                self.pack(&[extent]).inspect_err(|error| tracing::warn!(?file, %error, "cannot read a spill file")).ok()
+            }
+        }
+    }
+
+    fn pack(&self, extents: &[Extent]) -> io::Result<Bytes> {
+        let total = extents.iter().map(length).sum();
+        let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
+        let mut buffer = if has_large { Buffer::shared(total)? } else { Buffer::private(total)? };
+        buffer.prepare(0..total);
+        let mut rest = &mut buffer[..];
+        for extent in extents {
+            let place = rest.split_off_mut(..length(extent)).expect("the buffer is as long as the extents");
+            match extent {
+                Extent::Memory(bytes) => place.copy_from_slice(bytes),
+                Extent::Disk { file, range } => self.open(*file)?.read_exact_at(place, range.start)?,
+            }
+        }
+        Ok(buffer.freeze())
+    }
+
+    fn open(&self, file: FileId) -> io::Result<Arc<File>> {
+        if let Some(open) = self.open_files().get(&file) {
+            return Ok(open.clone());
+        }
+        let opened = Arc::new(File::open(self.path(file))?);
+        let mut open = self.open_files();
+        if open.len() >= MOST_OPEN_FILES {
+            // A shuffle reads its files in cycles, and for those, evicting by age is the worst choice.
+            open.extract_if(|_, _| true).next();
+        }
+        open.insert(file, opened.clone());
+        Ok(opened)
+    }
+
+    fn delete(&self, file: FileId) {
+        self.open_files().remove(&file);
+        // What cannot be removed now goes with the folder.
+        let _ = fs::remove_file(self.path(file));
+    }
+
+    fn open_files(&self) -> MutexGuard<'_, Map<FileId, Arc<File>>> {
+        self.open.lock().expect("a panic ends the process")
+    }
+
+    fn path(&self, file: FileId) -> PathBuf {
+        self.folder.join(file.0.to_string())
+    }
+}
+
+fn length(extent: &Extent) -> usize {
+    match extent {
+        Extent::Memory(bytes) => bytes.len(),
+        Extent::Disk { range, .. } => (range.end - range.start) as usize,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_spilled_is_read_back_until_it_is_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::wiped(folder.path()).unwrap();
+        let file = FileId(7);
+        let on_disk = |range| Extent::Disk { file, range };
+        disk.perform(Chore::Spill { file, data: "warp and weft".into() }).unwrap();
+
+        let packed = disk.perform(Chore::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
+        assert_eq!(packed.unwrap(), [Some("weft+warp".into())]);
+        let loaded = disk.perform(Chore::Load(vec![on_disk(5..8), on_disk(9..14)]));
+        assert_eq!(loaded.unwrap(), [Some("and".into()), None]);
+
+        disk.delete(file);
+        assert!(disk.perform(Chore::Pack(vec![on_disk(0..4)])).is_err());
+    }
+
+    #[test]
+    fn files_of_an_earlier_run_are_never_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = FileId(0);
+        Disk::wiped(folder.path()).unwrap().perform(Chore::Spill { file, data: "old".into() }).unwrap();
+        assert_eq!(Disk::wiped(folder.path()).unwrap().load(Extent::Disk { file, range: 0..3 }), None);
+    }
+}

@@ -1,0 +1,155 @@
+//! The one task that owns the node: a batch of inputs, one poll, and then the effects.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep, timeout};
+use treadle_core::ids::Party;
+use treadle_core::node::{Effect, Event, Node};
+use treadle_core::time::Time;
+use treadle_net::{now, random};
+
+use super::admin::{Reply, Request};
+use super::chores::Chores;
+use super::housekeeping::Housekeeping;
+use super::inbox::{self, Input};
+use super::owners::Owners;
+use super::peers::Peers;
+use super::watch::Watch;
+use super::zygote::Zygote;
+use super::{Config, Context, Error};
+
+/// Even an idle loop turns this often, because its turns are what heartbeats vouch for.
+const LONGEST_REST: Duration = Duration::from_secs(1);
+const TIME_FOR_GOODBYES: Duration = Duration::from_secs(1);
+
+pub struct CoreLoop {
+    node: Node,
+    peers: Peers,
+    owners: Owners,
+    zygote: Zygote,
+    chores: Chores,
+    watch: Watch,
+    housekeeping: Housekeeping,
+    joined: Option<oneshot::Sender<()>>,
+    left: bool,
+}
+
+impl CoreLoop {
+    /// Also returns what tells of the node's having joined.
+    pub fn new(config: &Config, context: &Arc<Context>, watch: Watch) -> Result<(Self, oneshot::Receiver<()>), Error> {
+        let (joined, has_joined) = oneshot::channel();
+        let core_loop = Self {
+            chores: Chores::new(&config.spill, context.inbox.clone())?,
+            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
+            peers: Peers::new(context.clone()),
+            owners: Owners::new(context.inbox.clone()),
+            zygote: Zygote::start(config, context),
+            watch,
+            housekeeping: Housekeeping::default(),
+            joined: Some(joined),
+            left: false,
+        };
+        Ok((core_loop, has_joined))
+    }
+
+    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+        let (mut batch, mut effects) = (Vec::new(), Vec::new());
+        let mut alarm = pin!(sleep(Duration::ZERO));
+        loop {
+            let rest = self.turn(&mut batch, &mut effects);
+            if self.left {
+                break;
+            }
+            if rest.is_zero() {
+                yield_now().await;
+                batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(inbox::CAPACITY));
+                continue;
+            }
+            // Setting a timer can cost a system call, and a turn that comes early costs less.
+            let wake = Instant::now() + rest;
+            if alarm.is_elapsed() || wake < alarm.deadline() {
+                alarm.as_mut().reset(wake);
+            }
+            tokio::select! {
+                biased;
+                _ = inputs.recv_many(&mut batch, inbox::CAPACITY) => {}
+                () = &mut alarm => {}
+            }
+        }
+        drop(inputs);
+        // Those who do not get their goodbye in time will find out from the silence.
+        let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
+        let _ = tokio::join!(goodbyes, self.zygote.stop());
+        tracing::info!("left");
+    }
+
+    /// Says how long the node can rest if nothing happens.
+    fn turn(&mut self, batch: &mut Vec<Input>, effects: &mut Vec<Effect>) -> Duration {
+        let now = now();
+        self.watch.note_progress(now);
+        if let Some(event) = self.housekeeping.turn(now, batch.len(), self.owners.has_workers()) {
+            self.node.handle(now, event);
+        }
+        batch.drain(..).for_each(|input| self.take(now, input));
+        let wake = self.node.poll(now, effects);
+        effects.drain(..).for_each(|effect| self.carry_out(effect));
+        (wake - now).min(LONGEST_REST)
+    }
+
+    fn take(&mut self, now: Time, input: Input) {
+        let event = match input {
+            Input::Frames(link, frames) => {
+                return frames.into_iter().for_each(|frame| self.node.handle(now, Event::Frame { link, frame }));
+            }
+            Input::Event(event) => Some(event),
+            Input::PeerLinked { member, lane, link } => {
+                self.peers.adopt(&member, lane, *link);
+                Some(Event::Met(member))
+            }
+            Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
+            Input::DriverUnlinked { owner, moves, closed } => self.owners.detach(owner, moves, closed),
+            Input::WorkerEnded { owner, reason } => self.owners.worker_ended(owner, reason),
+            Input::Admin(request, reply) => return drop(reply.send(self.answer(now, request))),
+        };
+        if let Some(event) = event {
+            if let Event::Exited { owner, reason } = &event {
+                tracing::debug!(?owner, reason, "exited");
+                self.owners.forget(*owner);
+            }
+            self.node.handle(now, event);
+        }
+    }
+
+    fn answer(&mut self, now: Time, request: Request) -> Reply {
+        let event = match request {
+            Request::Roster => return Reply::Roster(self.node.roster()),
+            Request::Report => return Reply::Report(Box::new(self.node.report())),
+            Request::Drain => Event::Drain,
+            Request::Shutdown => Event::Leave,
+        };
+        self.node.handle(now, event);
+        Reply::Accepted
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send { link: Party::Node(node), frame } => self.peers.send(node, frame, || self.node.member(node)),
+            Effect::Send { link: Party::Owner(owner), frame } => self.owners.send(owner, frame),
+            Effect::Forget(node) => self.peers.forget(node),
+            Effect::Watch(members) => self.watch.set(members),
+            Effect::StartWorker(worker) => {
+                self.owners.expect(worker);
+                self.zygote.fork(worker);
+            }
+            Effect::KillWorker(worker) => self.zygote.kill(worker),
+            Effect::Chore { id, chore } => self.chores.start(id, chore),
+            Effect::Delete(file) => self.chores.delete(file),
+            Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
+            Effect::Left => self.left = true,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Joining a cluster through any of its members.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+use treadle_core::frame::Lane;
+use treadle_core::node::Event;
+use treadle_net::Hello;
+
+use super::accept::in_time;
+use super::inbox::Input;
+use super::{Context, Error};
+
+/// Long enough for machines that were all started at the same moment.
+const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(200);
+const ROSTER_LIMIT: Duration = Duration::from_secs(30);
+
+pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot::Receiver<()>) -> Result<(), Error> {
+    let reached = tokio::select! {
+        biased;
+        reached = reach_any(addresses, context) => reached?,
+        outcome = &mut joined => return outcome.map_err(|_| Error::Stopped),
+    };
+    let Some(address) = reached else { return Ok(()) };
+    match timeout(ROSTER_LIMIT, joined).await {
+        Ok(outcome) => outcome.map_err(|_| Error::Stopped),
+        Err(_) => Err(Error::Join { address, cause: treadle_net::Error::TimedOut }),
+    }
+}
+
+/// Says which address answered, or `None` if there is none but our own.
+async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
+    let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
+    let give_up = Instant::now() + KEEP_TRYING_FOR;
+    while !addresses.is_empty() {
+        let address = addresses.remove(0);
+        match in_time(context.endpoint.dial(&address, &hello)).await {
+            Ok((_, welcome)) if welcome.member.id == context.member.id => {}
+            Ok((link, welcome)) => {
+                let (member, link) = (Arc::new(welcome.member), Box::new(link));
+                context.inbox.send(Input::PeerLinked { member: member.clone(), lane: Lane::Main, link }).await;
+                context.inbox.send(Event::JoinThrough(member)).await;
+                return Ok(Some(address));
+            }
+            Err(cause) if cause.is_mismatch() || Instant::now() > give_up => {
+                return Err(Error::Join { address, cause });
+            }
+            Err(_) => {
+                addresses.push(address);
+                sleep(PAUSE).await;
+            }
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,148 @@
+//! The shell around [`treadle_core::node::Node`]. One task, the core loop, owns the node: everything else tells it
+//! things through one bounded inbox, and it never waits for any of them.
+//!
+//! SIGTERM drains the node. SIGINT, or a second SIGTERM, makes it leave at once.
+
+mod accept;
+pub mod admin;
+mod chores;
+mod config;
+mod core_loop;
+mod housekeeping;
+mod inbox;
+mod join;
+mod metrics;
+mod owners;
+mod peers;
+mod pump;
+mod sockets;
+mod watch;
+mod zygote;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, panic, process, thread};
+
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinHandle;
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::node::Event;
+use treadle_core::resources::UNIT;
+use treadle_net::{ClusterKey, Endpoint, discovery, heartbeat, memory, random};
+
+pub use self::config::{Config, Error};
+use self::core_loop::CoreLoop;
+use self::inbox::Inbox;
+use self::sockets::Sockets;
+use self::watch::Watch;
+
+const MOST_THREADS: u64 = 8;
+const CPUS_A_THREAD: u64 = 4;
+/// How many tasks may run between looks at the sockets. Some of ours copy half a megabyte a turn.
+const TASKS_BETWEEN_POLLS: u32 = 15;
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub struct Daemon {
+    runtime: Runtime,
+    context: Arc<Context>,
+    core_loop: JoinHandle<()>,
+}
+
+/// What every task of the daemon may use.
+#[derive(Debug)]
+struct Context {
+    member: Member,
+    endpoint: Endpoint,
+    inbox: Inbox,
+}
+
+impl Daemon {
+    /// Returns once the node listens and has joined its cluster. Call [`Self::run`] without delay.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        abort_on_panic();
+        memory::raise_descriptor_limit();
+        let runtime = runtime(config.resources.cpu / UNIT)?;
+        let (context, core_loop) = runtime.block_on(launch(config))?;
+        Ok(Self { runtime, context, core_loop })
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.context.member
+    }
+
+    /// Returns once the node has left, and its workers are gone.
+    pub fn run(self) {
+        self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
+        // A chore that is stuck on a bad disk must not keep the process.
+        self.runtime.shutdown_timeout(Duration::from_secs(1));
+    }
+}
+
+async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error> {
+    let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
+    let sockets = Sockets::bind(&config)?;
+    let member = Member {
+        id: new_id(&config.advertise),
+        host: config.advertise.clone(),
+        port: sockets.tcp.local_addr()?.port(),
+        http_port: sockets.http.local_addr()?.port(),
+        pid: process::id(),
+        resources: config.resources.clone(),
+        store_bytes: config.store_bytes,
+    };
+    let (inbox, inputs) = inbox::channel();
+    let context = Arc::new(Context { member, endpoint: Endpoint::new(key.clone()), inbox });
+    let heartbeat_metrics = heartbeat::Metrics::default();
+    let watch = Watch::start(sockets.udp, key, heartbeat_metrics.clone(), &context)?;
+    let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
+    let core_loop = tokio::spawn(core_loop.run(inputs));
+    obey_signals(context.inbox.clone())?;
+    accept::start(sockets.tcp, sockets.unix, context.clone());
+    tokio::spawn(metrics::serve(sockets.http, heartbeat_metrics, context.inbox.clone()));
+    join::join(config.join, &context, joined).await?;
+    tracing::info!(node = %context.member.id, address = context.member.address(), "started");
+    Ok((context, core_loop))
+}
+
+/// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
+fn runtime(cpus: u64) -> io::Result<Runtime> {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
+    let threads = cpus.min(cores).div_ceil(CPUS_A_THREAD).min(MOST_THREADS) as usize;
+    let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    builder.worker_threads(threads.max(1)).event_interval(TASKS_BETWEEN_POLLS).thread_keep_alive(IDLE_THREAD_LIFE);
+    builder.thread_name("treadle").enable_all().build()
+}
+
+fn new_id(advertised: &str) -> NodeId {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let mut machine = DefaultHasher::new();
+    (discovery::host_name(), boot, advertised).hash(&mut machine);
+    NodeId::new(machine.finish() as u32, u64::from_le_bytes(random()))
+}
+
+fn obey_signals(inbox: Inbox) -> io::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::spawn(async move {
+        for on_terminate in [Event::Drain, Event::Leave] {
+            tokio::select! {
+                _ = terminate.recv() => inbox.send(on_terminate).await,
+                _ = interrupt.recv() => inbox.send(Event::Leave).await,
+            }
+        }
+    });
+    Ok(())
+}
+
+/// The cluster copes with a dead node far better than with one that has lost a task and limps on.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}

@@ -1,0 +1,210 @@
+//! Links to other nodes: a task for each node and lane, which dials when there is something to send.
+//!
+//! When both sides dial at once, each sends on the link that it had first, and reads both.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+use treadle_core::Map;
+use treadle_core::frame::{Frame, Lane};
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::node::Event;
+use treadle_net::{Error, Hello, Link};
+
+use super::Context;
+use super::accept::in_time;
+use super::pump::{self, Outbox, Outgoing, Pump};
+
+/// The pause before each try of one attempt to reach a node. The first few are quick, because a process that is being
+/// killed still accepts calls for a moment after its links have closed.
+const PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
+/// A call from a node whose link is older than this means that it has given that link up.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+const MOST_LINKS_ON_OFFER: usize = 4;
+
+pub struct Peers {
+    context: Arc<Context>,
+    handles: Map<(NodeId, Lane), Handle>,
+}
+
+struct Handle {
+    outbox: Outbox,
+    offers: mpsc::Sender<Offer>,
+    task: JoinHandle<()>,
+}
+
+enum Offer {
+    Called(Box<Link>),
+    Dialled(Option<Box<Link>>),
+}
+
+impl Peers {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, handles: Map::default() }
+    }
+
+    pub fn send<'a>(&mut self, node: NodeId, frame: Frame, member: impl FnOnce() -> Option<&'a Arc<Member>>) {
+        if let Some(handle) = self.handles.get(&(node, frame.lane())) {
+            handle.outbox.send(frame);
+        } else if let Some(member) = member() {
+            self.handle(member, frame.lane()).outbox.send(frame);
+        }
+    }
+
+    pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, link: Link) {
+        // If it is dropped, the other side dials again.
+        let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link)));
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        for handle in [Lane::Main, Lane::Bulk].into_iter().filter_map(|lane| self.handles.remove(&(node, lane))) {
+            handle.task.abort();
+        }
+    }
+
+    /// Returns when all that was queued has been sent.
+    pub async fn close(self) {
+        let tasks: Vec<_> = self.handles.into_values().map(|handle| handle.task).collect();
+        for task in tasks {
+            let _ = task.await;
+        }
+    }
+
+    fn handle(&mut self, member: &Arc<Member>, lane: Lane) -> &Handle {
+        self.handles.entry((member.id, lane)).or_insert_with(|| {
+            let (outbox, outgoing) = pump::outbox();
+            let (offers, offered) = mpsc::channel(MOST_LINKS_ON_OFFER);
+            let dialler =
+                Dialler { context: self.context.clone(), member: member.clone(), lane, offers: offers.clone() };
+            let peer = Peer { dialler, outgoing, offered, errands: JoinSet::new() };
+            Handle { outbox, offers, task: tokio::spawn(peer.run()) }
+        })
+    }
+}
+
+struct Peer {
+    dialler: Dialler,
+    outgoing: Outgoing,
+    offered: mpsc::Receiver<Offer>,
+    /// Dials, and links that are only read. They end with the peer.
+    errands: JoinSet<()>,
+}
+
+impl Peer {
+    async fn run(mut self) {
+        let mut redialled: Option<Instant> = None;
+        let mut next = self.connect_on_demand().await;
+        while let Some(pump) = next {
+            if self.carry(pump).await.is_ok() {
+                return;
+            }
+            // Dialling at once is what turns a death into news, but it must not become a spin.
+            next = None;
+            if redialled.is_none_or(|when| when.elapsed() > SETTLED_AFTER) {
+                redialled = Some(Instant::now());
+                next = self.connect().await;
+            }
+            if next.is_none() {
+                next = self.connect_on_demand().await;
+            }
+        }
+    }
+
+    /// `None` when the node is leaving.
+    async fn connect_on_demand(&mut self) -> Option<Pump> {
+        loop {
+            let first = tokio::select! {
+                biased;
+                Some(Offer::Called(link) | Offer::Dialled(Some(link))) = self.offered.recv() => return Some(self.pump(*link)),
+                frame = self.outgoing.recv() => frame?,
+            };
+            if let Some(mut pump) = self.connect().await {
+                pump.queue(&first);
+                return Some(pump);
+            }
+            (0..self.outgoing.len()).for_each(|_| drop(self.outgoing.try_recv()));
+        }
+    }
+
+    /// Takes whichever link comes first. Our dial goes on, because the other side may have chosen to send on it.
+    async fn connect(&mut self) -> Option<Pump> {
+        while self.errands.try_join_next().is_some() {}
+        self.errands.spawn(self.dialler.clone().run());
+        match self.offered.recv().await? {
+            Offer::Called(link) | Offer::Dialled(Some(link)) => Some(self.pump(*link)),
+            Offer::Dialled(None) => None,
+        }
+    }
+
+    async fn carry(&mut self, mut pump: Pump) -> Result<(), Error> {
+        let mut since = Instant::now();
+        loop {
+            let offer = tokio::select! {
+                biased;
+                ending = pump.run(Some(&mut self.outgoing)) => return ending,
+                Some(offer) = self.offered.recv() => offer,
+            };
+            match offer {
+                Offer::Called(link) if since.elapsed() > SETTLED_AFTER => {
+                    (pump, since) = (self.pump(*link), Instant::now())
+                }
+                Offer::Called(link) | Offer::Dialled(Some(link)) => {
+                    let mut spare = self.pump(*link);
+                    self.errands.spawn(async move { drop(spare.run(None).await) });
+                }
+                Offer::Dialled(None) => {}
+            }
+        }
+    }
+
+    fn pump(&self, link: Link) -> Pump {
+        Pump::new(link, self.dialler.member.id.into(), self.dialler.context.inbox.clone())
+    }
+}
+
+#[derive(Clone)]
+struct Dialler {
+    context: Arc<Context>,
+    member: Arc<Member>,
+    lane: Lane,
+    offers: mpsc::Sender<Offer>,
+}
+
+impl Dialler {
+    async fn run(self) {
+        let link = self.dial().await;
+        let _ = self.offers.send(Offer::Dialled(link.map(Box::new))).await;
+    }
+
+    async fn dial(&self) -> Option<Link> {
+        let (node, inbox) = (self.member.id, &self.context.inbox);
+        let hello = Hello::Node { member: self.context.member.clone(), lane: self.lane, to: Some(node) };
+        for pause in PAUSES_MS {
+            if pause > 0 {
+                sleep(Duration::from_millis(pause)).await;
+            }
+            match in_time(self.context.endpoint.dial(&self.member.address(), &hello)).await {
+                Ok((link, welcome)) if welcome.member.id == node => {
+                    inbox.send(Event::Met(self.member.clone())).await;
+                    return Some(link);
+                }
+                Ok(_) => inbox.send(Event::ProvedDead(node)).await,
+                Err(error) if error.is_refused() || error.is_mismatch() => {
+                    inbox.send(if self.is_local() { Event::ProvedDead(node) } else { Event::Refused(node) }).await;
+                }
+                Err(error) => tracing::debug!(%node, %error, "cannot dial"),
+            }
+        }
+        None
+    }
+
+    /// No firewall stands between us and such a node.
+    fn is_local(&self) -> bool {
+        self.member.host == "localhost" || self.member.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+}

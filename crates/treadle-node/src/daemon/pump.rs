@@ -1,0 +1,140 @@
+//! Moves frames between one link and the core loop. Encoding, decoding, encrypting and copying all happen here.
+
+use std::future::poll_fn;
+use std::mem;
+use std::task::{Context, Poll};
+
+use rustix::net::{Shutdown, shutdown};
+use tokio::sync::mpsc;
+use treadle_core::frame::Frame;
+use treadle_core::ids::Party;
+use treadle_net::{Error, Link};
+
+use super::inbox::{Inbox, Input};
+
+/// Credit keeps a link that works far below this.
+const OUTBOX_FRAMES: usize = 1 << 16;
+/// Frames are encoded only this far ahead of the socket.
+const ENCODE_AHEAD_BYTES: usize = 1 << 20;
+/// After this many reads and writes, other tasks get a turn.
+const ROUNDS_A_TURN: u32 = 2;
+
+/// The core loop's end of a link. Once it is dropped, the pump sends what is queued and stops.
+#[derive(Debug)]
+pub struct Outbox(mpsc::Sender<Frame>);
+pub type Outgoing = mpsc::Receiver<Frame>;
+
+pub fn outbox() -> (Outbox, Outgoing) {
+    let (sender, receiver) = mpsc::channel(OUTBOX_FRAMES);
+    (Outbox(sender), receiver)
+}
+
+impl Outbox {
+    /// Drops the frame if the link is stuck or gone. Channels make up for that.
+    pub fn send(&self, frame: Frame) {
+        let _ = self.0.try_send(frame);
+    }
+}
+
+#[derive(Debug)]
+pub struct Pump {
+    link: Link,
+    party: Party,
+    inbox: Inbox,
+    received: Vec<Frame>,
+    /// Why sending stopped. What the other side had already sent is still read.
+    send_failure: Option<Error>,
+    ending: Option<Result<(), Error>>,
+    rounds: u32,
+}
+
+impl Pump {
+    pub fn new(link: Link, party: Party, inbox: Inbox) -> Self {
+        Self { link, party, inbox, received: Vec::new(), send_failure: None, ending: None, rounds: 0 }
+    }
+
+    pub fn queue(&mut self, frame: &Frame) {
+        self.link.queue(frame);
+    }
+
+    /// Makes the link end after what it holds now, even if another process keeps its far end open.
+    pub fn read_to_end(&self) {
+        // It fails only if the link has already ended.
+        let _ = shutdown(&self.link, Shutdown::Read);
+    }
+
+    /// Runs until the link breaks, or the outbox is dropped and all of it is sent. Nothing is lost if it is cancelled.
+    pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
+        loop {
+            if !self.received.is_empty() {
+                self.inbox.send_with(|| Input::Frames(self.party, mem::take(&mut self.received))).await;
+            }
+            if let Some(ending) = self.ending.take() {
+                return ending;
+            }
+            poll_fn(|cx| self.poll_news(cx, outgoing.as_deref_mut())).await;
+        }
+    }
+
+    /// Ready when there are frames to hand over, or the link has ended.
+    fn poll_news(&mut self, cx: &mut Context<'_>, mut outgoing: Option<&mut Outgoing>) -> Poll<()> {
+        while self.rounds < ROUNDS_A_TURN {
+            self.rounds += 1;
+            let more_to_send = outgoing.as_deref_mut().is_some_and(|outgoing| self.send(cx, outgoing));
+            let more_to_receive = self.receive(cx);
+            if self.ending.is_some() || !self.received.is_empty() {
+                return Poll::Ready(());
+            }
+            if !more_to_send && !more_to_receive {
+                self.rounds = 0;
+                return Poll::Pending;
+            }
+        }
+        self.rounds = 0;
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Says whether it could do more at once.
+    fn send(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> bool {
+        if self.send_failure.is_some() {
+            return false;
+        }
+        let mut next = Poll::Pending;
+        let mut held_back = true;
+        while held_back && self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
+            next = outgoing.poll_recv(cx);
+            match &next {
+                Poll::Ready(Some(frame)) => self.link.queue(frame),
+                _ => held_back = false,
+            }
+        }
+        if !self.link.is_flushed() {
+            match self.link.poll_send(cx) {
+                Poll::Pending => return false,
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(error)) => {
+                    self.send_failure = Some(error);
+                    self.read_to_end();
+                    return false;
+                }
+            }
+        }
+        if self.link.is_flushed() && matches!(next, Poll::Ready(None)) {
+            self.ending = Some(Ok(()));
+        }
+        held_back || !self.link.is_flushed()
+    }
+
+    /// Says whether it could do more at once.
+    fn receive(&mut self, cx: &mut Context<'_>) -> bool {
+        let Poll::Ready(result) = self.link.poll_receive(cx, &mut self.received) else { return false };
+        if let Err(error) = result {
+            if !matches!(error, Error::Closed | Error::TimedOut) {
+                tracing::warn!(party = ?self.party, %error, "closing a link");
+            }
+            self.ending = Some(Err(self.send_failure.take().unwrap_or(error)));
+        }
+        true
+    }
+}

@@ -1,0 +1,94 @@
+//! Between the core loop and the heartbeat thread, neither of which may wait for a name to be looked up.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::lookup_host;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use treadle_core::Map;
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::node::Event;
+use treadle_core::time::Time;
+use treadle_net::ClusterKey;
+use treadle_net::heartbeat::{Heartbeats, Metrics};
+
+use super::Context;
+
+/// Batches of answers that may wait for room in the inbox. Any more are dropped: newer ones will follow.
+const MOST_BATCHES: usize = 64;
+/// Past this many, the addresses of nodes that are no longer watched are forgotten.
+const MOST_REMEMBERED: usize = 4096;
+const PAUSE_AFTER_FAILED_LOOKUP: Duration = Duration::from_secs(1);
+
+pub struct Watch {
+    heartbeats: Arc<Heartbeats>,
+    members: watch::Sender<Vec<Arc<Member>>>,
+}
+
+impl Watch {
+    pub fn start(socket: UdpSocket, key: ClusterKey, metrics: Metrics, context: &Context) -> io::Result<Self> {
+        let local = socket.local_addr()?;
+        let (answers, mut answered) = mpsc::channel(MOST_BATCHES);
+        let report = move |nodes| drop(answers.try_send(nodes));
+        let heartbeats = Arc::new(Heartbeats::start(socket, key, context.member.id, metrics, report)?);
+        let inbox = context.inbox.clone();
+        tokio::spawn(async move {
+            while let Some(nodes) = answered.recv().await {
+                inbox.send(Event::Heartbeats(nodes)).await;
+            }
+        });
+        let (members, changes) = watch::channel(Vec::new());
+        tokio::spawn(resolve(changes, heartbeats.clone(), local));
+        Ok(Self { heartbeats, members })
+    }
+
+    pub fn set(&self, members: Vec<Arc<Member>>) {
+        self.members.send_replace(members);
+    }
+
+    pub fn note_progress(&self, now: Time) {
+        self.heartbeats.note_progress(now);
+    }
+}
+
+/// Has each node watched as soon as its address is known, whatever becomes of the others' lookups.
+async fn resolve(mut members: watch::Receiver<Vec<Arc<Member>>>, heartbeats: Arc<Heartbeats>, local: SocketAddr) {
+    let mut addresses: Map<NodeId, Option<SocketAddr>> = Map::default();
+    let mut lookups = JoinSet::new();
+    loop {
+        tokio::select! {
+            changed = members.changed() => if changed.is_err() { return },
+            Some(Ok((node, address))) = lookups.join_next() => match address {
+                Some(_) => drop(addresses.insert(node, address)),
+                None => drop(addresses.remove(&node)),
+            },
+        }
+        let mut address_of = |member: &Arc<Member>| {
+            member.address().parse().ok().or_else(|| {
+                *addresses.entry(member.id).or_insert_with(|| {
+                    lookups.spawn(look_up(member.clone(), local));
+                    None
+                })
+            })
+        };
+        let members = members.borrow_and_update();
+        heartbeats.watch(members.iter().filter_map(|member| Some((member.id, address_of(member)?))).collect());
+        if addresses.len() > MOST_REMEMBERED.max(2 * members.len()) {
+            addresses.retain(|node, _| members.iter().any(|member| member.id == *node));
+        }
+    }
+}
+
+async fn look_up(member: Arc<Member>, local: SocketAddr) -> (NodeId, Option<SocketAddr>) {
+    let found = lookup_host(member.address()).await.into_iter().flatten();
+    let address = found.min_by_key(|address| address.is_ipv4() != local.is_ipv4());
+    if address.is_none() {
+        sleep(PAUSE_AFTER_FAILED_LOOKUP).await;
+    }
+    (member.id, address)
+}

@@ -1,0 +1,154 @@
+//! The Python process that workers are forked from. It is started when first needed, and ended when long unused.
+//!
+//! We write `fork N` and `kill N` to its standard input, and it writes `exit N REASON` to its descriptor 3.
+
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::process::Stdio;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::unix::pipe;
+use tokio::process::{Child, Command};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use treadle_core::Set;
+use treadle_core::ids::{NodeId, OwnerId};
+
+use super::inbox::{Inbox, Input};
+use super::{Config, Context};
+
+const REPORTS: RawFd = 3;
+const IDLE_LIFE: Duration = Duration::from_secs(60);
+const TIME_TO_EXIT: Duration = Duration::from_secs(5);
+/// Keeps a Python that cannot start from being tried in a tight loop.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+pub struct Zygote {
+    /// Holds two orders for each worker at most.
+    orders: mpsc::UnboundedSender<Order>,
+    task: JoinHandle<()>,
+}
+
+enum Order {
+    Fork(u32),
+    Kill(u32),
+}
+
+impl Zygote {
+    pub fn start(config: &Config, context: &Context) -> Self {
+        let (orders, ordered) = mpsc::unbounded_channel();
+        let (node, inbox) = (context.member.id, context.inbox.clone());
+        let keeper = Keeper { config: config.clone(), node, inbox, ordered, workers: Set::default() };
+        Self { orders, task: tokio::spawn(keeper.run()) }
+    }
+
+    pub fn fork(&self, worker: OwnerId) {
+        self.order(Order::Fork(worker.number));
+    }
+
+    pub fn kill(&self, worker: OwnerId) {
+        self.order(Order::Kill(worker.number));
+    }
+
+    fn order(&self, order: Order) {
+        self.orders.send(order).expect("the keeper runs until we stop it");
+    }
+
+    /// Returns when the zygote and its workers are gone.
+    pub async fn stop(self) {
+        drop(self.orders);
+        let _ = self.task.await;
+    }
+}
+
+struct Keeper {
+    config: Config,
+    node: NodeId,
+    inbox: Inbox,
+    ordered: mpsc::UnboundedReceiver<Order>,
+    /// Those that were ordered, and have not been reported as ended.
+    workers: Set<u32>,
+}
+
+impl Keeper {
+    async fn run(mut self) {
+        while let Some(order) = self.ordered.recv().await {
+            let Some(first) = self.line_for(order) else { continue };
+            let python = self.config.python.display().to_string();
+            let reason = match self.spawn() {
+                Ok((mut child, reports)) => {
+                    self.relay(&mut child, reports, first).await;
+                    format!("`{python} -m treadle._zygote` ended ({}); the node's log may say why", end(child).await)
+                }
+                Err(error) => format!("cannot run {python}: {error}. Start the node with --python"),
+            };
+            if !self.workers.is_empty() && !self.ordered.is_closed() {
+                tracing::error!(reason, "lost the workers");
+                sleep(PAUSE_AFTER_FAILURE).await;
+                for number in self.workers.clone() {
+                    self.report(number, &reason).await;
+                }
+            }
+        }
+    }
+
+    fn spawn(&self) -> io::Result<(Child, pipe::Receiver)> {
+        let (reports, far_end) = io::pipe()?;
+        let mut command = Command::new(&self.config.python);
+        command.args(["-m", "treadle._zygote"]).args([&self.config.socket, &self.config.key_file]);
+        command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
+        let hand_over = move || {
+            // SAFETY: both calls may be made between fork and exec. The second matters if the pipe was 3 already.
+            let failed =
+                unsafe { libc::dup2(far_end.as_raw_fd(), REPORTS) < 0 || libc::fcntl(REPORTS, libc::F_SETFD, 0) < 0 };
+            if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+        };
+        // SAFETY: the closure neither allocates nor locks.
+        unsafe { command.pre_exec(hand_over) };
+        let reports = pipe::Receiver::from_owned_fd(reports.into())?;
+        Ok((command.spawn()?, reports))
+    }
+
+    /// Returns, having closed its standard input, when the zygote has ended or is no longer wanted.
+    async fn relay(&mut self, child: &mut Child, reports: pipe::Receiver, first: String) -> Option<()> {
+        let (mut stdin, mut reports) = (child.stdin.take()?, BufReader::new(reports).lines());
+        let mut unsent = first.into_bytes();
+        loop {
+            tokio::select! {
+                order = self.ordered.recv() => unsent.extend(self.line_for(order?).unwrap_or_default().bytes()),
+                count = stdin.write(&unsent), if !unsent.is_empty() => drop(unsent.drain(..count.ok()?)),
+                line = reports.next_line() => {
+                    let line = line.ok()??;
+                    let (number, reason) = line.strip_prefix("exit ")?.split_once(' ')?;
+                    self.report(number.parse().ok()?, reason).await;
+                }
+                () = sleep(IDLE_LIFE), if self.workers.is_empty() => return None,
+            }
+        }
+    }
+
+    /// `None` for an order to kill a worker that has already ended.
+    fn line_for(&mut self, order: Order) -> Option<String> {
+        match order {
+            Order::Fork(number) => self.workers.insert(number).then(|| format!("fork {number}\n")),
+            Order::Kill(number) => self.workers.contains(&number).then(|| format!("kill {number}\n")),
+        }
+    }
+
+    async fn report(&mut self, number: u32, reason: &str) {
+        if self.workers.remove(&number) {
+            let owner = OwnerId { home: self.node, number };
+            self.inbox.send(Input::WorkerEnded { owner, reason: reason.to_owned() }).await;
+        }
+    }
+}
+
+/// Says how it ended.
+async fn end(mut child: Child) -> String {
+    if timeout(TIME_TO_EXIT, child.wait()).await.is_err() {
+        let _ = child.start_kill();
+    }
+    child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
+}

@@ -1,0 +1,3 @@
+//! The daemon that runs one node. The `treadle` program starts it, and talks to it as [`daemon::admin`] describes.
+
+pub mod daemon;
