@@ -11,14 +11,13 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
-SHIPPED := $(notdir $(wildcard crates/treadle-node crates/treadle-py))
 
 .PHONY: build test lint test-rust test-python demo format clean
 
 build: $(BIN)/treadle
-	cargo build --profile $(PROFILE) $(addprefix --package ,$(SHIPPED))
-	-install -CD $(BUILT)/treadle python/treadle/bin/treadle
-	-install -C $(BUILT)/lib*.so python/treadle/_native.abi3.so
+	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
+	install -CD $(BUILT)/treadle python/treadle/bin/treadle
+	install -C $(BUILT)/lib_native.so python/treadle/_native.abi3.so
 
 $(BIN)/treadle: pyproject.toml packaging/develop.py
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv

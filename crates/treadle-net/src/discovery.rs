@@ -170,7 +170,7 @@ impl Home {
             }),
             None if address == AUTO => Err(DiscoveryError::NoCluster),
             None => {
-                let key_file = match given.or_else(|| path_from_env("TREADLE_KEY_FILE")) {
+                let key_file = match given.or_else(key_file_from_env) {
                     Some(key_file) => key_file,
                     None => self.find(AUTO)?.ok_or_else(|| DiscoveryError::NoKey(address.to_owned()))?.key_file,
                 };
@@ -203,6 +203,10 @@ pub fn split_address(address: &str) -> Result<(&str, u16), DiscoveryError> {
         Some((host, port.parse().ok()?)).filter(|_| !host.is_empty() && !host.contains('/'))
     });
     parts.ok_or_else(|| DiscoveryError::BadAddress(address.to_owned()))
+}
+
+pub fn key_file_from_env() -> Option<PathBuf> {
+    path_from_env("TREADLE_KEY_FILE")
 }
 
 pub fn host_name() -> String {

@@ -1,0 +1,75 @@
+//! `treadle down`: leaves nothing of this machine's nodes, whether they are running, paused or already dead.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use treadle_net::discovery::{Entry, Home};
+
+use super::folder::{self, Folder};
+use super::processes::{self, Process};
+use super::{Error, count_nodes, say};
+
+const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
+const TIME_TO_DIE: Duration = Duration::from_secs(30);
+/// A straggler may fork while we look for it.
+const ROUNDS: usize = 5;
+
+#[derive(Debug, clap::Args)]
+pub struct Down {
+    /// Stop only this node, given by id or address; may be repeated
+    #[arg(long = "node", value_name = "NODE")]
+    nodes: Vec<String>,
+}
+
+impl Down {
+    pub fn run(self) -> Result<(), Error> {
+        let home = Home::open()?;
+        let names: HashSet<&String> = self.nodes.iter().collect();
+        let chosen =
+            |entry: &Entry| names.is_empty() || names.contains(&entry.node_id) || names.contains(&entry.address);
+        let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| entry.is_visible() && chosen(entry)).collect();
+        interrupt(live.iter().map(|entry| entry.pid))?;
+
+        let mut folders = if names.is_empty() { Folder::all_in(&home)? } else { Vec::new() };
+        folders.extend(live.iter().map(|entry| entry.folder.clone()));
+        sweep(&home, chosen, folders)?;
+        say(format_args!("Stopped {}.", count_nodes(live.len())))
+    }
+}
+
+/// Tells these nodes to leave at once, and kills those that do not.
+pub fn interrupt(pids: impl Iterator<Item = u32>) -> Result<(), Error> {
+    kill(processes::end(pids.filter_map(Process::running).collect(), Signal::INT, TIME_TO_LEAVE))
+}
+
+/// Cleans up after the chosen nodes that died, and those that had `folders`.
+pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<PathBuf>) -> Result<(), Error> {
+    let stale: Vec<Entry> = home.stale()?.into_iter().filter(chosen).collect();
+    folders.extend(stale.iter().map(|entry| entry.folder.clone()));
+    folders.sort();
+    folders.dedup();
+    clear(home, folders)?;
+    Ok(stale.iter().try_for_each(|entry| home.forget(entry))?)
+}
+
+/// Kills what the nodes of these folders had started, then removes their files. Spares a folder that is in use again.
+fn clear(home: &Home, mut paths: Vec<PathBuf>) -> Result<(), Error> {
+    let mut claimed = Vec::new();
+    paths.retain(|path| match Folder::claim(home, path) {
+        Ok(folder) => folder.map(|folder| claimed.push(folder)).is_some(),
+        Err(_) => true, // The node has removed it, but its workers may still be ending.
+    });
+    let marks: HashSet<_> = paths.iter().map(PathBuf::as_path).collect();
+    let rounds = if marks.is_empty() { 0 } else { ROUNDS };
+    let stragglers = (0..rounds).map(|_| Process::marked(folder::MARK, &marks));
+    stragglers.take_while(|found| !found.is_empty()).try_for_each(kill)
+}
+
+fn kill(victims: Vec<Process>) -> Result<(), Error> {
+    match processes::end(victims, Signal::KILL, TIME_TO_DIE).first() {
+        Some(survivor) => Err(Error::Unkillable(survivor.pid)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,59 @@
+//! Why a command failed, and what to do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use treadle_net::discovery::DiscoveryError;
+use treadle_node::daemon;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Discovery(#[from] DiscoveryError),
+    #[error(transparent)]
+    Net(#[from] treadle_net::Error),
+    #[error(transparent)]
+    Daemon(#[from] daemon::Error),
+    #[error("cannot use {path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("another node is using {0}. Stop it, or give this one a different --dir")]
+    FolderInUse(PathBuf),
+    #[error("{0} is too long a path to hold a Unix socket. Choose a shorter TREADLE_HOME or --dir")]
+    FolderTooLong(PathBuf),
+    #[error("cannot find the program {0}. Give --python a Python that has Treadle installed")]
+    NoPython(PathBuf),
+    #[error("{nodes} ports from {first} would pass 65535. Choose a lower --port")]
+    TooFewPorts { first: u16, nodes: u16 },
+    #[error("cannot launch a node: {0}. Try fewer nodes, or raise the limits on processes and files (ulimit -a)")]
+    Launch(io::Error),
+    /// In the node's own words.
+    #[error("{0}")]
+    NodeRefused(String),
+    #[error("the launcher has been told why")]
+    Reported,
+    #[error("a node ended, or hung, as it started. Run `treadle node` with the same options to see why")]
+    NodeSilent,
+    #[error(
+        "the node at {address} still lacks {missing} of the others. Check that they can reach each other by the name \
+         in --advertise, over both TCP and UDP"
+    )]
+    NotJoined { address: String, missing: usize },
+    #[error("cannot ask the node at {address}: {cause}")]
+    Ask { address: String, cause: treadle_net::Error },
+    #[error("the node at {0} gave an answer that does not fit the question. Install the same Treadle everywhere")]
+    WrongReply(String),
+    #[error("the cluster has no node {0}. `treadle status` lists those that it has")]
+    NoSuchNode(String),
+    #[error("the node at {0} is still draining, and will leave when it is done. `treadle status` shows what it holds")]
+    StillDraining(String),
+    #[error("process {0} survived SIGKILL. It may be stuck on a disk; run `treadle down` again once it has gone")]
+    Unkillable(u32),
+    #[error("cannot write to standard output: {0}")]
+    Output(io::Error),
+}
+
+impl Error {
+    pub fn file(path: &Path) -> impl Fn(io::Error) -> Self + '_ {
+        |cause| Self::File { path: path.to_owned(), cause }
+    }
+}

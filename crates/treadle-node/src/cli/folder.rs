@@ -1,0 +1,78 @@
+//! A node's folder: its socket, its copy of the key, its log and what it spills.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use treadle_net::discovery::Home;
+
+use super::Error;
+
+pub const SOCKET: &str = "node.sock";
+pub const KEY: &str = "node.key";
+pub const LOG: &str = "node.log";
+pub const SPILL: &str = "spill";
+
+/// Names the folder in the environment of all that a node starts, so that `treadle down` can find stragglers.
+pub const MARK: &str = "TREADLE_NODE_DIR";
+
+const PREFIX: &str = "node-";
+
+/// The sole right to a folder, held by its node or by whoever cleans up after it. Dropping it removes the node's files.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// Otherwise the user chose it, and may keep other things there.
+    made_by_us: bool,
+    _lock: File,
+}
+
+impl Folder {
+    /// Takes `chosen`, making it if need be, or else a new folder in `home`.
+    pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
+        let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
+        let path = chosen.unwrap_or(&fresh);
+        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::file(path))?;
+        let path = std::path::absolute(path).map_err(Error::file(path))?;
+        Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))
+    }
+
+    /// None if someone else has it.
+    pub fn claim(home: &Home, path: &Path) -> io::Result<Option<Self>> {
+        let lock = File::open(path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Self { path: path.to_owned(), made_by_us: is_made_by_us(home, path), _lock: lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    /// Every folder that was made in `home`, including those of nodes killed before they had an entry.
+    pub fn all_in(home: &Home) -> Result<Vec<PathBuf>, Error> {
+        let paths = fs::read_dir(home.path()).map_err(Error::file(home.path()))?.flatten().map(|file| file.path());
+        Ok(paths.filter(|path| is_made_by_us(home, path)).collect())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let files = [SOCKET, KEY, LOG].map(|name| fs::remove_file(self.path.join(name)));
+        let rest = fs::remove_dir_all(if self.made_by_us { self.path.clone() } else { self.path.join(SPILL) });
+        for error in files.into_iter().chain([rest]).filter_map(Result::err) {
+            if error.kind() != io::ErrorKind::NotFound {
+                eprintln!("warning: cannot clear {}: {error}", self.path.display());
+            }
+        }
+    }
+}
+
+fn is_made_by_us(home: &Home, path: &Path) -> bool {
+    let suffix = path.file_name().and_then(|name| name.to_str()?.strip_prefix(PREFIX));
+    let is_random = |suffix: &str| suffix.len() == 12 && suffix.bytes().all(|byte| byte.is_ascii_hexdigit());
+    path.parent() == Some(home.path()) && suffix.is_some_and(is_random)
+}

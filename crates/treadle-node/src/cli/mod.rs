@@ -1,0 +1,94 @@
+//! The command line: starting, inspecting and stopping nodes.
+
+mod cluster;
+mod down;
+mod drain;
+mod error;
+mod folder;
+mod machine;
+mod node;
+mod options;
+mod processes;
+mod status;
+mod tether;
+mod up;
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use clap::CommandFactory;
+use treadle_net::ClusterKey;
+
+pub use error::Error;
+
+const EXAMPLES: &str = "\
+On one machine:
+  treadle up --nodes 4 --cpus 2
+  treadle status
+  treadle down
+
+On several, each with a copy of the key:
+  treadle key cluster.key
+  treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400
+  treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400 --join FIRST:7400
+
+Environment:
+  TREADLE_HOME      where nodes keep their files [default: /tmp/treadle-$UID]
+  TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
+  TREADLE_KEY_FILE  the key of a cluster that is not on this machine
+  TREADLE_LOG       how much nodes log: error, warn, info or debug [default: info]";
+
+/// Runs Python tasks and actors on a cluster
+#[derive(Debug, clap::Parser)]
+#[command(name = "treadle", version, after_help = EXAMPLES)]
+pub enum Command {
+    /// Start nodes in the background, and print an address once they have all joined
+    Up(up::Up),
+    /// Run one node in the foreground. Ctrl-C stops it, and SIGTERM drains it
+    Node(node::Node),
+    /// List a cluster's nodes and what they are doing
+    Status(status::Status),
+    /// Have a node take no more work, move its objects to others, and leave
+    Drain(drain::Drain),
+    /// Stop your nodes on this machine, and remove their files
+    Down(down::Down),
+    /// Make a key for a cluster of several machines. Whoever holds it can run any code on every node
+    Key {
+        /// Where to write it. The file must not exist yet
+        file: PathBuf,
+    },
+    /// Print a script that completes commands in your shell
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    pub fn run(self) -> Result<(), Error> {
+        // The usual limit of 1,024 is too few for a tether to each of a thousand nodes.
+        treadle_net::memory::raise_descriptor_limit();
+        match self {
+            Self::Up(up) => up.run(),
+            Self::Node(node) => node.run(),
+            Self::Status(status) => status.run(),
+            Self::Drain(drain) => drain.run(),
+            Self::Down(down) => down.run(),
+            Self::Key { file } => {
+                ClusterKey::create(&file)?;
+                say(format_args!("Wrote {}. Copy it to each machine, and keep it secret.", file.display()))
+            }
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "treadle", &mut script);
+                say(String::from_utf8_lossy(&script))
+            }
+        }
+    }
+}
+
+/// Unlike `println!`, does not panic when nobody is reading.
+fn say(line: impl std::fmt::Display) -> Result<(), Error> {
+    writeln!(stdout(), "{line}").map_err(Error::Output)
+}
+
+fn count_nodes(count: usize) -> String {
+    format!("{count} node{}", if count == 1 { "" } else { "s" })
+}

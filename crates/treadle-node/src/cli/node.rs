@@ -1,0 +1,151 @@
+//! `treadle node`: gives a daemon its folder, key, log and entry, and takes them away when it has left.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tracing_subscriber::filter::LevelFilter;
+use treadle_net::ClusterKey;
+use treadle_net::discovery::{self, AUTO, Entry, Home, Registration};
+use treadle_node::daemon::{Config, Daemon};
+
+use super::folder::{self, Folder};
+use super::options::NodeOptions;
+use super::tether::Tether;
+use super::{Error, say};
+
+#[derive(Debug, clap::Args)]
+pub struct Node {
+    #[command(flatten)]
+    options: NodeOptions,
+    /// The folder for its socket and spilled objects [default: a new one in TREADLE_HOME]
+    #[arg(long, value_name = "FOLDER")]
+    dir: Option<PathBuf>,
+    /// Who holds the other end of the tether on standard input.
+    #[arg(long, hide = true)]
+    launcher: Option<Launcher>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Launcher {
+    Up,
+    Cluster,
+    Driver,
+}
+
+/// The fields drop in this order, so nobody finds an entry whose files have gone.
+struct Started {
+    daemon: Daemon,
+    entry: Entry,
+    _registration: Registration,
+    _folder: Folder,
+}
+
+impl Node {
+    pub fn run(self) -> Result<(), Error> {
+        let started = if self.launcher.is_some() { self.start_tethered()? } else { self.start()? };
+        if self.launcher.is_none() {
+            say(&started.entry.address)?;
+        }
+        started.daemon.run();
+        Ok(())
+    }
+
+    fn start_tethered(&self) -> Result<Started, Error> {
+        let tether = Tether::from_stdin().map_err(Error::Launch)?;
+        let started = self.start();
+        tether.report(&started.as_ref().map(|started| started.entry.clone()).map_err(Error::to_string));
+        let started = started.map_err(|_| Error::Reported)?;
+        tether.watch().map_err(Error::Launch)?;
+        Ok(started)
+    }
+
+    fn start(&self) -> Result<Started, Error> {
+        let home = Home::open()?;
+        let folder = Folder::create(&home, self.dir.as_deref())?;
+        self.start_log(&folder.path().join(folder::LOG))?;
+        let config = self.config(&home, folder.path())?;
+        let daemon = Daemon::start(config.clone())?;
+        let entry = Entry {
+            node_id: daemon.member().id.to_string(),
+            pid: std::process::id(),
+            pid_namespace: discovery::pid_namespace(),
+            address: daemon.member().address(),
+            listen: config.listen.ip(),
+            folder: folder.path().to_owned(),
+            socket: config.socket,
+            key_file: config.key_file,
+            embedded: self.launcher == Some(Launcher::Driver),
+            started: SystemTime::now(),
+        };
+        Ok(Started { _registration: home.register(&entry)?, daemon, entry, _folder: folder })
+    }
+
+    fn config(&self, home: &Home, folder: &Path) -> Result<Config, Error> {
+        let options = &self.options;
+        let (socket, key_file) = (folder.join(folder::SOCKET), folder.join(folder::KEY));
+        SocketAddr::from_pathname(&socket).map_err(|_| Error::FolderTooLong(folder.to_owned()))?;
+        let (join, seed_key) = match &options.join {
+            // With a key in hand there is no need to search the state folder, which a thousand nodes would each do.
+            Some(address) if options.key_file.is_none() || address == AUTO => {
+                home.locate(address, None).map(|seed| (vec![seed.address], Some(seed.key_file)))?
+            }
+            Some(address) => discovery::split_address(address).map(|_| (vec![address.clone()], None))?,
+            None => (Vec::new(), None),
+        };
+        let source = options.key_file.clone().or(seed_key).or_else(discovery::key_file_from_env);
+        install_key(source.as_deref(), &key_file)?;
+        Ok(Config {
+            listen: (options.listen(), options.port.unwrap_or(0)).into(),
+            advertise: options.advertise(),
+            join,
+            key_file,
+            resources: options.resources(),
+            store_bytes: options.store_bytes(),
+            socket,
+            spill: folder.join(folder::SPILL),
+            python: which::which(&options.python).map_err(|_| Error::NoPython(options.python.clone()))?,
+            environment: vec![(folder::MARK.to_owned(), folder.to_owned())],
+        })
+    }
+
+    /// Only a node in the foreground logs to the terminal. What workers print goes there too, unless it is detached.
+    fn start_log(&self, path: &Path) -> Result<(), Error> {
+        let level = std::env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok());
+        let logger = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO)).with_target(false);
+        let Some(launcher) = self.launcher else {
+            logger.with_writer(io::stderr).init();
+            return Ok(());
+        };
+        let log = File::options().append(true).create(true).open(path).map_err(Error::file(path))?;
+        if launcher == Launcher::Up {
+            detach(&log).map_err(Error::Launch)?;
+        }
+        logger.with_writer(Arc::new(log)).init();
+        Ok(())
+    }
+}
+
+fn detach(log: &File) -> io::Result<()> {
+    rustix::process::setsid()?;
+    rustix::stdio::dup2_stdout(log)?;
+    Ok(rustix::stdio::dup2_stderr(log)?)
+}
+
+/// Every node keeps its own copy, so the cluster stays joinable whichever nodes leave, and nobody's original is touched.
+fn install_key(source: Option<&Path>, path: &Path) -> Result<(), Error> {
+    let read = |source: &Path| {
+        ClusterKey::load(source)?;
+        fs::read(source).map_err(Error::file(source))
+    };
+    let secret = source.map(read).transpose()?;
+    // An old one may be left from a node that was killed. If it cannot be removed, creating the new one says so.
+    let _ = fs::remove_file(path);
+    let Some(secret) = secret else { return Ok(ClusterKey::create(path).map(drop)?) };
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(&secret)).map_err(Error::file(path))
+}

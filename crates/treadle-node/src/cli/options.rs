@@ -1,0 +1,169 @@
+//! The options that `up` and `node` share, and what each defaults to.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use treadle_core::resources::{CPU, GPU, Resources};
+use treadle_net::discovery;
+
+use super::machine;
+
+/// Leaves the larger part of the memory to the workers.
+const STORE_PERCENT: u64 = 40;
+const SMALLEST_STORE: ByteSize = ByteSize::mib(1);
+/// Far beyond any real amount, and small enough that a whole cluster's add up without overflow.
+const LARGEST_AMOUNT: f64 = 1e12;
+
+type Amounts = BTreeMap<String, f64>;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// CPUs for each node [default: the machine's, shared out]
+    #[arg(long, value_name = "N", value_parser = amount, allow_negative_numbers = true)]
+    pub cpus: Option<f64>,
+    /// GPUs for each node [default: the machine's for a single node, else 0]
+    #[arg(long, value_name = "N", value_parser = amount, allow_negative_numbers = true)]
+    pub gpus: Option<f64>,
+    /// Custom resources for each node, as '{"licence": 2}' or as licence=2,ssd=1
+    #[arg(long, value_name = "AMOUNTS", value_parser = amounts)]
+    pub resources: Option<Amounts>,
+    /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
+    #[arg(long, value_name = "SIZE", value_parser = store_bytes)]
+    pub object_store_memory: Option<u64>,
+    /// Join the cluster of the node at this address, instead of starting a new one
+    #[arg(long, value_name = "HOST:PORT")]
+    pub join: Option<String>,
+    /// The IP address to listen on [default: 127.0.0.1, or the one that faces --join]
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
+    /// The first node's port, for both TCP and UDP; further nodes count up from it [default: any free]
+    #[arg(long, visible_alias = "first-port")]
+    pub port: Option<u16>,
+    /// The name by which other machines reach this one [default: the listen address; for 0.0.0.0, the host name]
+    #[arg(long, value_name = "HOST", value_parser = host)]
+    pub advertise: Option<String>,
+    /// The cluster's key, made by `treadle key` [default: that of the local cluster joined, else TREADLE_KEY_FILE,
+    /// else a new one]
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// The Python that runs tasks. It must have Treadle installed
+    #[arg(long, value_name = "PROGRAM", env = "TREADLE_PYTHON", default_value = "python3")]
+    pub python: PathBuf,
+}
+
+impl NodeOptions {
+    /// Settles the defaults for one of `nodes` nodes that share the machine.
+    pub fn shared_among(self, nodes: u16) -> Self {
+        Self {
+            cpus: self.cpus.or(Some((machine::cpus() / u32::from(nodes)).max(1).into())),
+            gpus: self.gpus.or((nodes > 1).then_some(0.0)),
+            object_store_memory: Some(self.object_store_memory.unwrap_or_else(|| default_store(nodes))),
+            ..self
+        }
+    }
+
+    pub fn resources(&self) -> Resources {
+        let cpus = self.cpus.unwrap_or_else(|| machine::cpus().into());
+        let gpus = self.gpus.unwrap_or_else(|| machine::gpus().into());
+        let named = self.resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount));
+        Resources::from_amounts(named.chain([(CPU, cpus), (GPU, gpus)]))
+    }
+
+    pub fn store_bytes(&self) -> u64 {
+        self.object_store_memory.unwrap_or_else(|| default_store(1))
+    }
+
+    pub fn listen(&self) -> IpAddr {
+        self.listen.or_else(|| machine::address_facing(self.join.as_ref()?)).unwrap_or(Ipv4Addr::LOCALHOST.into())
+    }
+
+    pub fn advertise(&self) -> String {
+        match (&self.advertise, self.listen()) {
+            (Some(name), _) => name.clone(),
+            (None, listen) if listen.is_unspecified() => discovery::host_name(),
+            (None, listen) => listen.to_string(),
+        }
+    }
+
+    /// The arguments that give `treadle node` these same options.
+    pub fn arguments(&self) -> impl Iterator<Item = String> {
+        fn flag(name: &str, value: Option<impl ToString>) -> Option<String> {
+            value.map(|value| format!("--{name}={}", value.to_string()))
+        }
+        let flags = [
+            flag("cpus", self.cpus),
+            flag("gpus", self.gpus),
+            flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
+            flag("object-store-memory", self.object_store_memory),
+            flag("join", self.join.as_ref()),
+            flag("listen", self.listen),
+            flag("port", self.port),
+            flag("advertise", self.advertise.as_ref()),
+            flag("key-file", self.key_file.as_ref().map(|path| path.display())),
+            flag("python", Some(self.python.display())),
+        ];
+        flags.into_iter().flatten()
+    }
+}
+
+fn default_store(nodes: u16) -> u64 {
+    (machine::memory_bytes() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
+}
+
+fn amount(text: &str) -> Result<f64, String> {
+    let amount = text.trim().parse().ok().filter(|amount| (0.0..=LARGEST_AMOUNT).contains(amount));
+    amount.ok_or_else(|| format!("give a number from 0 to {LARGEST_AMOUNT:e}"))
+}
+
+fn amounts(text: &str) -> Result<Amounts, String> {
+    let pairs: Option<Vec<(String, String)>> = match serde_json::from_str::<Amounts>(text) {
+        Ok(amounts) => Some(amounts.into_iter().map(|(name, amount)| (name, amount.to_string())).collect()),
+        Err(_) => text.split(',').map(|pair| pair.split_once('=').map(|(a, b)| (a.trim().into(), b.into()))).collect(),
+    };
+    let check = |(name, text): (String, String)| match name.as_str() {
+        CPU | GPU => Err(format!("set {name}s with --{}s", name.to_lowercase())),
+        "" => Err("every resource needs a name".to_owned()),
+        _ => amount(&text).map(|amount| (name, amount)),
+    };
+    pairs.ok_or(r#"write it as '{"licence": 2}' or as licence=2,ssd=1"#)?.into_iter().map(check).collect()
+}
+
+fn store_bytes(text: &str) -> Result<u64, String> {
+    let bytes = match text.strip_suffix('%') {
+        Some(percent) => amount(percent).ok().map(|percent| (machine::memory_bytes() as f64 * percent / 100.0) as u64),
+        None => text.parse().ok().map(|size: ByteSize| size.as_u64()),
+    };
+    let bytes = bytes.filter(|&bytes| bytes >= SMALLEST_STORE.as_u64());
+    bytes.ok_or_else(|| format!("give at least {SMALLEST_STORE}, as in 500MB, 4GiB or 10%"))
+}
+
+fn host(text: &str) -> Result<String, String> {
+    let is_name = !text.is_empty() && !text.contains([':', '/', ' ']);
+    let valid = is_name || text.parse::<IpAddr>().is_ok();
+    valid.then(|| text.to_owned()).ok_or_else(|| "give a name or an IP address, with no port".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resources_are_json_or_pairs() {
+        let expected = Amounts::from([("licence".to_owned(), 2.0), ("ssd".to_owned(), 0.5)]);
+        assert_eq!(amounts(r#"{"licence": 2, "ssd": 0.5}"#), Ok(expected.clone()));
+        assert_eq!(amounts("licence=2, ssd=0.5"), Ok(expected));
+        for bad in ["licence", "licence=-1", "licence=nan", "=1", "CPU=1", r#"{"licence": -1}"#, "[1]"] {
+            assert!(amounts(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_store_is_a_size_or_a_share() {
+        assert_eq!(store_bytes("2GiB"), Ok(2 << 30));
+        assert_eq!(store_bytes("78643200"), Ok(75 << 20));
+        assert_eq!(store_bytes("100%"), Ok(machine::memory_bytes()));
+        assert!(store_bytes("12").is_err() && store_bytes("plenty").is_err());
+    }
+}

@@ -1,0 +1,71 @@
+//! Processes that are not our children: finding them, signalling them and waiting for them to end.
+
+use std::collections::HashSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+const POLL: Duration = Duration::from_millis(2);
+
+/// Ids are reused, so a process is known by its id and the time at which it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Process {
+    pub pid: u32,
+    started: u64,
+}
+
+impl Process {
+    /// None if it has ended, even if nobody has reaped it yet.
+    pub fn running(pid: u32) -> Option<Self> {
+        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?.parse().ok()?);
+        // The main thread shows as a zombie while the others are still closing files.
+        let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+        (!ended).then_some(Self { pid, started })
+    }
+
+    /// Every other process that started with `variable` set to one of `values`.
+    pub fn marked(variable: &str, values: &HashSet<&Path>) -> Vec<Self> {
+        let prefix = format!("{variable}=");
+        let is_mark = |pair: &[u8]| {
+            pair.strip_prefix(prefix.as_bytes())
+                .is_some_and(|value| values.contains(Path::new(OsStr::from_bytes(value))))
+        };
+        let has_mark = |pid: &u32| {
+            fs::read(format!("/proc/{pid}/environ")).is_ok_and(|pairs| pairs.split(|&byte| byte == 0).any(is_mark))
+        };
+        let names = fs::read_dir("/proc").into_iter().flatten().flatten().map(|folder| folder.file_name());
+        let pids = names.filter_map(|name| name.to_str()?.parse().ok());
+        pids.filter(|&pid| pid != std::process::id()).filter(has_mark).filter_map(Self::running).collect()
+    }
+
+    fn is_running(self) -> bool {
+        Self::running(self.pid) == Some(self)
+    }
+}
+
+/// Sends `signal`, and returns those that are still running after `patience`.
+pub fn end(mut processes: Vec<Process>, signal: Signal, patience: Duration) -> Vec<Process> {
+    let running = processes.iter().filter(|process| process.is_running());
+    for pid in running.filter_map(|process| Pid::from_raw(process.pid as i32)) {
+        // A paused process must be woken to act on it. One that we may not signal shows as a survivor.
+        let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+    }
+    let deadline = Instant::now() + patience;
+    while let Some(last) = processes.last().filter(|_| Instant::now() < deadline) {
+        if last.is_running() {
+            sleep(POLL);
+        } else {
+            processes.pop();
+        }
+    }
+    processes.retain(|process| process.is_running());
+    processes
+}

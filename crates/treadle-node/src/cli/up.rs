@@ -1,0 +1,120 @@
+//! `treadle up`: starts nodes side by side, and lets go of them only once they all know each other.
+
+use std::collections::HashSet;
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use treadle_core::member::Standing;
+use treadle_net::ClusterKey;
+use treadle_net::discovery::{Entry, Home};
+
+use super::cluster::{Directory, in_parallel};
+use super::folder::Folder;
+use super::options::NodeOptions;
+use super::tether::Tether;
+use super::{Error, count_nodes, down, say};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, clap::Args)]
+pub struct Up {
+    /// How many nodes to start on this machine
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    #[command(flatten)]
+    options: NodeOptions,
+}
+
+impl Up {
+    pub fn run(self) -> Result<(), Error> {
+        let home = Home::open()?;
+        let options = self.options.shared_among(self.nodes);
+        if let Some(first) = options.port.filter(|first| first.checked_add(self.nodes - 1).is_none()) {
+            return Err(Error::TooFewPorts { first, nodes: self.nodes });
+        }
+        let mut launched = Vec::new();
+        let first = start_all(&options, self.nodes, &mut launched).inspect_err(|_| abandon(&home, &launched))?;
+
+        let (resources, store) = (options.resources(), ByteSize(options.store_bytes()));
+        let offer: String = resources.amounts().map(|(name, amount)| format!("{name}={amount}, ")).collect();
+        say(format_args!("Started {}, each with {offer}store={store}.", count_nodes(self.nodes.into())))?;
+        say(format_args!("Logs are under {}. Stop with `treadle down`.", home.path().display()))?;
+        if !first.listen.is_loopback() && options.key_file.is_none() && options.join.is_none() {
+            say(format_args!("Other machines join with a copy of {}.", first.key_file.display()))?;
+        }
+        say(first.address)
+    }
+}
+
+/// Returns the first node, which the others join through.
+fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<Entry, Error> {
+    launched.push(Launched::spawn(options)?);
+    let first = launched[0].await_start()?;
+    for nth in 1..nodes {
+        launched.push(Launched::spawn(&NodeOptions {
+            join: Some(first.address.clone()),
+            key_file: Some(first.key_file.clone()),
+            listen: Some(first.listen),
+            port: options.port.filter(|&port| port != 0).map(|port| port + nth),
+            ..options.clone()
+        })?);
+    }
+    let others = launched[1..].iter().map(Launched::await_start);
+    await_rosters(&[Ok(first.clone())].into_iter().chain(others).collect::<Result<Vec<_>, _>>()?)?;
+    launched.iter().try_for_each(|node| node.tether.release()).map_err(|_| Error::NodeSilent)?;
+    Ok(first)
+}
+
+fn await_rosters(nodes: &[Entry]) -> Result<(), Error> {
+    let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
+    let ours: HashSet<&String> = nodes.iter().map(|node| &node.node_id).collect();
+    let deadline = Instant::now() + PATIENCE;
+    let await_roster = |node: &Entry| {
+        let mut admin = directory.connect(&node.node_id, &node.address, PATIENCE)?;
+        loop {
+            let alive = admin.roster()?.into_iter().filter(|listing| listing.standing == Standing::Alive);
+            match ours.len() - alive.filter(|listing| ours.contains(&listing.member.id.to_string())).count() {
+                0 => return Ok(()),
+                _ if Instant::now() < deadline => sleep(POLL),
+                missing => return Err(Error::NotJoined { address: node.address.clone(), missing }),
+            }
+        }
+    };
+    in_parallel(nodes, await_roster).into_iter().collect()
+}
+
+/// Leaves nothing of a start that has failed, some of whose nodes may still be trying to join.
+fn abandon(home: &Home, launched: &[Launched]) {
+    let pids: HashSet<u32> = launched.iter().map(|node| node.process.id()).collect();
+    let stopped = down::interrupt(pids.iter().copied())
+        .and_then(|()| down::sweep(home, |entry| pids.contains(&entry.pid), Folder::all_in(home)?));
+    if let Err(error) = stopped {
+        eprintln!("warning: {error}");
+    }
+}
+
+#[derive(Debug)]
+struct Launched {
+    process: Child,
+    tether: Tether,
+}
+
+impl Launched {
+    fn spawn(options: &NodeOptions) -> Result<Self, Error> {
+        let spawn = || {
+            let (tether, stdin) = Tether::pair()?;
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args(["node", "--launcher=up"]).args(options.arguments());
+            command.stdin(stdin).stdout(Stdio::null()).stderr(Stdio::null());
+            Ok(Self { process: command.spawn()?, tether })
+        };
+        spawn().map_err(Error::Launch)
+    }
+
+    fn await_start(&self) -> Result<Entry, Error> {
+        self.tether.await_report(PATIENCE).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
+    }
+}

@@ -1,0 +1,207 @@
+"""The `treadle` command: it starts what was asked for, says why when it cannot, and leaves nothing behind."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually, leaks
+from support.processes import is_gone
+
+pytestmark = pytest.mark.treadle_only("Treadle's own command line")
+
+COMMAND = Path(sys.executable).with_name("treadle")
+
+
+def attempt(*arguments):
+    return subprocess.run([COMMAND, *map(str, arguments)], capture_output=True, text=True, timeout=100)
+
+
+def run(*arguments):
+    done = attempt(*arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def refusal(*arguments):
+    done = attempt(*arguments)
+    assert done.returncode in (1, 2), done.stdout
+    return done.stderr
+
+
+def up(*arguments):
+    return run("up", "--cpus=1", *arguments).splitlines()[-1]
+
+
+def alive(address="auto"):
+    return [node for node in json.loads(run("status", "--json", "--address", address))["nodes"] if node["alive"]]
+
+
+def foreground(*arguments):
+    return subprocess.Popen([COMMAND, "node", *map(str, arguments)], stdout=subprocess.PIPE, text=True)
+
+
+def free_ports(count):
+    """The first of a run of ports. They are below those that the kernel hands out, and apart for each test process."""
+    for first in range(10_000 + os.getpid() % 2000 * 10, 32_000, 10):
+        if not {link.laddr.port for link in psutil.net_connections()} & set(range(first, first + count)):
+            return first
+    raise AssertionError("no free ports")
+
+
+@pytest.fixture(autouse=True)
+def _down():
+    yield
+    treadle.shutdown()
+    if not ON_RAY:
+        run("down")
+
+
+def test_up_returns_when_every_node_lists_all_the_others():
+    address = up("--nodes=5", "--gpus=1", "--resources=licence=2", "--object-store-memory=64MiB")
+    nodes = alive(address)
+    assert len({node["pid"] for node in nodes}) == 5
+    for node in nodes:
+        assert node["address"].startswith("127.0.0.1:")
+        assert (node["resources"], node["store_bytes"]) == ({"CPU": 1, "GPU": 1, "licence": 2}, 64 * MIB)
+        assert node["usage"]["workers"] == 0
+        assert len(alive(node["address"])) == 5
+        assert node["node_id"] in run("status")
+
+
+def test_a_driver_needs_only_the_address_under_any_local_name():
+    port = up().rpartition(":")[2]
+    for host in ("127.0.0.1", "localhost", socket.gethostname()):
+        with treadle.init(address=f"{host}:{port}"):
+            assert treadle.get(treadle.remote(lambda: sys.executable).remote()) == sys.executable
+
+
+def test_the_default_stores_together_leave_most_of_the_memory():
+    total = sum(node["store_bytes"] for node in alive(up("--nodes=4")))
+    assert 0 < total < psutil.virtual_memory().total / 2
+
+
+def test_nobody_else_may_read_the_state_folder_or_the_key(home):
+    up()
+    [key] = home.glob("*/node.key")
+    assert (home.stat().st_mode & 0o777, key.stat().st_mode & 0o777) == (0o700, 0o600)
+
+
+def test_another_machine_joins_with_a_key_file_that_down_leaves_alone(tmp_path, home):
+    key, port = tmp_path / "cluster.key", free_ports(3)
+    run("key", key)
+    secret = key.read_bytes()
+    first = up("--key-file", key, "--port", port)
+    with pytest.MonkeyPatch.context() as elsewhere:
+        elsewhere.setenv("TREADLE_HOME", str(home / "elsewhere"))
+        try:
+            assert "TREADLE_KEY_FILE" in refusal("up", "--join", first)
+            up("--nodes=2", "--key-file", key, "--join", first, "--port", port + 1, "--advertise=localhost")
+            nodes = alive()
+        finally:
+            run("down")
+            (home / "elsewhere").rmdir()
+    assert [node["address"] for node in nodes] == [first, f"localhost:{port + 1}", f"localhost:{port + 2}"]
+    assert all(node["usage"] for node in nodes)
+    run("down")
+    assert key.read_bytes() == secret
+
+
+def test_key_never_overwrites_a_file(tmp_path):
+    run("key", tmp_path / "key")
+    assert "exists" in refusal("key", tmp_path / "key")
+
+
+def test_a_node_with_the_wrong_key_is_told_so(tmp_path):
+    address = up()
+    run("key", tmp_path / "key")
+    assert "different cluster key" in refusal("up", "--join", address, "--key-file", tmp_path / "key")
+    assert len(alive(address)) == 1
+
+
+def test_a_busy_port_fails_the_whole_start_and_leaves_nothing():
+    port = free_ports(6)
+    with socket.create_server(("127.0.0.1", port + 3)):
+        assert f"{port + 3} is already in use" in refusal("up", "--nodes=6", "--port", port)
+    assert leaks.leftovers() == []
+
+
+def test_an_unreachable_cluster_is_named(tmp_path):
+    run("key", tmp_path / "key")
+    address = f"127.0.0.1:{free_ports(1)}"
+    assert address in refusal("up", "--join", address, "--key-file", tmp_path / "key")
+    assert address in refusal("status", "--address", address, "--key-file", tmp_path / "key")
+    assert leaks.leftovers() == []
+
+
+@pytest.mark.parametrize(
+    ("arguments", "advice"),
+    [
+        ("up --nodes 0", "--nodes"),
+        ("up --cpus -1", "a number from 0"),
+        ("up --resources CPU=1", "--cpus"),
+        ("up --object-store-memory lots", "4GiB"),
+        ("up --nodes 2 --port 65535", "lower --port"),
+        ("up --join nowhere", "HOST:PORT"),
+        ("up --advertise here:1", "no port"),
+        ("up --key-file /no/such/key", "/no/such/key"),
+        ("up --python /no/such/python", "--python"),
+        ("status", "treadle up"),
+    ],
+)
+def test_a_mistake_gets_advice(arguments, advice):
+    assert advice in refusal(*arguments.split())
+    assert leaks.leftovers() == []
+
+
+@pytest.mark.parametrize("fault", [None, signal.SIGKILL, signal.SIGSTOP], ids=["running", "killed", "paused"])
+def test_down_leaves_no_process_or_file(fault):
+    treadle.init(address=up("--nodes=2"))
+    treadle.get(treadle.remote(lambda: subprocess.Popen(["sleep", "600"], start_new_session=True).pid).remote())
+    treadle.shutdown()
+    for node in alive() if fault else []:
+        os.kill(node["pid"], fault)
+    run("down")
+    assert leaks.leftovers() == []
+
+
+def test_an_up_that_is_killed_takes_its_nodes_with_it(home):
+    with subprocess.Popen([COMMAND, "up", "--nodes=200", "--cpus=1"]) as starting:
+        while len(list(home.glob("*.json"))) < 2:
+            assert starting.poll() is None
+        starting.kill()
+    eventually(lambda: leaks.leftovers() == [], within_s=60)
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])
+def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, ending):
+    theirs = home / "chosen" / "theirs"
+    theirs.parent.mkdir()
+    theirs.touch()
+    with foreground("--dir", theirs.parent) as node:
+        assert [listed["pid"] for listed in alive(node.stdout.readline().strip())] == [node.pid]
+        assert "another node is using" in refusal("node", "--dir", theirs.parent)
+        node.send_signal(ending)
+    assert node.returncode == 0
+    theirs.unlink()
+    theirs.parent.rmdir()
+
+
+@pytest.mark.parametrize("name", ["address", "node_id"])
+def test_drain_returns_when_the_node_has_left(name):
+    leaving, staying = alive(up("--nodes=2"))
+    run("drain", leaving[name])
+    eventually(lambda: is_gone(leaving["pid"]))
+    eventually(lambda: [node["pid"] for node in alive()] == [staying["pid"]])
+    assert "treadle status" in refusal("drain", "0123")
+
+
+def test_completions_know_the_options():
+    assert "--object-store-memory" in run("completions", "bash")
