@@ -1,0 +1,42 @@
+//! Two heartbeat threads on loopback.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use treadle_core::ids::NodeId;
+use treadle_core::time::{BEAT, Time};
+use treadle_net::heartbeat::{Heartbeats, Metrics};
+use treadle_net::{ClusterKey, now};
+
+/// Later than any moment of the test, so the node never looks wedged however slowly the test runs.
+const ALWAYS: Time = Time(u64::MAX);
+
+fn start(key: &ClusterKey, bits: u64) -> (Heartbeats, (NodeId, SocketAddr), Receiver<Vec<NodeId>>) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (node, address) = (NodeId::from_bits(bits), socket.local_addr().unwrap());
+    let (answers, answered) = channel();
+    let report = move |nodes| drop(answers.send(nodes));
+    let heartbeats = Heartbeats::start(socket, key.clone(), node, Metrics::default(), report).unwrap();
+    heartbeats.note_progress(ALWAYS);
+    (heartbeats, (node, address), answered)
+}
+
+#[test]
+fn only_the_right_node_with_the_key_and_a_working_core_answers() {
+    let key = ClusterKey::generate();
+    let (watcher, _, answered) = start(&key, 1);
+    let (_healthy, healthy, _) = start(&key, 2);
+    let (_stranger, stranger, _) = start(&ClusterKey::generate(), 3);
+    let (stuck, wedged, _) = start(&key, 4);
+    stuck.note_progress(Time(now().0.saturating_sub(10_000_000)));
+    let predecessor = (NodeId::from_bits(5), healthy.1);
+
+    watcher.watch(vec![healthy, stranger, wedged, predecessor]);
+    let next = || answered.recv_timeout(Duration::from_secs(30)).unwrap();
+    for _ in 0..3 {
+        assert!(next().iter().all(|&node| node == healthy.0));
+    }
+    stuck.note_progress(ALWAYS);
+    assert!((0..Duration::from_secs(30).div_duration_f32(BEAT) as u32).any(|_| next().contains(&wedged.0)));
+}

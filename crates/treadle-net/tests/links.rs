@@ -1,0 +1,207 @@
+//! Handshakes and frames over real sockets, against a server that echoes.
+
+use std::future::poll_fn;
+use std::io::{Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tokio::net::UnixListener;
+use treadle_core::PROTOCOL_VERSION;
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::wire::{Blobs, SHARE_FROM_BYTES};
+use treadle_net::memory::Buffer;
+use treadle_net::{
+    Arrival, ClusterKey, Connection, Endpoint, Error, Hello, Result, Welcome, connect_tls, connect_unix,
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Server {
+    key: ClusterKey,
+    address: String,
+    socket: PathBuf,
+    _folder: tempfile::TempDir,
+}
+
+impl Server {
+    fn start() -> Self {
+        let (key, folder) = (ClusterKey::generate(), tempfile::tempdir().unwrap());
+        let socket = folder.path().join("socket");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _inside = runtime.enter();
+        let (tcp, unix) =
+            (treadle_net::listen(([127, 0, 0, 1], 0).into()).unwrap(), UnixListener::bind(&socket).unwrap());
+        let (address, endpoint) = (tcp.local_addr().unwrap().to_string(), Arc::new(Endpoint::new(key.clone())));
+        let serve = async move {
+            loop {
+                let endpoint = endpoint.clone();
+                tokio::select! {
+                    Ok((caller, _)) = tcp.accept() => tokio::spawn(async move { echo(endpoint.answer_tcp(caller).await?).await }),
+                    Ok((caller, _)) = unix.accept() => tokio::spawn(async move { echo(endpoint.answer_unix(caller).await?).await }),
+                };
+            }
+        };
+        thread::spawn(move || runtime.block_on(serve));
+        Self { key, address, socket, _folder: folder }
+    }
+
+    fn connect_both_ways(&self, key: &ClusterKey) -> [Result<Connection>; 2] {
+        [
+            connect_unix(&self.socket, key, Hello::Admin, PATIENCE),
+            connect_tls(&self.address, key, Hello::Admin, PATIENCE),
+        ]
+    }
+
+    /// All that the server says in answer to these bytes.
+    fn answer_to(&self, bytes: &[u8]) -> Vec<u8> {
+        let mut stream = UnixStream::connect(&self.socket).unwrap();
+        let mut answer = Vec::new();
+        // The server may hang up at any point.
+        let _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
+        let _ = stream.read_to_end(&mut answer);
+        answer
+    }
+}
+
+async fn echo(arrival: Arrival) -> Result<()> {
+    let (id, host, resources) = (NodeId::from_bits(1), "loom".to_owned(), Default::default());
+    let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4 };
+    let mut link = arrival.welcome(&Welcome { member, owner: None }).await?;
+    let mut frames = Vec::<Blobs>::new();
+    loop {
+        poll_fn(|cx| link.poll_receive(cx, &mut frames)).await?;
+        frames.drain(..).for_each(|frame| link.queue(&frame));
+        while !link.is_flushed() {
+            poll_fn(|cx| link.poll_send(cx)).await?;
+        }
+    }
+}
+
+fn patterned(mut buffer: Buffer) -> Bytes {
+    Buffer::fill_blocks(&mut buffer, 4099, |offset, block| block.fill(offset as u8));
+    buffer.freeze()
+}
+
+/// The inode of the memory file that holds these bytes, if one does.
+fn file_behind(bytes: &[u8]) -> Option<String> {
+    let holds = |line: &&str| {
+        let mut bounds = line.split(['-', ' ']).map(|hex| usize::from_str_radix(hex, 16).unwrap());
+        (bounds.next().unwrap()..bounds.next().unwrap()).contains(&bytes.as_ptr().addr())
+    };
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let line = maps.lines().filter(|line| line.contains("memfd:")).find(holds)?;
+    line.split_whitespace().nth(4).map(str::to_owned)
+}
+
+fn greeting(version: u32, proof: &[u8]) -> Vec<u8> {
+    [b"treadle\n", &version.to_le_bytes()[..], proof].concat()
+}
+
+#[test]
+fn payloads_of_every_kind_come_back() {
+    let server = Server::start();
+    let private = [0, 100, 9000, 125_000, 4 << 20].map(|len| patterned(Buffer::private(len).unwrap()));
+    let shared = patterned(Buffer::shared(9 << 20).unwrap());
+    let sent = Blobs(private.into_iter().chain([shared.slice(5000..), shared.slice(..50_000), shared]).collect());
+    for connection in server.connect_both_ways(&server.key) {
+        let mut connection = connection.unwrap();
+        assert_eq!(connection.welcome.member.host, "loom");
+        for _ in 0..3 {
+            assert_eq!(connection.request::<Blobs>(&sent, PATIENCE).unwrap(), sent);
+        }
+    }
+}
+
+#[test]
+fn shared_memory_crosses_a_unix_link_uncopied() {
+    let server = Server::start();
+    let shared = patterned(Buffer::shared(2 * SHARE_FROM_BYTES).unwrap());
+    // More than one write can carry.
+    let sent = Blobs((0..300).map(|nth| shared.slice(nth * 48..nth * 48 + SHARE_FROM_BYTES)).collect());
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
+    let received: Blobs = connection.request(&sent, PATIENCE).unwrap();
+    assert_eq!(received, sent);
+    assert_eq!(file_behind(&received.0[299]).unwrap(), file_behind(&shared).unwrap());
+}
+
+#[test]
+fn offsets_and_lengths_may_pass_four_gibibytes() {
+    let server = Server::start();
+    let mut sparse = Buffer::shared(9 << 30).unwrap();
+    *sparse.last_mut().unwrap() = 7;
+    let sent = Blobs(vec![sparse.freeze().slice(4 << 30..)]);
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
+    let received: Blobs = connection.request(&sent, PATIENCE).unwrap();
+    assert_eq!((received.bytes(), received.0[0].last()), (5 << 30, Some(&7)));
+}
+
+#[test]
+fn a_caller_with_another_key_is_told_so() {
+    let server = Server::start();
+    for refused in server.connect_both_ways(&ClusterKey::generate()) {
+        assert!(matches!(refused, Err(Error::WrongKey)), "{refused:?}");
+    }
+}
+
+#[test]
+fn a_caller_with_another_version_is_told_ours_and_nothing_else() {
+    let answer = Server::start().answer_to(&greeting(PROTOCOL_VERSION + 1, &[1; 32]));
+    assert_eq!(answer, greeting(PROTOCOL_VERSION, &[0; 32]));
+}
+
+#[test]
+fn a_server_of_another_version_or_without_the_key_learns_nothing_of_us() {
+    for version in [PROTOCOL_VERSION + 1, PROTOCOL_VERSION] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("socket");
+        let listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+        let impostor = thread::spawn(move || {
+            let (mut caller, mut heard) = (listener.accept().unwrap().0, greeting(0, &[0; 32]));
+            caller.read_exact(&mut heard).unwrap();
+            caller.write_all(&greeting(version, &heard[12..])).unwrap();
+            caller.read_to_end(&mut heard).unwrap()
+        });
+        match connect_unix(&path, &ClusterKey::generate(), Hello::Admin, PATIENCE).unwrap_err() {
+            Error::WrongVersion { theirs } => assert_eq!((theirs, version), (PROTOCOL_VERSION + 1, theirs)),
+            Error::WrongKey => assert_eq!(version, PROTOCOL_VERSION),
+            other => panic!("{other}"),
+        }
+        assert_eq!(impostor.join().unwrap(), 0);
+    }
+}
+
+#[test]
+fn a_port_with_no_listener_is_refused() {
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    assert!(connect_tls(&address, &ClusterKey::generate(), Hello::Admin, PATIENCE).unwrap_err().is_refused());
+}
+
+#[test]
+fn a_malformed_frame_closes_only_its_link() {
+    let server = Server::start();
+    for (good, bad) in server.connect_both_ways(&server.key).into_iter().zip(server.connect_both_ways(&server.key)) {
+        assert!(matches!(bad.unwrap().request::<Blobs>(&u64::MAX, PATIENCE), Err(Error::Closed)));
+        good.unwrap().request::<Blobs>(&Blobs::default(), PATIENCE).unwrap();
+    }
+}
+
+#[test]
+fn strangers_get_nothing_whatever_they_say() {
+    let server = Server::start();
+    let blank = greeting(PROTOCOL_VERSION, &[0; 32]);
+    proptest!(|(plausible in 0..=blank.len(), rest in vec(any::<u8>(), 0..200))| {
+        let words = [&blank[..plausible], &rest].concat();
+        prop_assert!(blank.starts_with(&server.answer_to(&words)));
+        let mut tcp = std::net::TcpStream::connect(&server.address).unwrap();
+        let _ = tcp.write_all(&[&[22, 3, 1, 0, rest.len() as u8], &rest[..]].concat());
+    });
+    assert!(server.connect_both_ways(&server.key).iter().all(Result::is_ok));
+}
