@@ -1,20 +1,25 @@
-//! Memory for payloads: shared files that cross a Unix link without a copy, and pooled huge pages for the rest.
+//! Memory for payloads: shared files that cross a Unix link without a copy, and a pool of private pages for the rest.
 //! `journal/store-memory.md` has the measurements behind both.
 
 mod mapping;
 mod pool;
+mod ranges;
 mod shared;
 
 use std::num::NonZero;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::{io, slice, thread};
 
 use bytes::Bytes;
+use rustix::mm::Advice;
+use rustix::param::page_size;
 use treadle_core::wire::SHARE_FROM_BYTES;
 
 pub use shared::raise_descriptor_limit;
 pub(crate) use shared::{Place, locate, map};
 
+/// Below this, rounding up to whole pages would waste too much.
+const POOL_FROM_BYTES: usize = 32 << 10;
 /// More threads than this only contend for the file's page table.
 const MOST_FILLING_THREADS: usize = 8;
 /// Less work than this does not pay for starting a thread.
@@ -41,8 +46,11 @@ struct Aligned([u8; 16]);
 impl Buffer {
     /// Memory of this process alone. What is dropped is used again, or goes back to the kernel within seconds.
     pub fn private(len: usize) -> io::Result<Self> {
-        let on_heap = || Backing::Heap(vec![Aligned([0; 16]); len.div_ceil(16)].into());
-        Ok(Self { backing: pool::lease(len)?.map_or_else(on_heap, Backing::Pooled), len })
+        let backing = match len {
+            ..POOL_FROM_BYTES => Backing::Heap(vec![Aligned([0; 16]); len.div_ceil(16)].into()),
+            _ => Backing::Pooled(pool::Lease::new(len)?),
+        };
+        Ok(Self { backing, len })
     }
 
     /// Once frozen, any large part of this crosses a Unix link without a copy. If it has no large part, or descriptors
@@ -55,9 +63,13 @@ impl Buffer {
     }
 
     /// Has the kernel supply the pages for a range in one go, which costs less than one fault for each.
-    pub fn prepare(&self, range: std::ops::Range<usize>) {
-        if let Backing::Shared(draft) = &self.backing {
-            draft.populate(range.start..range.end.min(self.len));
+    pub fn prepare(&self, range: Range<usize>) {
+        if matches!(self.backing, Backing::Shared(_) | Backing::Pooled(pool::Lease { is_cold: true, .. })) {
+            let Range { start, end } = self[range].as_ptr_range();
+            // SAFETY: both backings begin on a page and are mapped, and this advice changes no contents.
+            unsafe {
+                mapping::advise(&(start.addr() - start.addr() % page_size()..end.addr()), Advice::LinuxPopulateWrite)
+            };
         }
     }
 

@@ -1,18 +1,17 @@
 //! Sealed memory files, and a registry that tells from a slice's address which file it lies in.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::{io, slice, thread};
 
 use bytes::Bytes;
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{Advice, ProtFlags};
+use rustix::mm::ProtFlags;
 use rustix::param::page_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use super::mapping::{Mapping, advise, pointer};
+use super::mapping::{Mapping, pointer};
 
 /// Freeing takes the kernel about 0.1 ms a MiB. From this size on, whoever drops a view is not made to wait for it.
 const FREE_ASIDE_FROM_BYTES: usize = 16 << 20;
@@ -89,13 +88,6 @@ impl Draft {
 
     pub fn start(&self) -> *mut u8 {
         pointer(self.mapping.addresses.start)
-    }
-
-    pub fn populate(&self, range: Range<usize>) {
-        let start = self.mapping.addresses.start;
-        let addresses = start + range.start - range.start % page_size()..start + range.end;
-        // SAFETY: the caller keeps within the mapping, and this advice changes no contents.
-        unsafe { advise(&addresses, Advice::LinuxPopulateWrite) };
     }
 
     pub fn freeze(self) -> Bytes {
