@@ -47,7 +47,7 @@ impl CoreLoop {
             node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
-            zygote: Zygote::start(config, context),
+            zygote: Zygote::start(config, context.member.id, context.inbox.clone()),
             watch,
             housekeeping: Housekeeping::default(),
             joined: Some(joined),

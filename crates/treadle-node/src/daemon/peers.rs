@@ -120,7 +120,10 @@ impl Peer {
         loop {
             let first = tokio::select! {
                 biased;
-                Some(Offer::Called(link) | Offer::Dialled(Some(link))) = self.offered.recv() => return Some(self.pump(*link)),
+                Some(offer) = self.offered.recv() => match offer {
+                    Offer::Called(link) | Offer::Dialled(Some(link)) => return Some(self.pump(*link)),
+                    Offer::Dialled(None) => continue,
+                },
                 frame = self.outgoing.recv() => frame?,
             };
             if let Some(mut pump) = self.connect().await {

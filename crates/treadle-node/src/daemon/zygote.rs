@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId};
 
+use super::Config;
 use super::inbox::{Inbox, Input};
-use super::{Config, Context};
 
 const REPORTS: RawFd = 3;
 const IDLE_LIFE: Duration = Duration::from_secs(60);
@@ -37,9 +37,8 @@ enum Order {
 }
 
 impl Zygote {
-    pub fn start(config: &Config, context: &Context) -> Self {
+    pub fn start(config: &Config, node: NodeId, inbox: Inbox) -> Self {
         let (orders, ordered) = mpsc::unbounded_channel();
-        let (node, inbox) = (context.member.id, context.inbox.clone());
         let keeper = Keeper { config: config.clone(), node, inbox, ordered, workers: Set::default() };
         Self { orders, task: tokio::spawn(keeper.run()) }
     }
@@ -151,4 +150,53 @@ async fn end(mut child: Child) -> String {
         let _ = child.start_kill();
     }
     child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::super::inbox;
+    use super::*;
+
+    /// Dies when asked for worker 4.
+    const FAKE_ZYGOTE: &str = r#"#!/bin/sh
+        while read order; do
+            case "$order" in "fork 4") exit 7 ;; kill*) echo "exit ${order#kill } was killed" >&3 ;; esac
+        done"#;
+
+    #[tokio::test]
+    async fn every_worker_is_reported_once_whatever_becomes_of_the_zygote() {
+        let folder = tempfile::tempdir().unwrap();
+        let python = folder.path().join("python");
+        let (listen, store_bytes) = (([127, 0, 0, 1], 0).into(), 0);
+        let (advertise, join, key_file, resources, socket, spill, environment) = Default::default();
+        let config =
+            Config { listen, advertise, join, key_file, resources, store_bytes, socket, spill, python, environment };
+        let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
+        let zygote = Zygote::start(&config, node, inbox);
+        let mut expect = async |number, words| match inputs.recv().await.unwrap() {
+            Input::WorkerEnded { owner, reason } => {
+                assert!(owner.number == number && reason.contains(words), "{reason}")
+            }
+            other => panic!("{other:?}"),
+        };
+
+        zygote.fork(OwnerId { home: node, number: 2 });
+        expect(2, "cannot run").await;
+
+        fs::write(&config.python, FAKE_ZYGOTE).unwrap();
+        fs::set_permissions(&config.python, fs::Permissions::from_mode(0o700)).unwrap();
+        zygote.fork(OwnerId { home: node, number: 4 });
+        expect(4, "exit status: 7").await;
+
+        let worker = OwnerId { home: node, number: 6 };
+        zygote.fork(worker);
+        zygote.kill(worker);
+        zygote.kill(worker);
+        expect(6, "was killed").await;
+        zygote.stop().await;
+        assert!(inputs.recv().await.is_none());
+    }
 }
