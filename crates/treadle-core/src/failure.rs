@@ -11,22 +11,40 @@ use crate::wire::Blob;
 pub enum Failure {
     /// The task raised this exception, as Python encoded it.
     Raised(Blob),
-    WorkerCrashed { reason: String },
+    WorkerCrashed {
+        reason: String,
+    },
     NodeDied(NodeId),
-    Cancelled { task: RecordId },
+    Cancelled {
+        task: RecordId,
+    },
     TimedOut(Duration),
     /// The task is tied to a node that is gone, or can never run it.
-    Unschedulable { reason: String },
+    Unschedulable {
+        reason: String,
+    },
     /// `cause` is the exception, if the constructor raised one.
-    ActorDied { actor: RecordId, reason: String, cause: Option<Blob> },
+    ActorDied {
+        actor: RecordId,
+        reason: String,
+        cause: Option<Blob>,
+    },
     /// The call may or may not have run. The actor may come back.
-    ActorUnavailable { actor: RecordId, reason: String },
+    ActorUnavailable {
+        actor: RecordId,
+        reason: String,
+    },
     /// The store is full, and so is the disk that it spills to.
-    NoRoom { node: NodeId },
+    NoRoom {
+        node: NodeId,
+    },
     /// The stream ended before this item.
     EndOfStream,
     /// `object` is this object, or an input that its task needed.
-    Lost { object: ObjectId, cause: Loss },
+    Lost {
+        object: ObjectId,
+        cause: Loss,
+    },
 }
 
 impl Failure {

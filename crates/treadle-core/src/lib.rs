@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+mod channel;
 pub mod failure;
 pub mod frame;
 pub mod ids;
@@ -13,9 +14,11 @@ pub mod node;
 pub mod outcome;
 pub mod owner;
 pub mod piece;
+mod post;
 pub mod resources;
 pub mod seal;
 pub mod segment;
+mod tally;
 pub mod task;
 pub mod time;
 pub mod wire;
@@ -27,3 +30,15 @@ pub const PROTOCOL_VERSION: u32 = 1;
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 /// A hash set whose iteration order replays.
 pub type Set<T> = rustc_hash::FxHashSet<T>;
+
+/// The most items that any one loop handles in one `poll`.
+const BUDGET: usize = 2048;
+
+/// Takes one from a count, and removes it at zero.
+fn count_down<K: std::hash::Hash + Eq>(counts: &mut Map<K, usize>, key: K) {
+    let std::collections::hash_map::Entry::Occupied(mut count) = counts.entry(key) else { panic!("nothing to count") };
+    *count.get_mut() -= 1;
+    if *count.get() == 0 {
+        count.remove();
+    }
+}

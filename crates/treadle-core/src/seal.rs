@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::ids::{Attempt, NodeId};
+use crate::ids::{Attempt, NodeId, RecordId, Version};
 
 /// The nodes that take second copies, one for each stripe. Empty if there is to be only one copy.
 pub type Row = Arc<[NodeId]>;
@@ -27,6 +27,10 @@ pub struct Seal {
 }
 
 impl Seal {
+    pub fn version(&self, record: RecordId) -> Version {
+        Version { record, attempt: self.attempt }
+    }
+
     pub fn stripes(&self) -> u32 {
         (self.row.len() as u32).min(self.pieces).max(1)
     }
@@ -63,6 +67,10 @@ impl Seal {
     pub fn set_holders(&mut self, stripe: u32, holders: Holders) {
         self.moved.retain(|(moved, _)| *moved != stripe);
         self.moved.push((stripe, holders));
+    }
+
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        (0..self.stripes()).any(|stripe| self.holders(stripe).contains(&node))
     }
 
     /// Everyone who may hold any part, each once.

@@ -62,7 +62,10 @@ pub enum Strategy {
     Default,
     Spread,
     /// If `soft`, any node will do when that one is gone or too small.
-    OnNode { node: NodeId, soft: bool },
+    OnNode {
+        node: NodeId,
+        soft: bool,
+    },
 }
 
 /// A pickled function or class. It crosses to each node, and to each worker, once.

@@ -25,6 +25,8 @@ impl Sub for Time {
     }
 }
 
+/// How often a busy machine looks at its timers.
+pub const TICK: Duration = Duration::from_millis(250);
 /// How often heartbeats, pulses and probes are sent.
 pub const BEAT: Duration = Duration::from_millis(500);
 /// Silence after which a peer gets no new work, and its work is started elsewhere.

@@ -14,7 +14,10 @@ use crate::resources::Resources;
 #[derive(Debug)]
 pub enum Event {
     /// `link` is who is at the other end of the link, not who wrote the frame.
-    Frame { link: Party, frame: Frame },
+    Frame {
+        link: Party,
+        frame: Frame,
+    },
     /// A handshake with this node succeeded, in either direction.
     Met(Arc<Member>),
     /// The node at the address that we were told to join through is this one.
@@ -26,12 +29,24 @@ pub enum Event {
     /// These nodes answered a heartbeat, and their core loops are making progress.
     Heartbeats(Vec<NodeId>),
     /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
-    Attached { owner: OwnerId, moves: u32 },
+    Attached {
+        owner: OwnerId,
+        moves: u32,
+    },
     /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
-    Detached { owner: OwnerId, closed: bool },
+    Detached {
+        owner: OwnerId,
+        closed: bool,
+    },
     /// The process is gone, or could not be started. Comes after the last frame that it sent.
-    Exited { owner: OwnerId, reason: String },
-    ChoreDone { id: ChoreId, result: Result<Vec<Option<Bytes>>, ChoreFailed> },
+    Exited {
+        owner: OwnerId,
+        reason: String,
+    },
+    ChoreDone {
+        id: ChoreId,
+        result: Result<Vec<Option<Bytes>>, ChoreFailed>,
+    },
     /// The machine is short of memory: retire idle workers.
     MemoryPressure,
     /// Take no more work, have the copies moved, and then leave.

@@ -1,20 +1,219 @@
-//! Placeholder: the signatures are final, the bodies are coming.
-#![allow(unused)]
+//! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
+//! It decides nothing about any future; all of that is its owner's business.
+
+mod actors;
+mod cache;
+mod dispatch;
+mod drain;
+mod errands;
 mod event;
-pub use event::*;
+mod execution;
+mod gather;
+mod gossip;
+mod grid;
+mod inbox;
+mod liveness;
+mod queues;
+mod replicate;
+mod roster;
+mod routing;
+mod sealing;
+mod serve;
+mod slots;
+mod store;
+mod subscriptions;
+mod tasks;
+mod upkeep;
+mod verdicts;
+mod workers;
+
 use std::sync::Arc;
-use crate::{ids::NodeId, member::{Listing, Member}, time::Time};
+
+pub use self::event::*;
+use crate::Map;
+use crate::ids::{JobId, NodeId, OwnerId, Version};
+use crate::member::{Listing, Member};
+use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
+use crate::post::Post;
+use crate::time::{RunningClock, TICK, Time};
+
+/// Ticks between the things that are done about once a minute.
+const TICKS_A_MINUTE: u64 = 240;
 
 #[derive(Debug)]
-pub struct Node;
+pub struct Node {
+    me: Arc<Member>,
+    clock: RunningClock,
+    /// By the running clock, as is every time below but a lease.
+    now: Time,
+    next_tick: Time,
+    ticks: u64,
+    rng: fastrand::Rng,
+    last_id: u64,
+    effects: Vec<Effect>,
+    counters: Counters,
+
+    post: Post,
+    links: routing::Links,
+    roster: roster::Roster,
+    gossip: gossip::Gossip,
+    liveness: liveness::Liveness,
+    leaving: drain::Leaving,
+
+    store: store::Store,
+    upkeep: upkeep::Upkeep,
+    grid: grid::Grid,
+    sealing: sealing::Sealing,
+    pushes: replicate::Pushes,
+    gathering: gather::Gathering,
+    errands: errands::Errands,
+    cache: cache::Cache,
+    subscriptions: subscriptions::Subscriptions,
+
+    clients: Map<OwnerId, tasks::Client>,
+    tasks: Map<Version, tasks::Task>,
+    jobs: Map<JobId, queues::JobQueues>,
+    dispatch: dispatch::Dispatch,
+    slots: slots::Slots,
+    workers: workers::Workers,
+    actors: actors::Actors,
+}
+
 impl Node {
     /// A node that is a cluster of one until it is given `Event::JoinThrough` or another joins it.
-    pub fn new(member: Member, seed: u64, now: Time) -> Self { todo!() }
+    pub fn new(member: Member, seed: u64, now: Time) -> Self {
+        let me = Arc::new(member);
+        Self {
+            clock: RunningClock::new(now),
+            now,
+            next_tick: now,
+            ticks: 0,
+            rng: fastrand::Rng::with_seed(seed),
+            last_id: 0,
+            effects: Vec::new(),
+            counters: Counters::default(),
+            post: Post::new(me.id.into()),
+            links: Default::default(),
+            roster: roster::Roster::new(me.clone()),
+            gossip: Default::default(),
+            liveness: Default::default(),
+            leaving: Default::default(),
+            store: Default::default(),
+            upkeep: Default::default(),
+            grid: Default::default(),
+            sealing: Default::default(),
+            pushes: Default::default(),
+            gathering: Default::default(),
+            errands: Default::default(),
+            cache: cache::Cache::new(me.store_bytes / 4),
+            subscriptions: Default::default(),
+            clients: Map::default(),
+            tasks: Map::default(),
+            jobs: Map::default(),
+            dispatch: Default::default(),
+            slots: slots::Slots::new(me.resources.clone()),
+            workers: Default::default(),
+            actors: Default::default(),
+            me,
+        }
+    }
+
     /// Call `poll` after a batch of these.
-    pub fn handle(&mut self, now: Time, event: Event) { todo!() }
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.now = self.clock.advance(now);
+        match event {
+            Event::Frame { link, frame } => self.on_frame(link, frame),
+            Event::Met(member) => self.on_met(member),
+            Event::JoinThrough(member) => self.join_through(member),
+            Event::Refused(node) => self.liveness.refused(self.now, node),
+            Event::ProvedDead(node) => self.publish_death(node),
+            Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.beat(self.now, node)),
+            Event::Attached { owner, moves } => self.on_attached(owner, moves),
+            Event::Detached { owner, closed } => self.on_detached(owner, closed),
+            Event::Exited { owner, reason } => self.on_exited(owner, &reason),
+            Event::ChoreDone { id, result } => self.on_chore_done(id, result),
+            Event::MemoryPressure => self.relieve_memory(),
+            Event::Drain => self.start_draining(),
+            Event::Leave => self.leave(),
+        }
+    }
+
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more.
-    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time { todo!() }
-    pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> { todo!() }
-    pub fn roster(&self) -> Vec<Listing> { todo!() }
-    pub fn report(&self) -> Report { todo!() }
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
+        self.now = self.clock.advance(now);
+        if self.now >= self.next_tick {
+            self.next_tick = self.now + TICK;
+            self.tick();
+        }
+        self.act_on_verdicts();
+        self.make_room();
+        let wakes = [self.run_what_can_run(), self.send_rumours()];
+        self.send_errands();
+        self.send_subscriptions();
+        self.send_packets();
+        self.finish_leaving();
+        effects.append(&mut self.effects);
+        self.clock.to_real(wakes.into_iter().flatten().fold(self.next_tick, Time::min))
+    }
+
+    fn tick(&mut self) {
+        self.ticks += 1;
+        self.post.tick(self.now);
+        self.tend_links();
+        self.tend_neighbours();
+        self.tend_pushes();
+        self.tend_errands();
+        self.tend_store();
+        self.tend_workers();
+        self.tend_leases();
+        self.tend_drain();
+        if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
+            self.ask_after_owners();
+            self.post.forget_old_graves(self.now);
+            self.roster.forget_old_deaths(self.now);
+        }
+        self.tend_liveness();
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
+        self.roster.listing(node).map(|listing| &listing.member)
+    }
+
+    pub fn roster(&self) -> Vec<Listing> {
+        self.roster.listings().cloned().collect()
+    }
+
+    pub fn report(&self) -> Report {
+        let tasks_queued = self.tasks.values().filter(|task| task.worker().is_none()).count();
+        Report {
+            listing: self.roster.own().clone(),
+            available: self.slots.available(),
+            workers: self.workers.count(),
+            tasks_queued,
+            tasks_running: self.tasks.len() - tasks_queued,
+            jobs: self.jobs.keys().copied().collect(),
+            stored_parts: self.store.parts(),
+            memory_bytes: self.store.memory_bytes + self.cache.bytes(),
+            spilled_bytes: self.store.spilled_bytes,
+            subscriptions: self.subscriptions.count(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn new_request(&mut self) -> RequestId {
+        RequestId(self.new_id())
+    }
+
+    fn tell_owner(&mut self, owner: OwnerId, message: NodeToOwner) {
+        self.post.send(owner.into(), Message::NodeToOwner(message));
+    }
+
+    fn tell_node(&mut self, node: NodeId, message: NodeToNode) {
+        self.post.send(node.into(), Message::NodeToNode(message));
+    }
 }

@@ -9,8 +9,8 @@ use crate::failure::Failure;
 use crate::frame::Frame;
 use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Ticket};
 use crate::member::{Listing, Member};
+use crate::message::Sources;
 use crate::node::Report;
-use crate::outcome::Outcome;
 use crate::segment::Segment;
 use crate::task::{Function, Template};
 use crate::wire::Blob;
@@ -59,9 +59,13 @@ pub enum Target {
 #[derive(Debug)]
 pub struct Backpressure(pub Ticket);
 
+/// A method cannot be cancelled by force.
+#[derive(Debug)]
+pub struct CannotForce;
+
 /// Refs on their way to another process, with what is known of those that are ready, so that it need not ask.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Hints(pub(crate) Vec<(RecordId, Outcome)>);
+pub struct Hints(pub(crate) Sources);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -134,7 +138,10 @@ pub struct Output {
 #[derive(Debug)]
 pub enum Ending {
     Returned(Output),
-    Raised { error: Blob, retryable: bool },
+    Raised {
+        error: Blob,
+        retryable: bool,
+    },
     /// It stopped because of `Effect::Interrupt`.
     Cancelled,
     /// A method asked its actor to end. The actor is not restarted.
@@ -152,7 +159,9 @@ pub enum Progress {
     WaitingForInput(RecordId),
     WaitingForActor(RecordId),
     /// In this owner's backlog; `feasible` if some node could ever run it.
-    Queued { feasible: bool },
+    Queued {
+        feasible: bool,
+    },
     Placed(NodeId),
 }
 

@@ -1,86 +1,271 @@
-//! Placeholder: the signatures are final, the bodies are coming.
-#![allow(unused)]
+//! One Python process's part in the cluster. It owns the records of the futures that it creates, places their tasks,
+//! decides which attempt counts, and tells those who wait. It also borrows others' records and, in a worker, runs tasks.
+//!
+//! Calls and frames only change state and fill worklists. `poll` works them off, a bounded amount at a time, so a
+//! cascade of any size, be it results, errors or frees, never recurses and never holds up anything else for long.
+
+mod actors;
 mod api;
-pub use api::*;
-use std::{sync::Arc, time::Duration};
-use bytes::Bytes;
-use crate::{frame::Frame, ids::*, member::Member, task::Job, time::Time};
+mod attempts;
+mod backlog;
+mod calls;
+mod cancel;
+mod get;
+mod holds;
+mod inbox;
+mod launch;
+mod lifetime;
+mod link;
+mod loans;
+mod names;
+mod placement;
+mod puts;
+mod readiness;
+mod record;
+mod recovery;
+mod repair;
+mod streams;
+mod submit;
+mod tables;
+mod tickets;
+mod view;
+mod wait;
+mod work;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use self::api::*;
+use crate::frame::Frame;
+use crate::ids::{NodeId, OwnerId, RecordId};
+use crate::member::Member;
+use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
+use crate::post::Post;
+use crate::task::Job;
+use crate::time::{RunningClock, TICK, Time};
+use crate::{BUDGET, Map};
 
 #[derive(Debug)]
-pub struct Owner;
+pub struct Owner {
+    id: OwnerId,
+    job: Option<Arc<Job>>,
+    clock: RunningClock,
+    /// By the running clock, as is every time below but a lease.
+    now: Time,
+    next_tick: Time,
+    rng: fastrand::Rng,
+    last_serial: u64,
+    last_request: u64,
+    effects: Vec<Effect>,
+
+    post: Post,
+    /// What this owner has said to itself: its own actors and names work like anyone else's.
+    to_self: VecDeque<OwnerToOwner>,
+    link: link::Link,
+    view: view::View,
+
+    records: record::Records,
+    lifetimes: lifetime::Lifetimes,
+    holds: holds::Holds,
+    loans: loans::Loans,
+    puts: puts::Puts,
+    readiness: readiness::Readiness,
+    tickets: tickets::Tickets,
+    recovery: recovery::Recovery,
+    repairs: repair::Repairs,
+
+    tasks: submit::Tasks,
+    tables: tables::Tables,
+    shapes: backlog::Shapes,
+    launches: launch::Launches,
+    streams: Map<u64, streams::Stream>,
+    actors: actors::Actors,
+    callers: calls::Callers,
+    names: names::Names,
+    work: work::Work,
+}
+
 impl Owner {
-    // ---- the shell
-    pub fn driver(job: Job, node: Arc<Member>, seed: u64, now: Time) -> Self { todo!() }
-    pub fn worker(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self { todo!() }
-    pub fn id(&self) -> OwnerId { todo!() }
-    pub fn node(&self) -> &Arc<Member> { todo!() }
+    pub fn driver(job: Job, node: Arc<Member>, seed: u64, now: Time) -> Self {
+        let mut owner = Self::worker(job.id.driver, node, seed, now);
+        owner.job = Some(Arc::new(job));
+        owner.follow_roster();
+        owner
+    }
+
+    pub fn worker(id: OwnerId, node: Arc<Member>, seed: u64, now: Time) -> Self {
+        Self {
+            id,
+            job: None,
+            clock: RunningClock::new(now),
+            now,
+            next_tick: now,
+            rng: fastrand::Rng::with_seed(seed),
+            last_serial: 0,
+            last_request: 0,
+            effects: Vec::new(),
+            post: Post::new(id.into()),
+            to_self: VecDeque::new(),
+            view: view::View::new(node.clone()),
+            link: link::Link::new(node),
+            records: Default::default(),
+            lifetimes: Default::default(),
+            holds: Default::default(),
+            loans: Default::default(),
+            puts: Default::default(),
+            readiness: Default::default(),
+            tickets: Default::default(),
+            recovery: Default::default(),
+            repairs: Default::default(),
+            tasks: Default::default(),
+            tables: Default::default(),
+            shapes: Default::default(),
+            launches: Default::default(),
+            streams: Map::default(),
+            actors: Default::default(),
+            callers: Default::default(),
+            names: Default::default(),
+            work: Default::default(),
+        }
+    }
+
+    pub fn id(&self) -> OwnerId {
+        self.id
+    }
+
     /// A worker knows its job from before its first task.
-    pub fn job(&self) -> Option<&Arc<Job>> { todo!() }
-    pub fn handle(&mut self, now: Time, frame: Frame) { todo!() }
+    pub fn job(&self) -> Option<&Arc<Job>> {
+        self.job.as_ref()
+    }
+
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
     /// `None` if only a frame or a call can give it any. Every other method only changes state: nothing is sent and
     /// nobody is woken until `poll` is called.
-    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> { todo!() }
-    /// A driver's link broke: it asks to be reattached at once.
-    pub fn link_broke(&mut self) { todo!() }
-    pub fn reattached(&mut self, now: Time, node: Arc<Member>) { todo!() }
-    /// The process is about to end in good order. Poll, and send what comes out.
-    pub fn leave(&mut self) { todo!() }
-    // ---- refs. Each ObjectRef in Python stands for one count on one object.
-    /// Counts one more ref to each object: for refs that were just unpickled.
-    pub fn acquire(&mut self, spans: &[Span], hints: Hints) { todo!() }
-    pub fn release(&mut self, span: Span) { todo!() }
-    /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
-    pub fn hints(&self, spans: &[Span]) -> Hints { todo!() }
-    // ---- making objects. The caller gets one count on each object made.
-    pub fn submit(&mut self, submission: Submission) -> Result<RecordId, Backpressure> { todo!() }
-    /// A small value is saved on return. A large one is pending until it is stored, and fails if there is no room.
-    pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId { todo!() }
-    /// The next item of a stream whose record the caller holds. It fails with `EndOfStream` if there is none; if the
-    /// task fails, the first item that it did not yield carries the failure, and the one after is the end.
-    pub fn next_item(&mut self, task: RecordId) -> ObjectId { todo!() }
-    /// The generator is gone: items not yet taken are dropped. Call before releasing the task's own record.
-    pub fn close_stream(&mut self, task: RecordId) { todo!() }
-    pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> { todo!() }
-    // ---- asking. The caller must hold what it asks about until it has the answer or forgets the ticket.
-    pub fn status(&self, record: RecordId) -> Status { todo!() }
-    pub fn progress(&self, record: RecordId) -> Progress { todo!() }
-    pub fn wait(&mut self, spans: &[Span], needed: usize) -> Waited { todo!() }
-    /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
-    /// with `careful`: nodes then check their copies, drop the bad one and use another.
-    pub fn get(&mut self, spans: &[Span], careful: bool) -> Step { todo!() }
-    pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> { todo!() }
-    /// Ends a ticket of any kind. Harmless if it has ended.
-    pub fn forget(&mut self, ticket: Ticket) { todo!() }
-    /// A feed reports records as they stop being pending, at a cost that does not grow with their number.
-    /// Its ticket is woken whenever it goes from empty to not.
-    pub fn open_feed(&mut self) -> Ticket { todo!() }
-    pub fn follow(&mut self, feed: Ticket, record: RecordId, token: u64) { todo!() }
-    pub fn take_tokens(&mut self, feed: Ticket, most: usize) -> Vec<u64> { todo!() }
-    pub fn roster(&mut self) -> Step { todo!() }
-    pub fn reports(&mut self) -> Step { todo!() }
-    pub fn census(&self) -> Census { todo!() }
-    // ---- actors
-    /// Sets aside the id of the next actor, so that a name can be claimed before any constructor runs.
-    pub fn reserve_actor(&mut self) -> RecordId { todo!() }
-    /// The caller gets one count on object zero of `actor`, and the actor ends when no counts or calls are left.
-    pub fn create_actor(&mut self, actor: RecordId, submission: Submission, named: bool) { todo!() }
-    pub fn kill_actor(&mut self, actor: RecordId, restart: bool) { todo!() }
-    /// Looks a name up at the job's driver and, if it is free and there is a `claim`, takes it.
-    /// `Answer::Name`, or `Answer::Failed` if the driver is lost.
-    pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step { todo!() }
-    // ---- running tasks
-    pub fn next_task(&mut self, now: Time) -> Option<Assignment> { todo!() }
-    /// Whether the next task is known to be so brief that the last result may wait for it and share a packet.
-    pub fn next_task_is_brief(&self) -> bool { todo!() }
-    pub fn yield_item(&mut self, task: RecordId, output: Output) { todo!() }
-    /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
-    pub fn finish(&mut self, task: RecordId, ending: Ending, took: Duration) { todo!() }
-    /// An input failed its checksum. `Pieces` to check again, or `Failed`: then finish with `Ending::Unreadable`.
-    pub fn reread_inputs(&mut self, task: RecordId) -> Step { todo!() }
-    /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.
-    pub fn set_blocked(&mut self, blocked: bool) { todo!() }
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> {
+        self.now = self.clock.advance(now);
+        if self.now >= self.next_tick {
+            self.next_tick = self.now + TICK;
+            self.tick();
+        }
+        self.act_on_news();
+        let steps = (0..2 * BUDGET).take_while(|_| self.step()).count();
+        self.place_tasks();
+        self.send_calls();
+        self.send_runs();
+        self.register_holds();
+        self.send_subscriptions();
+        let hand_back_at = self.tend_work();
+        self.send_notifications();
+        effects.append(&mut self.effects);
+        effects.extend(self.post.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
+
+        let wakes = [
+            (steps == 2 * BUDGET || self.has_more_to_do()).then_some(self.now),
+            self.needs_ticks().then_some(self.next_tick),
+            hand_back_at,
+        ];
+        wakes.into_iter().flatten().min().map(|at| self.clock.to_real(at))
+    }
+
+    /// Takes one item from the most urgent worklist that has any.
+    fn step(&mut self) -> bool {
+        if let Some(message) = self.to_self.pop_front() {
+            self.on_owner_message(self.id, message);
+            return true;
+        }
+        self.fire_one()
+            || self.examine_one_table()
+            || self.review_one_task()
+            || self.settle_one()
+            || self.examine_one_record()
+    }
+
+    /// Whether what came after the worklists in this poll has refilled them, or has not finished.
+    fn has_more_to_do(&self) -> bool {
+        !self.to_self.is_empty()
+            || self.readiness.has_work(&self.post)
+            || self.tables.has_work()
+            || self.tasks.has_work()
+            || self.lifetimes.has_work()
+            || self.shapes.has_work()
+            || self.callers.has_work()
+            || self.holds.has_work()
+    }
+
+    fn tick(&mut self) {
+        self.post.tick(self.now);
+        self.tend_link();
+        self.tend_holds();
+        self.tend_loans();
+        self.tend_recovery();
+        self.tend_repairs();
+        self.tend_gets();
+        self.trim_records();
+        self.tend_shapes();
+        self.tend_functions();
+        self.tend_actors();
+        self.callers.stir_all();
+        self.tend_retirement();
+    }
+
+    /// An idle worker sleeps until it is spoken to.
+    fn needs_ticks(&self) -> bool {
+        self.id.is_driver()
+            || self.post.needs_ticks()
+            || !self.records.is_empty()
+            || !self.tickets.is_empty()
+            || !self.loans.is_empty()
+            || self.holds.needs_ticks()
+            || self.work.is_retiring()
+    }
+
+    pub fn census(&self) -> Census {
+        let borrowed_records = self.holds.borrowed_records();
+        Census {
+            owned_records: self.records.len() - borrowed_records,
+            borrowed_records,
+            tables: self.tables.len(),
+            loans: self.loans.len(),
+            tickets: self.tickets.len(),
+            backlog_bytes: self.tasks.backlog_bytes,
+            messages_sent: self.post.messages_sent,
+            packets_sent: self.post.packets_sent,
+            reruns: self.recovery.reruns,
+            backups: self.launches.backups,
+        }
+    }
+
+    fn owns(&self, record: RecordId) -> bool {
+        record.owner == self.id
+    }
+
+    fn own_record(&self, serial: u64) -> RecordId {
+        RecordId { owner: self.id, serial, item: 0 }
+    }
+
+    fn new_record_id(&mut self) -> RecordId {
+        self.last_serial += 1;
+        self.own_record(self.last_serial)
+    }
+
+    fn new_request(&mut self) -> RequestId {
+        self.last_request += 1;
+        RequestId(self.last_request)
+    }
+
+    fn tell_node(&mut self, node: NodeId, message: OwnerToNode) {
+        self.post.send(node.into(), Message::OwnerToNode(message));
+    }
+
+    fn tell_own_node(&mut self, message: OwnerToNode) {
+        self.tell_node(self.node().id, message);
+    }
+
+    fn tell_owner(&mut self, owner: OwnerId, message: OwnerToOwner) {
+        if owner == self.id {
+            self.to_self.push_back(message);
+        } else {
+            self.post.send(owner.into(), Message::OwnerToOwner(message));
+        }
+    }
 }
-/// A method cannot be cancelled by force.
-#[derive(Debug)]
-pub struct CannotForce;

@@ -1,0 +1,166 @@
+//! One direction-pair of ordered, exactly-once delivery, under credit, over links that are ordered but may drop.
+//!
+//! Because links keep order, a gap in the sequence proves a loss. So nothing is ever sent twice on a guess: a sender
+//! that hears nothing sends only an empty probe, which shows the receiver the gap if there is one.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use crate::frame::{Lane, Packet, Signals};
+use crate::ids::Party;
+use crate::message::Message;
+use crate::time::{BEAT, Time};
+
+/// The credit: no new packet is sent while this much is unacknowledged.
+const WINDOW_BYTES: usize = 16 << 20;
+/// A packet takes no more messages once it has this much, which also bounds the time to handle one.
+const PACKET_BYTES: usize = 256 << 10;
+/// Less than this is acknowledged with other traffic, or at the next tick.
+const ACKNOWLEDGE_BYTES: usize = 2 << 20;
+
+#[derive(Debug, Default)]
+pub(crate) struct Channel {
+    waiting: VecDeque<(Message, usize)>,
+    waiting_bytes: usize,
+    /// The first has the sequence number `acknowledged`.
+    in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
+    in_flight_bytes: usize,
+    acknowledged: u64,
+    /// When the peer last acknowledged anything, or we last probed.
+    quiet_since: Time,
+    resend_due: bool,
+    resent_at: Option<Time>,
+
+    taken: u64,
+    /// Taken, or taken again, since we last told the peer.
+    owed_bytes: usize,
+    /// The gap that we have already reported.
+    gap_reported: Option<u64>,
+    signals: Signals,
+    acknowledge_due: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Delivery {
+    pub messages: Vec<Message>,
+    /// The peer has shown that it hears us too.
+    pub round_trip: bool,
+}
+
+impl Channel {
+    pub fn send(&mut self, message: Message, weight: usize) {
+        self.waiting_bytes += weight;
+        self.waiting.push_back((message, weight));
+    }
+
+    pub fn probe(&mut self) {
+        self.signals.probe = true;
+    }
+
+    /// The path has changed, so whatever was on the old one may be lost.
+    pub fn resend(&mut self) {
+        self.resend_due = true;
+        self.probe();
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.waiting.is_empty() && self.in_flight.is_empty()
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.is_delivered() || self.owed_bytes > 0
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.resend_due
+            || self.acknowledge_due
+            || self.signals != Signals::default()
+            || (!self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES)
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.acknowledge_due |= self.owed_bytes > 0;
+        if !self.in_flight.is_empty() && now - self.quiet_since >= BEAT {
+            self.quiet_since = now;
+            self.probe();
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, packet: Packet) -> Delivery {
+        let newly_acknowledged = packet.acknowledged.saturating_sub(self.acknowledged).min(self.in_flight.len() as u64);
+        if newly_acknowledged > 0 {
+            let done = self.in_flight.drain(..newly_acknowledged as usize);
+            self.in_flight_bytes -= done.map(|(_, weight)| weight).sum::<usize>();
+            self.acknowledged += newly_acknowledged;
+            self.quiet_since = now;
+        }
+        // Probes that were already on their way when we resent will report the same gap again.
+        if packet.signals.resend && self.resent_at.is_none_or(|at| now - at >= BEAT) {
+            self.resent_at = Some(now);
+            self.resend_due = true;
+        }
+        self.signals.answer |= packet.signals.probe;
+        if packet.sequence > self.taken && (packet.signals.probe || self.gap_reported != Some(self.taken)) {
+            self.gap_reported = Some(self.taken);
+            self.signals.resend = true;
+        }
+
+        let mut delivery =
+            Delivery { messages: Vec::new(), round_trip: newly_acknowledged > 0 || packet.signals.answer };
+        if let Some(messages) = packet.messages {
+            self.owed_bytes += messages.iter().map(Message::weight).sum::<usize>();
+            self.acknowledge_due |= self.owed_bytes >= ACKNOWLEDGE_BYTES;
+            if packet.sequence == self.taken {
+                self.taken += 1;
+                delivery.messages = Arc::unwrap_or_clone(messages);
+            }
+        }
+        delivery
+    }
+
+    pub fn flush(&mut self, now: Time, (from, to, lane): (Party, Party, Lane), out: &mut Vec<Packet>) {
+        if !self.has_output() {
+            return;
+        }
+        let first_new = self.in_flight.len();
+        while !self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES {
+            self.pack(now);
+        }
+        let first = if mem::take(&mut self.resend_due) { 0 } else { first_new };
+        let mut signals = mem::take(&mut self.signals);
+        let mut packet = |offset: usize, messages| {
+            let (sequence, signals) = (self.acknowledged + offset as u64, mem::take(&mut signals));
+            Packet { from, to, lane, sequence, acknowledged: self.taken, signals, messages }
+        };
+        if first == self.in_flight.len() {
+            out.push(packet(first, None));
+        }
+        out.extend((first..self.in_flight.len()).map(|offset| packet(offset, Some(self.in_flight[offset].0.clone()))));
+        (self.owed_bytes, self.acknowledge_due) = (0, false);
+    }
+
+    /// Makes one packet of whatever has piled up.
+    fn pack(&mut self, now: Time) {
+        let (mut messages, mut bytes) = (Vec::with_capacity(self.waiting.len().min(1024)), 0);
+        while bytes < PACKET_BYTES
+            && let Some((message, weight)) = self.waiting.pop_front()
+        {
+            messages.push(message);
+            bytes += weight;
+        }
+        if self.in_flight.is_empty() {
+            self.quiet_since = now;
+        }
+        self.waiting_bytes -= bytes;
+        self.in_flight_bytes += bytes;
+        self.in_flight.push_back((Arc::new(messages), bytes));
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to(64);
+        }
+    }
+}

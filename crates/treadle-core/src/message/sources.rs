@@ -1,0 +1,110 @@
+//! A list of ready records, and which piece of each is wanted.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::ids::{Attempt, NodeId, OwnerId, RecordId};
+use crate::outcome::Outcome;
+use crate::seal::{Holders, Row, Seal};
+
+/// One index for each entry of a [`Sources`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Picks {
+    Same(u32),
+    Each(Box<[u32]>),
+}
+
+impl Picks {
+    pub fn of(indices: impl Iterator<Item = u32> + Clone) -> Self {
+        let first = indices.clone().next().unwrap_or(0);
+        if indices.clone().all(|index| index == first) { Self::Same(first) } else { Self::Each(indices.collect()) }
+    }
+
+    pub fn at(&self, position: usize) -> u32 {
+        match self {
+            Self::Same(index) => *index,
+            Self::Each(indices) => indices[position],
+        }
+    }
+}
+
+/// On the wire, each owner and each row is spelled out once, which leaves about 20 bytes a record.
+#[derive(Clone, Debug, Default)]
+pub struct Sources(pub Vec<(RecordId, Outcome)>);
+
+impl Sources {
+    /// About how much a reader of one piece from each will be given.
+    pub fn expected_bytes(&self) -> u64 {
+        let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
+            Outcome::Stored(seal) => seal.mean_piece_bytes(),
+            _ => 0,
+        };
+        self.0.iter().map(bytes).sum()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Compact<'a> {
+    owners: Vec<OwnerId>,
+    rows: Vec<Row>,
+    entries: Vec<Entry<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry<'a> {
+    owner: usize,
+    serial: u64,
+    item: u32,
+    place: Place<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Place<'a> {
+    Stored { attempt: Attempt, pieces: u32, bytes: u64, home: NodeId, row: usize, moved: Cow<'a, [(u32, Holders)]> },
+    Other(Cow<'a, Outcome>),
+}
+
+impl Serialize for Sources {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
+        let mut rows = IndexSet::<&Row, FxBuildHasher>::default();
+        let mut entries = Vec::with_capacity(self.0.len());
+        for (record, outcome) in &self.0 {
+            let place = match outcome {
+                Outcome::Stored(seal) => {
+                    let Seal { attempt, pieces, bytes, home, .. } = **seal;
+                    let row = rows.insert_full(&seal.row).0;
+                    Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&seal.moved) }
+                }
+                other => Place::Other(Cow::Borrowed(other)),
+            };
+            let owner = owners.insert_full(record.owner).0;
+            entries.push(Entry { owner, serial: record.serial, item: record.item, place });
+        }
+        Compact { owners: owners.into_iter().collect(), rows: rows.into_iter().cloned().collect(), entries }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sources {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Compact { owners, rows, entries } = Compact::deserialize(deserializer)?;
+        let expand = |Entry { owner, serial, item, place }| {
+            let outcome = match place {
+                Place::Stored { attempt, pieces, bytes, home, row, moved } => {
+                    let row = rows.get(row)?.clone();
+                    Outcome::Stored(Arc::new(Seal { attempt, pieces, bytes, home, row, moved: moved.into_owned() }))
+                }
+                Place::Other(outcome) => outcome.into_owned(),
+            };
+            Some((RecordId { owner: *owners.get(owner)?, serial, item }, outcome))
+        };
+        let sources: Option<_> = entries.into_iter().map(expand).collect();
+        sources.map(Sources).ok_or_else(|| D::Error::custom("an entry names an owner or row that is not listed"))
+    }
+}

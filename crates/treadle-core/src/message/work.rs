@@ -1,0 +1,142 @@
+//! Tasks on their way to a worker, and how they went.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Picks;
+use crate::failure::Failure;
+use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Version};
+use crate::seal::Seal;
+use crate::segment::Segment;
+use crate::task::Template;
+use crate::wire::{Blob, Blobs};
+
+/// What the tasks that are sent together have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub template: Arc<Template>,
+    /// How long such tasks have lately taken, if any has run.
+    pub estimate: Option<Duration>,
+    /// Results up to this size go to the owner with the news, and are not stored.
+    pub inline_bytes: u32,
+    pub call: Option<Call>,
+    /// For a constructor, whether the actor has run before.
+    pub restarted: bool,
+}
+
+impl Batch {
+    /// Whether these are so short that messages, not work, would be the cost of running them one by one.
+    pub fn is_brief(&self) -> bool {
+        self.estimate.is_some_and(|estimate| estimate < Duration::from_micros(250))
+    }
+}
+
+/// Which actor a batch of methods is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub actor: RecordId,
+    pub epoch: Attempt,
+    /// When a call's input is missing, its node drops every later call of that round, and the caller begins a new one.
+    pub round: u32,
+}
+
+/// From an owner to a node: run this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub serial: u64,
+    pub attempt: Attempt,
+    /// How many tasks stand between this one and the driver.
+    pub depth: u16,
+    /// Hand it back rather than start it beside another job's task: there may be an idle node.
+    pub may_bounce: bool,
+    pub arguments: Blob,
+    pub inputs: Option<(TableId, Picks)>,
+}
+
+/// From a node to a worker: run this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Execution {
+    pub version: Version,
+    pub depth: u16,
+    pub arguments: Blob,
+    pub inputs: Blobs,
+    pub gpus: Vec<u32>,
+}
+
+/// How an attempt, a stream's item or a large put ended. Goes from the worker to its node, and on to the owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ended {
+    pub version: Version,
+    pub fate: Fate,
+    pub took: Option<Duration>,
+    /// The worker, if it ran and may have kept refs that their owners do not know of yet.
+    pub borrower: Option<OwnerId>,
+}
+
+impl Ended {
+    /// For an attempt that no worker reported on.
+    pub fn new(version: Version, fate: Fate) -> Self {
+        Self { version, fate, took: None, borrower: None }
+    }
+
+    pub(crate) fn inline_bytes(&self) -> usize {
+        match &self.fate {
+            Fate::Made(Product { body: Body::Inline(segment), .. }) => segment.data.len(),
+            Fate::Failed { failure: Failure::Raised(error), .. } => error.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fate {
+    Made(Product),
+    Failed {
+        failure: Failure,
+        retryable: bool,
+    },
+    /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
+    InputMissing(ObjectId),
+    /// Handed back untouched.
+    Unstarted,
+    /// The actor is not here any more. Its owner will say what became of it.
+    ActorGone {
+        may_have_run: bool,
+    },
+}
+
+impl Fate {
+    pub fn failed(failure: Failure) -> Self {
+        Self::Failed { failure, retryable: false }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Product {
+    pub body: Body,
+    pub digest: u64,
+    /// The worker that keeps them alive until it is sent `Unpin`, and the refs inside each piece.
+    pub nested: Option<Box<(OwnerId, Vec<(u32, Vec<Span>)>)>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Inline(Segment),
+    Stored(Arc<Seal>),
+}
+
+/// What an actor's owner tells its callers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// Calls wait.
+    Starting,
+    At {
+        node: NodeId,
+        epoch: Attempt,
+    },
+    /// Its node is silent, and it is not to be restarted. Calls fail, but it may come back.
+    Unavailable,
+    Dead(Arc<Failure>),
+}

@@ -1,0 +1,201 @@
+//! Who gets the next slot, and telling owners when their tasks would be better off elsewhere.
+//!
+//! Jobs take turns, the one using least first. CPUs are a hard limit within a job and a soft one between jobs: a job
+//! with nothing running here waits only a moment before it is given a worker anyway.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use super::Node;
+use super::queues::{JobQueues, Rank};
+use super::tasks::{Stage, Task};
+use crate::ids::{JobId, OwnerId, Version};
+use crate::message::{Fate, NodeToOwner};
+use crate::resources::{Resources, UNIT};
+use crate::task::{Kind, Returns};
+use crate::time::{TICK, Time};
+use crate::{BUDGET, Map};
+
+const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
+const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
+/// Brief tasks go to a worker this much work at a time.
+const HANDFUL: Duration = Duration::from_millis(1);
+const HANDFUL_TASKS: usize = 128;
+/// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
+const UNSEALED_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Dispatch {
+    stirred: bool,
+    overdraw_at: Option<Time>,
+    /// Tasks whose owners are to be told if they are still waiting at that time, soonest first.
+    waits: VecDeque<(Time, Version)>,
+    told_full: Map<(OwnerId, Resources), Time>,
+    pub prefetched_bytes: u64,
+}
+
+impl Dispatch {
+    /// Something changed that may let a task start.
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    pub fn time_the_wait_of(&mut self, now: Time, version: Version) {
+        self.waits.push_back((now + REPORT_FULL_AFTER, version));
+    }
+}
+
+impl Task {
+    /// A crash is blamed on no task of a handful, so each must be one that may run again.
+    fn may_share_a_worker(&self) -> bool {
+        let template = &self.batch.template;
+        let plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
+        self.batch.is_brief() && template.kind == Kind::Function && template.retries > 0 && plain && !self.alone
+    }
+}
+
+impl Node {
+    /// Returns when to look again.
+    pub(super) fn run_what_can_run(&mut self) -> Option<Time> {
+        self.kill_overdue_workers();
+        if mem::take(&mut self.dispatch.stirred) || self.dispatch.overdraw_at.is_some_and(|at| at <= self.now) {
+            self.grant_slots();
+            self.report_free();
+        }
+        self.feed_workers();
+        self.feed_actors();
+        self.report_full();
+        let waits = self.dispatch.waits.front().map(|(at, _)| *at);
+        let again = self.dispatch.stirred.then_some(self.now);
+        [again, waits, self.dispatch.overdraw_at, self.workers.next_deadline()].into_iter().flatten().min()
+    }
+
+    fn grant_slots(&mut self) {
+        for _ in 0..BUDGET {
+            let mut overdraw_at = None;
+            let candidates = self.jobs.iter().filter_map(|(&id, job)| {
+                let (_, version) = self.next_of(job, &mut overdraw_at)?;
+                Some((job.cpu_used, job.last_turn, id, version))
+            });
+            let next = candidates.min();
+            self.dispatch.overdraw_at = overdraw_at;
+            let Some((_, _, job, version)) = next else { return };
+            let task = &self.tasks[&version];
+            if task.may_bounce && !self.slots.fits(&task.batch.template.demand) {
+                self.tell_full(version, Duration::ZERO);
+                self.end_task(version, Fate::Unstarted);
+            } else {
+                self.grant(job, version);
+            }
+        }
+        self.dispatch.stir();
+    }
+
+    /// The job's best task that could start now.
+    fn next_of(&self, job: &JobQueues, overdraw_at: &mut Option<Time>) -> Option<(Rank, Version)> {
+        if job.unsealed_bytes > (UNSEALED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2) {
+            return None;
+        }
+        let mut can_start = |demand: &Resources, task: &Task| {
+            let has_idle_worker = task.batch.template.kind == Kind::Function && !job.idle_workers.is_empty();
+            if !has_idle_worker && !self.may_start_worker() {
+                return false;
+            }
+            if self.slots.fits(demand) {
+                return true;
+            }
+            let due = task.arrived_at + OVERDRAW_AFTER;
+            let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
+            if may_overdraw && due > self.now {
+                *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));
+            }
+            may_overdraw && due <= self.now
+        };
+        let heads = job.queues.iter().filter_map(|(demand, queue)| Some((demand, queue.first_key_value()?)));
+        let able = heads.filter(|(demand, (_, version))| can_start(demand, &self.tasks[version]));
+        able.map(|(_, (rank, version))| (*rank, *version)).min()
+    }
+
+    fn grant(&mut self, job_id: JobId, first: Version) {
+        let turn = self.new_id();
+        let (task, job) = (&self.tasks[&first], self.jobs.get_mut(&job_id).expect("it was just chosen"));
+        let batch = task.batch.clone();
+        let (demand, function) = (&batch.template.demand, batch.template.function);
+
+        let mut handful = vec![first];
+        if task.may_share_a_worker() {
+            let queue = job.queue(demand).expect("the task is in it");
+            let by_time = HANDFUL.div_duration_f32(batch.estimate.unwrap_or(HANDFUL)) as usize;
+            let fair = queue.len().div_ceil(self.slots.cpu_room(demand).clamp(1, 4) as usize);
+            let alike = |version: &&Version| {
+                let other = &self.tasks[version];
+                other.batch.template.function == function && other.may_share_a_worker() && other.has_inputs()
+            };
+            let more = by_time.min(fair).min(HANDFUL_TASKS).saturating_sub(1);
+            handful.extend(queue.values().skip(1).take(more).take_while(alike));
+        }
+        handful.iter().for_each(|version| job.remove(demand, self.tasks[version].rank));
+        job.last_turn = turn;
+        job.cpu_used += demand.cpu;
+
+        // An actor gets a new process: one that has run tasks may own objects, which would die with the actor.
+        let idle = if batch.template.kind == Kind::Function { job.idle_workers.pop() } else { None };
+        let worker = idle.unwrap_or_else(|| self.start_worker(job_id));
+        let grant = self.slots.take(demand);
+        self.assign(worker, grant, handful);
+        self.fetch_inputs(first);
+    }
+
+    fn report_full(&mut self) {
+        while let Some(&(at, version)) = self.dispatch.waits.front() {
+            let waiting = self.tasks.get(&version).filter(|task| task.stage == Stage::Queued);
+            if waiting.is_some() && at > self.now {
+                break;
+            }
+            self.dispatch.waits.pop_front();
+            let Some(task) = waiting else { continue };
+            // A task that is about to get a worker of its own is better off here, where its job may have a warm one.
+            let about_to_overdraw = self.dispatch.overdraw_at.is_some() && self.jobs[&task.job].cpu_used == 0;
+            if about_to_overdraw {
+                self.dispatch.waits.push_back((self.now + OVERDRAW_AFTER, version));
+            } else {
+                self.tell_full(version, TICK);
+            }
+        }
+    }
+
+    fn tell_full(&mut self, version: Version, unless_told_within: Duration) {
+        let (owner, demand) = (version.record.owner, self.tasks[&version].batch.template.demand.clone());
+        let key = (owner, demand.clone());
+        if self.dispatch.told_full.get(&key).is_none_or(|&at| self.now - at >= unless_told_within) {
+            self.dispatch.told_full.insert(key, self.now);
+            self.tell_owner(owner, NodeToOwner::Full(demand));
+        }
+    }
+
+    fn report_free(&mut self) {
+        let spare = |(owner, demand): &(OwnerId, Resources), _: &mut Time| {
+            let job = self.clients.get(owner).and_then(|client| self.jobs.get(&client.job()?));
+            job.is_none_or(|job| self.slots.fits(demand) && job.queue(demand).is_none())
+        };
+        for ((owner, demand), _) in self.dispatch.told_full.extract_if(spare).collect::<Vec<_>>() {
+            self.tell_owner(owner, NodeToOwner::Free(demand));
+        }
+    }
+
+    pub(super) fn on_recall(&mut self, owner: OwnerId, demand: Resources, most: u32) {
+        let queue = self.client(owner).job().and_then(|job| self.jobs.get(&job)?.queue(&demand));
+        let theirs = queue.into_iter().flat_map(|queue| queue.values().rev().copied());
+        let mut theirs: Vec<Version> =
+            theirs.filter(|version| version.record.owner == owner).take(most as usize + 1).collect();
+        let more = theirs.len() > most as usize;
+        theirs.truncate(most as usize);
+        theirs.into_iter().for_each(|version| self.end_task(version, Fate::Unstarted));
+        if !more && let Some(told_at) = self.dispatch.told_full.get_mut(&(owner, demand.clone())) {
+            *told_at = Time(0);
+        }
+        self.tell_owner(owner, NodeToOwner::Recalled { demand, more });
+        self.dispatch.stir();
+    }
+}

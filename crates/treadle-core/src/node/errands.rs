@@ -1,0 +1,254 @@
+//! Going after pieces that are not in memory here: to the disk, to each holder in turn, or to their owner.
+
+use std::mem;
+
+use bytes::Bytes;
+
+use super::gather::Slot;
+use super::upkeep::{Pending, disk_patience};
+use super::{Chore, Extent, FileId, Node};
+use crate::ids::{Attempt, NodeId, ObjectId, Party, Version};
+use crate::member::Health;
+use crate::message::{LIST_LIMIT, Manner, NodeToNode, NodeToOwner, Referral, RequestId};
+use crate::outcome::Outcome;
+use crate::seal::Holders;
+use crate::time::{GIVE_UP_AFTER, Time};
+use crate::wire::{Blobs, SHARE_FROM_BYTES};
+use crate::{Map, piece};
+
+#[derive(Debug, Default)]
+pub(super) struct Errands {
+    /// Wants pile up during a turn, and go out together at its end.
+    unsent: Map<Source, Vec<Want>>,
+    open: Map<RequestId, Errand>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Source {
+    Disk,
+    Peer(Party, Manner),
+}
+
+#[derive(Debug)]
+struct Errand {
+    source: Source,
+    wants: Vec<Want>,
+    /// For the disk. A peer is waited for as long as it is healthy.
+    deadline: Option<Time>,
+}
+
+#[derive(Debug)]
+pub(super) struct Want {
+    version: Version,
+    index: u32,
+    /// `None` if it goes to the cache, and from there to all who wait.
+    slot: Option<Slot>,
+    careful: bool,
+    next: Next,
+    /// Not yet tried, best first.
+    holders: Holders,
+    /// One that is large and shared is fetched alone, and may come from another reader.
+    referral: Referral,
+    reading: Option<FileId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Next {
+    Store,
+    Holders,
+    Owner,
+}
+
+impl Want {
+    pub fn new(object: ObjectId, outcome: &Outcome, slot: Option<Slot>, careful: bool) -> Self {
+        let local = |attempt| Self::local(Version { record: object.record, attempt }, object.index, slot, careful);
+        match outcome {
+            Outcome::Stored(seal) => {
+                let large = slot.is_none() && seal.mean_piece_bytes() >= SHARE_FROM_BYTES as u64;
+                let referral = if large { Referral::Accepted } else { Referral::Refused };
+                Self { holders: seal.holders(seal.stripe_of(object.index)), referral, ..local(seal.attempt) }
+            }
+            _ => Self { next: Next::Owner, ..local(Attempt::default()) },
+        }
+    }
+
+    /// Looks only in this node's store.
+    pub fn local(version: Version, index: u32, slot: Option<Slot>, careful: bool) -> Self {
+        let (next, holders, referral) = (Next::Store, Holders::new(), Referral::Refused);
+        Self { version, index, slot, careful, next, holders, referral, reading: None }
+    }
+
+    fn object(&self) -> ObjectId {
+        self.version.record.object(self.index)
+    }
+}
+
+impl Node {
+    /// Looks in the next place, or reports that there is none.
+    pub(super) fn pursue(&mut self, mut want: Want) {
+        let source = match mem::replace(&mut want.next, Next::Holders) {
+            Next::Store => match self.store.find(want.version, want.index) {
+                Some(Extent::Memory(piece)) => return self.check_own_copy(want, Some(piece)),
+                Some(Extent::Disk { .. }) => Some(Source::Disk),
+                None => {
+                    if want.holders.contains(&self.me.id) {
+                        self.report_missing(want.version, want.index);
+                    }
+                    self.next_holder(&mut want)
+                }
+            },
+            Next::Holders => self.next_holder(&mut want),
+            Next::Owner => Some(Party::Owner(want.version.record.owner))
+                .filter(|&owner| self.health(owner) == Health::Fine)
+                .map(|owner| Source::Peer(owner, Manner::default())),
+        };
+        match source {
+            Some(source) => self.errands.unsent.entry(source).or_default().push(want),
+            None => self.settle(&want, None),
+        }
+    }
+
+    fn next_holder(&self, want: &mut Want) -> Option<Source> {
+        want.holders.retain(|&mut node| node != self.me.id && self.health(node.into()) == Health::Fine);
+        let holder = (!want.holders.is_empty()).then(|| want.holders.remove(0))?;
+        let manner = Manner { careful: want.careful, hurried: !want.holders.is_empty(), referral: want.referral };
+        Some(Source::Peer(holder.into(), manner))
+    }
+
+    /// Takes a piece from our own store, or drops the copy if the piece could not be read or is not as it was written.
+    fn check_own_copy(&mut self, mut want: Want, piece: Option<Bytes>) {
+        if let Some(piece) = piece.filter(|piece| !want.careful || piece::open(piece).is_some()) {
+            return self.settle(&want, Some(piece));
+        }
+        self.counters.corrupt_copies += 1;
+        let spoiled = self.store.parts_of(want.version).iter().find(|part| part.contents.find(want.index).is_some());
+        if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
+            self.store.remove_where(want.version, |part| part.stamp == stamp);
+            self.tell_owner(want.version.record.owner, NodeToOwner::CopyLost { version: want.version, indices });
+        }
+        want.next = Next::Holders;
+        self.pursue(want);
+    }
+
+    pub(super) fn report_missing(&mut self, version: Version, index: u32) {
+        self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices: index..index + 1 });
+    }
+
+    fn settle(&mut self, want: &Want, piece: Option<Bytes>) {
+        let object = want.object();
+        match want.slot {
+            Some(slot) => self.fill(slot, object, piece),
+            None => {
+                for slot in self.cache.arrived(self.now, object, piece.as_ref()) {
+                    self.fill(slot, object, piece.clone());
+                }
+            }
+        }
+    }
+
+    pub(super) fn send_errands(&mut self) {
+        while !self.errands.unsent.is_empty() {
+            for (source, mut wants) in mem::take(&mut self.errands.unsent) {
+                let alone = matches!(source, Source::Peer(_, manner) if manner.referral != Referral::Refused);
+                while !wants.is_empty() {
+                    let some = wants.split_off(wants.len().saturating_sub(if alone { 1 } else { LIST_LIMIT }));
+                    self.send_errand(source, some);
+                }
+            }
+        }
+    }
+
+    fn send_errand(&mut self, source: Source, wants: Vec<Want>) {
+        let id = self.new_request();
+        match source {
+            Source::Disk => return self.load(id, wants),
+            Source::Peer(Party::Node(node), manner) => {
+                let pieces = wants.iter().map(|want| (want.version, want.index)).collect();
+                self.liveness.watch(self.now, node.into());
+                self.tell_node(node, NodeToNode::Fetch { id, pieces, manner });
+            }
+            Source::Peer(Party::Owner(owner), _) => {
+                self.tell_owner(owner, NodeToOwner::Fetch { id, objects: wants.iter().map(Want::object).collect() });
+            }
+        }
+        self.errands.open.insert(id, Errand { source, wants, deadline: None });
+    }
+
+    fn load(&mut self, id: RequestId, candidates: Vec<Want>) {
+        let (mut wants, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for mut want in candidates {
+            if let Some(Extent::Disk { file, range }) = self.store.find(want.version, want.index) {
+                bytes += range.end - range.start;
+                want.reading = Some(file);
+                wants.push(want);
+                extents.push(Extent::Disk { file, range });
+            } else {
+                self.pursue(Want { next: Next::Store, ..want });
+            }
+        }
+        let has_other_holder = |want: &Want| want.holders.iter().any(|&node| node != self.me.id);
+        let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { GIVE_UP_AFTER };
+        let deadline = Some(self.now + disk_patience(bytes) + last_resort);
+        self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline });
+        self.start_chore(Chore::Load(extents), Pending::Errand(id));
+    }
+
+    pub(super) fn on_loaded(&mut self, id: RequestId, pieces: Vec<Option<Bytes>>) {
+        let Some(errand) = self.errands.open.remove(&id) else { return };
+        let mut pieces = pieces.into_iter();
+        for want in errand.wants {
+            let piece = pieces.next().flatten();
+            // The file may have been compacted away while we read it, which is no fault of the copy.
+            match self.store.find(want.version, want.index) {
+                Some(Extent::Disk { file, .. }) if Some(file) == want.reading => self.check_own_copy(want, piece),
+                _ => self.pursue(Want { next: Next::Store, ..want }),
+            }
+        }
+    }
+
+    pub(super) fn on_fetched(&mut self, id: RequestId, pieces: Blobs) {
+        let Some(errand) = self.errands.open.remove(&id) else { return };
+        self.counters.bytes_fetched += pieces.bytes() as u64;
+        let mut pieces = pieces.0.into_iter();
+        for want in errand.wants {
+            match pieces.next().filter(|piece| !piece.is_empty()) {
+                Some(piece) => self.settle(&want, Some(piece)),
+                None => self.pursue(want),
+            }
+        }
+    }
+
+    pub(super) fn on_referral(&mut self, id: RequestId, to: NodeId) {
+        let Some(Errand { source: Source::Peer(Party::Node(holder), _), wants, .. }) = self.errands.open.remove(&id)
+        else {
+            return;
+        };
+        for mut want in wants {
+            // If the other reader cannot help, we go back and insist.
+            want.holders.insert(0, holder);
+            want.referral = Referral::Refused;
+            if to == self.me.id || self.health(to.into()) != Health::Fine {
+                self.pursue(want);
+            } else {
+                let manner = Manner { careful: false, hurried: true, referral: Referral::Followed };
+                self.errands.unsent.entry(Source::Peer(to.into(), manner)).or_default().push(want);
+            }
+        }
+    }
+
+    pub(super) fn tend_errands(&mut self) {
+        let mut hopeless = Vec::new();
+        for (&id, errand) in &self.errands.open {
+            match errand.source {
+                Source::Disk if errand.deadline.is_some_and(|at| at > self.now) => {}
+                Source::Peer(peer, _) if self.health(peer) == Health::Fine => self.liveness.watch(self.now, peer),
+                _ => hopeless.push(id),
+            }
+        }
+        for id in hopeless {
+            let wants = self.errands.open.remove(&id).map(|errand| errand.wants).unwrap_or_default();
+            wants.into_iter().for_each(|want| self.pursue(want));
+        }
+        self.answer_overdue_serves();
+    }
+}

@@ -1,0 +1,152 @@
+//! Sending tasks to a worker, and what is done with its reports and with its death.
+
+use std::mem;
+
+use super::Node;
+use super::sealing::Storage;
+use super::tasks::{Inputs, Stage};
+use crate::failure::{Failure, Loss};
+use crate::ids::{OwnerId, Version};
+use crate::message::{Ended, Execution, Fate, NodeToOwner};
+use crate::task::Kind;
+use crate::wire::Blobs;
+
+/// A worker is told to forget its functions when it has this many, or this much of them.
+const MOST_FUNCTIONS: usize = 1024;
+const MOST_FUNCTION_BYTES: usize = 256 << 20;
+
+impl Node {
+    pub(super) fn feed_workers(&mut self) {
+        while let Some(id) = self.workers.stirred.pop() {
+            let Some(worker) = self.workers.all.get_mut(&id) else { continue };
+            let ready = |version: &Version| self.tasks[version].has_inputs();
+            if worker.attached && !worker.unsent.is_empty() && worker.unsent.iter().all(ready) {
+                let tasks = mem::take(&mut worker.unsent);
+                self.prepare(id, tasks[0]);
+                self.execute(id, &tasks);
+            }
+        }
+    }
+
+    /// Does what must come before a function or a constructor runs.
+    fn prepare(&mut self, id: OwnerId, version: Version) {
+        let (task, worker) = (&self.tasks[&version], self.workers.all.get_mut(&id).expect("it is being fed"));
+        let (template, function) = (task.batch.template.clone(), task.function.clone());
+        let function = function.expect("an owner defines a function before it runs it");
+        if !worker.functions.contains(&function.id) {
+            let overfull = worker.functions.len() >= MOST_FUNCTIONS || worker.function_bytes >= MOST_FUNCTION_BYTES;
+            if overfull {
+                (worker.functions, worker.function_bytes) = Default::default();
+            }
+            worker.functions.insert(function.id);
+            worker.function_bytes += function.code.len();
+            if overfull {
+                self.tell_owner(id, NodeToOwner::ForgetFunctions);
+            }
+            self.tell_owner(id, NodeToOwner::Define(function));
+        }
+        if let Some(timeout) = template.timeout {
+            self.workers.set_deadline(id, Some(self.now + timeout));
+        }
+        if template.kind == Kind::Actor {
+            self.host_actor(version, id);
+        }
+    }
+
+    pub(super) fn execute(&mut self, id: OwnerId, tasks: &[Version]) {
+        let worker = self.workers.all.get_mut(&id).expect("it is being fed");
+        worker.sent.extend(tasks);
+        let gpus = worker.grant.as_ref().map(|grant| grant.gpus.clone()).unwrap_or_default();
+        let mut messages = Vec::new();
+        for &version in tasks {
+            let task = self.tasks.get_mut(&version).expect("it is being sent");
+            task.stage = Stage::Sent(id);
+            let inputs = match mem::replace(&mut task.inputs, Inputs::NotAskedFor) {
+                Inputs::Here(pieces) => Blobs(pieces),
+                _ => Blobs::default(),
+            };
+            let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
+            let execution = Execution { version, depth, arguments, inputs, gpus: gpus.clone() };
+            match messages.last_mut() {
+                Some(NodeToOwner::Execute { batch, executions }) if *batch == task.batch => executions.push(execution),
+                _ => messages.push(NodeToOwner::Execute { batch: task.batch.clone(), executions: vec![execution] }),
+            }
+        }
+        messages.into_iter().for_each(|message| self.tell_owner(id, message));
+    }
+
+    pub(super) fn on_worker_report(&mut self, id: OwnerId, mut ended: Ended) {
+        let version = Version { record: ended.version.record.task(), ..ended.version };
+        let Some(task) = self.tasks.get(&version).filter(|task| task.stage == Stage::Sent(id)) else { return };
+        let batch = task.batch.clone();
+        let template = &batch.template;
+        let storage =
+            Storage { inline_bytes: batch.inline_bytes, second_copy: template.second_copy, job: Some(task.job) };
+        if ended.version != version {
+            return self.report_result(ended, storage);
+        }
+        match (&ended.fate, template.kind) {
+            (Fate::Unstarted, _) => return self.requeue(id, version),
+            (Fate::Made(_), _) | (Fate::Failed { .. }, Kind::Method) | (_, Kind::Function) => {}
+            (_, Kind::Actor) => self.dismiss_actor(id, None),
+            (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),
+            // Later calls may have run by now, so this one cannot be tried again in its turn.
+            (&Fate::InputMissing(object), Kind::Method) => {
+                ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
+            }
+        }
+        if template.max_calls > 0 {
+            let calls =
+                self.workers.all.get_mut(&id).expect("it has a task").calls.entry(template.function).or_default();
+            *calls += 1;
+            if *calls >= template.max_calls {
+                self.retire(id, false);
+            }
+        }
+        self.counters.tasks_finished += 1;
+        self.remove_task(version);
+        self.report_result(ended, storage);
+    }
+
+    fn requeue(&mut self, worker: OwnerId, version: Version) {
+        self.unassign(worker, version);
+        self.enqueue(version);
+        self.dispatch.time_the_wait_of(self.now, version);
+    }
+
+    pub(super) fn on_worker_exited(&mut self, id: OwnerId, reason: &str) {
+        self.stop_using(id);
+        let Some(worker) = self.workers.remove(id) else { return };
+        self.give_back(worker.job, worker.grant);
+        let crash = Fate::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
+        let innocent = worker.sent.len() > 1 || worker.killed_for.is_some();
+        let mut sent: Vec<Version> = worker.sent.into_iter().collect();
+        sent.sort_by_key(|version| self.tasks[version].rank.arrival);
+
+        for version in sent {
+            let task = self.tasks.get_mut(&version).expect("a worker's tasks are known");
+            let fate = match &worker.killed_for {
+                Some((target, failure)) if *target == version => Fate::failed(failure.clone()),
+                _ if task.batch.call.is_some() => Fate::ActorGone { may_have_run: true },
+                _ if innocent && self.jobs.contains_key(&worker.job) => {
+                    task.alone = true;
+                    self.requeue(id, version);
+                    continue;
+                }
+                _ => crash.clone(),
+            };
+            self.remove_task(version);
+            self.report_ended(Ended { borrower: Some(id), ..Ended::new(version, fate) });
+        }
+        for version in worker.unsent {
+            if worker.attached && self.jobs.contains_key(&worker.job) {
+                self.requeue(id, version);
+            } else {
+                self.end_task(version, crash.clone());
+            }
+        }
+        if let Some(actor) = worker.actor {
+            self.on_actor_exited(actor, id, reason);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! How the roster spreads. Each node picks a few neighbours at random and passes on to them whatever it learns, so an
+//! idle node's traffic does not grow with the cluster, and the node that others join through is nothing special.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Effect, Node};
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::member::{Health, Listing, Member, Standing};
+use crate::message::{NodeToNode, NodeToOwner, Rumour};
+use crate::time::Time;
+use crate::{Map, Set};
+
+const NEIGHBOURS: usize = 3;
+/// The first rumour goes at once. When a thousand nodes join together, the rest go in batches this far apart.
+const RUMOUR_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(super) struct Gossip {
+    chosen: Set<NodeId>,
+    chosen_by: Set<NodeId>,
+    /// How far into the roster's changes each neighbour, and each local follower, has been told.
+    cursors: Map<Party, u64>,
+    /// All cursors were at this change, when last we looked.
+    told_up_to: Option<u64>,
+    quiet_until: Time,
+}
+
+impl Gossip {
+    pub fn add_follower(&mut self, owner: OwnerId) {
+        self.cursors.insert(owner.into(), 0);
+        (self.told_up_to, self.quiet_until) = (None, Time(0));
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = OwnerId> {
+        self.cursors.keys().filter_map(|party| if let Party::Owner(owner) = party { Some(*owner) } else { None })
+    }
+
+    pub fn befriended_by(&mut self, node: NodeId) {
+        self.chosen_by.insert(node);
+        self.update_cursor(node);
+    }
+
+    pub fn unfriended_by(&mut self, node: NodeId) {
+        self.chosen_by.remove(&node);
+        self.update_cursor(node);
+    }
+
+    pub fn forget(&mut self, party: Party) {
+        self.cursors.remove(&party);
+        if let Party::Node(node) = party {
+            self.chosen.remove(&node);
+            self.chosen_by.remove(&node);
+        }
+    }
+
+    fn update_cursor(&mut self, node: NodeId) {
+        if self.chosen.contains(&node) || self.chosen_by.contains(&node) {
+            self.cursors.entry(node.into()).or_insert(0);
+            self.told_up_to = None;
+        } else {
+            self.cursors.remove(&node.into());
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn on_met(&mut self, member: Arc<Member>) {
+        self.hear(Rumour::Node(Listing { member, edition: 0, standing: Standing::Alive }), None);
+    }
+
+    pub(super) fn join_through(&mut self, member: Arc<Member>) {
+        if member.id == self.me.id {
+            return self.effects.push(Effect::Joined);
+        }
+        self.tell_node(member.id, NodeToNode::Join(self.roster.own().clone()));
+        self.on_met(member);
+    }
+
+    pub(super) fn on_join(&mut self, listing: Listing) {
+        let node = listing.member.id;
+        self.hear(Rumour::Node(listing), Some(node));
+        self.tell_node(node, NodeToNode::Welcome(self.roster.since(0, Some(node)).cloned().collect()));
+    }
+
+    pub(super) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node)));
+        self.tend_neighbours();
+        self.effects.push(Effect::Joined);
+    }
+
+    pub(super) fn hear(&mut self, rumour: Rumour, from: Option<NodeId>) {
+        match rumour {
+            Rumour::Node(listing) if listing.member.id == self.me.id => {
+                // Only we can say how we are.
+                if listing.standing == Standing::Silent && listing.supersedes(self.roster.own()) {
+                    self.publish_own(self.roster.own().standing, listing.edition);
+                }
+            }
+            _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
+            Rumour::Node(listing) => {
+                self.grid.invalidate(self.now);
+                if listing.standing == Standing::Dead {
+                    self.on_death(listing.member.id.into());
+                }
+            }
+            Rumour::Driver { owner, at: None, .. } => self.on_death(owner.into()),
+            Rumour::Driver { owner, moves, at } => {
+                self.links.moved_on(owner, moves);
+                if at != Some(self.me.id) {
+                    self.gossip.forget(owner.into());
+                }
+                self.post.resend(|peer| peer == owner.into());
+            }
+        }
+    }
+
+    pub(super) fn publish_own(&mut self, standing: Standing, after_edition: u32) {
+        let listing = Listing { member: self.me.clone(), edition: after_edition + 1, standing };
+        self.roster.merge(self.now, Rumour::Node(listing), None);
+        self.gossip.quiet_until = Time(0);
+    }
+
+    pub(super) fn publish_standing(&mut self, node: NodeId, standing: Standing) {
+        if let Some(listing) = self.roster.listing(node) {
+            self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
+        }
+    }
+
+    pub(super) fn publish_death(&mut self, node: NodeId) {
+        self.publish_standing(node, Standing::Dead);
+    }
+
+    /// Keeps enough neighbours that answer. One that does not is kept as well: it is the bridge when a cut heals.
+    pub(super) fn tend_neighbours(&mut self) {
+        let answering = |node: &NodeId| self.health((*node).into()) < Health::GivenUp;
+        let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
+        if working.len() < NEIGHBOURS {
+            let strangers = self.roster.others().filter(|node| !self.gossip.chosen.contains(node));
+            let strangers: Vec<NodeId> = strangers.filter(answering).collect();
+            for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
+                self.gossip.chosen.insert(node);
+                self.gossip.update_cursor(node);
+                self.tell_node(node, NodeToNode::Befriend);
+            }
+        } else if working.len() > 2 * NEIGHBOURS {
+            let node = working[self.rng.usize(..working.len())];
+            self.gossip.chosen.remove(&node);
+            self.gossip.update_cursor(node);
+            self.tell_node(node, NodeToNode::Unfriend);
+        }
+        for &node in self.gossip.chosen.iter().chain(&self.gossip.chosen_by) {
+            self.liveness.watch(self.now, node.into());
+        }
+    }
+
+    /// Returns when to try again, if something is left unsaid.
+    pub(super) fn send_rumours(&mut self) -> Option<Time> {
+        let last_change = self.roster.last_change();
+        if self.gossip.told_up_to == Some(last_change) {
+            return None;
+        }
+        if self.now < self.gossip.quiet_until {
+            return Some(self.gossip.quiet_until);
+        }
+        (self.gossip.told_up_to, self.gossip.quiet_until) = (Some(last_change), self.now + RUMOUR_GAP);
+        let behind = self.gossip.cursors.iter().filter(|(_, cursor)| **cursor < last_change);
+        for (listener, cursor) in behind.map(|(listener, cursor)| (*listener, *cursor)).collect::<Vec<_>>() {
+            self.gossip.cursors.insert(listener, last_change);
+            match listener {
+                Party::Node(node) => {
+                    let rumours: Vec<Rumour> = self.roster.since(cursor, Some(node)).cloned().collect();
+                    if !rumours.is_empty() {
+                        self.tell_node(node, NodeToNode::Rumours(rumours));
+                    }
+                }
+                Party::Owner(owner) => {
+                    let listings = self.roster.since(cursor, None).filter_map(Rumour::listing).cloned().collect();
+                    self.tell_owner(owner, NodeToOwner::Roster(listings));
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,65 @@
+//! Which part of the node each message is for.
+
+use super::Node;
+use super::gather::Purpose;
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::message::{Message, NodeToNode, NodeToOwner, OwnerToNode};
+
+impl Node {
+    pub(super) fn on_message(&mut self, from: Party, message: Message) {
+        match (from, message) {
+            (Party::Owner(owner), Message::OwnerToNode(message)) => self.on_owner_message(owner, message),
+            (Party::Node(node), Message::NodeToNode(message)) => self.on_node_message(node, message),
+            (_, message) => debug_assert!(false, "{from:?} sent a node {message:?}"),
+        }
+    }
+
+    fn on_owner_message(&mut self, owner: OwnerId, message: OwnerToNode) {
+        use OwnerToNode::*;
+        match message {
+            Job(job) => self.on_job(owner, job),
+            Define(function) => self.client(owner).define(function),
+            Undefine(id) => self.client(owner).undefine(id),
+            Table { id, sources } => self.client(owner).set_table(id, &sources),
+            ForgetTable(id) => self.client(owner).forget_table(id),
+            Run { batch, orders } => self.on_run(owner, batch, orders),
+            Recall { demand, most } => self.on_recall(owner, demand, most),
+            Cancel { version, force, recursive } => self.on_cancel(version, force, recursive),
+            StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),
+            Lease { asked } => self.on_lease(owner, asked),
+
+            Drop(version) => self.store.remove(version),
+            Keep { version, live } => self.compact(version, live),
+            Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
+            Copy { id, version, indices, holders } => self.on_copy(id, version, indices, holders),
+            Outcomes(outcomes) => self.on_outcomes(owner, outcomes),
+            Fetched { id, pieces } => self.on_fetched(id, pieces),
+            AskReport(ticket) => self.tell_owner(owner, NodeToOwner::Report(ticket, self.report().into())),
+
+            Watch(records) => self.on_watch(owner, records),
+            Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),
+            Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
+            FollowRoster => self.gossip.add_follower(owner),
+            Ended(ended) => self.on_worker_report(owner, ended),
+            Blocked(blocked) => self.on_blocked(owner, blocked),
+            Reread { id, version } => self.on_reread(owner, id, version),
+        }
+    }
+
+    fn on_node_message(&mut self, node: NodeId, message: NodeToNode) {
+        use NodeToNode::*;
+        match message {
+            Join(listing) => self.on_join(listing),
+            Welcome(rumours) => self.on_welcome(node, rumours),
+            Befriend => self.gossip.befriended_by(node),
+            Unfriend => self.gossip.unfriended_by(node),
+            Rumours(rumours) => rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node))),
+
+            Push { id, version, indices, segment } => self.on_push(node, id, version, indices, segment),
+            Pushed { id, kept } => self.on_pushed(id, kept),
+            Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
+            Fetched { id, pieces } => self.on_fetched(id, pieces),
+            Referral { id, to } => self.on_referral(id, to),
+        }
+    }
+}

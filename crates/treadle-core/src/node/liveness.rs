@@ -1,0 +1,128 @@
+//! How long each peer that matters has been silent, and what follows from that. Only a round trip counts as life, so a
+//! cut in either direction is noticed on both sides.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::Map;
+use crate::ids::{NodeId, Party};
+use crate::member::Health;
+use crate::time::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
+
+/// How long a healthy peer is watched after the last sign that anyone depends on it.
+const INTEREST: Duration = Duration::from_secs(3);
+/// Heartbeats vouch for a node whose channel is silent, but only for this long: the channel is what we need.
+const HEARTBEATS_VOUCH_FOR: Duration = Duration::from_secs(6);
+
+#[derive(Debug, Default)]
+pub(super) struct Liveness {
+    peers: Map<Party, Peer>,
+    changes: Vec<(Party, Health)>,
+    nodes_changed: bool,
+}
+
+#[derive(Debug)]
+struct Peer {
+    health: Health,
+    wanted_at: Time,
+    answered_at: Time,
+    beat_at: Option<Time>,
+    probed_at: Time,
+    refused: bool,
+}
+
+impl Peer {
+    fn silence(&self, now: Time) -> Duration {
+        let on_channel = now - self.answered_at;
+        let vouched = self.beat_at.map(|at| (now - at).max(on_channel.saturating_sub(HEARTBEATS_VOUCH_FOR)));
+        vouched.map_or(on_channel, |vouched| vouched.min(on_channel))
+    }
+
+    fn judge(&mut self, now: Time) -> Option<Health> {
+        let health = match self.silence(now) {
+            silence if silence >= FORGET_AFTER => Health::Dead,
+            silence if silence >= GIVE_UP_AFTER || self.refused => Health::GivenUp,
+            silence if silence >= SUSPECT_AFTER => Health::Suspect,
+            _ => Health::Fine,
+        };
+        (mem::replace(&mut self.health, health) != health).then_some(health)
+    }
+
+    fn needs_probe(&self, now: Time) -> bool {
+        let beating = self.beat_at.is_some_and(|at| now - at < 2 * BEAT);
+        now - self.probed_at >= BEAT && now - self.answered_at >= if beating { HEARTBEATS_VOUCH_FOR / 2 } else { BEAT }
+    }
+}
+
+impl Liveness {
+    pub fn watch(&mut self, now: Time, party: Party) {
+        let peer = self.peers.entry(party).or_insert_with(|| {
+            self.nodes_changed |= matches!(party, Party::Node(_));
+            Peer {
+                health: Health::Fine,
+                wanted_at: now,
+                answered_at: now,
+                beat_at: None,
+                probed_at: now,
+                refused: false,
+            }
+        });
+        peer.wanted_at = now;
+    }
+
+    pub fn health(&self, party: Party) -> Health {
+        self.peers.get(&party).map_or(Health::Fine, |peer| peer.health)
+    }
+
+    pub fn answered(&mut self, now: Time, party: Party) {
+        self.update(now, party, |peer| (peer.answered_at, peer.refused) = (now, false));
+    }
+
+    pub fn beat(&mut self, now: Time, node: NodeId) {
+        self.update(now, node.into(), |peer| peer.beat_at = Some(now));
+    }
+
+    pub fn refused(&mut self, now: Time, node: NodeId) {
+        self.watch(now, node.into());
+        self.update(now, node.into(), |peer| peer.refused = true);
+    }
+
+    fn update(&mut self, now: Time, party: Party, change: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.peers.get_mut(&party) {
+            change(peer);
+            self.changes.extend(peer.judge(now).map(|health| (party, health)));
+        }
+    }
+
+    /// Returns whom to probe. A peer that is not fine stays watched, so that its return is noticed.
+    pub fn tick(&mut self, now: Time, is_dead: impl Fn(Party) -> bool) -> Vec<Party> {
+        let mut probes = Vec::new();
+        self.peers.retain(|&party, peer| {
+            if is_dead(party) || (peer.health == Health::Fine && now - peer.wanted_at > INTEREST) {
+                self.nodes_changed |= matches!(party, Party::Node(_));
+                return false;
+            }
+            self.changes.extend(peer.judge(now).map(|health| (party, health)));
+            if peer.needs_probe(now) {
+                peer.probed_at = now;
+                probes.push(party);
+            }
+            true
+        });
+        probes
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(Party, Health)> {
+        mem::take(&mut self.changes)
+    }
+
+    /// The nodes to send heartbeats to, if they are not the ones last returned.
+    pub fn take_watched_nodes(&mut self) -> Option<Vec<NodeId>> {
+        let node = |party: &Party| if let Party::Node(node) = party { Some(*node) } else { None };
+        mem::take(&mut self.nodes_changed).then(|| self.peers.keys().filter_map(node).collect())
+    }
+
+    pub fn unwell(&self) -> impl Iterator<Item = (Party, Health)> {
+        self.peers.iter().filter(|(_, peer)| peer.health != Health::Fine).map(|(party, peer)| (*party, peer.health))
+    }
+}

@@ -1,0 +1,166 @@
+//! Frames in and out: our own, and those that we relay for the processes attached to us.
+
+use std::time::Duration;
+
+use super::{Effect, Node};
+use crate::frame::{Frame, Packet};
+use crate::ids::{OwnerId, Party};
+use crate::message::Rumour;
+use crate::time::Time;
+use crate::{Map, Set};
+
+/// A driver that closed its link has ended, unless it turns up somewhere within this long.
+const RETURN_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    /// The processes whose way into the cluster is, or last was, this node.
+    guests: Map<OwnerId, Guest>,
+}
+
+#[derive(Debug, Default)]
+struct Guest {
+    moves: u32,
+    attached: bool,
+    closed_at: Option<Time>,
+    /// Everyone it has exchanged packets with. They are told when it dies.
+    contacts: Set<Party>,
+}
+
+impl Links {
+    pub fn is_attached(&self, owner: OwnerId) -> bool {
+        self.guests.get(&owner).is_some_and(|guest| guest.attached)
+    }
+
+    /// A driver has turned up at another node.
+    pub fn moved_on(&mut self, owner: OwnerId, moves: u32) {
+        if self.guests.get(&owner).is_some_and(|guest| guest.moves < moves) {
+            self.guests.remove(&owner);
+        }
+    }
+
+    fn note_contact(&mut self, guest: Party, contact: Party) {
+        if let Party::Owner(owner) = guest
+            && let Some(guest) = self.guests.get_mut(&owner)
+        {
+            guest.contacts.insert(contact);
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn on_frame(&mut self, link: Party, frame: Frame) {
+        match (frame, link) {
+            (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(packet),
+            (Frame::Packet(packet), _) => self.relay(packet),
+            (Frame::Gone { owner, to }, _) => {
+                self.on_death(owner.into());
+                self.send_gone(owner, to);
+            }
+            (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
+            (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
+            (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
+        }
+    }
+
+    fn on_packet(&mut self, packet: Packet) {
+        let from = packet.from;
+        let delivery = self.post.receive(self.now, packet);
+        if delivery.round_trip {
+            self.liveness.answered(self.now, from);
+        }
+        for message in delivery.messages {
+            self.on_message(from, message);
+        }
+    }
+
+    pub(super) fn send_packets(&mut self) {
+        for packet in self.post.flush(self.now) {
+            self.relay(packet);
+        }
+    }
+
+    fn relay(&mut self, packet: Packet) {
+        if let Party::Owner(owner) = packet.to
+            && self.is_gone(owner)
+        {
+            self.on_death(packet.to);
+            return self.send_gone(owner, packet.from);
+        }
+        self.links.note_contact(packet.from, packet.to);
+        self.links.note_contact(packet.to, packet.from);
+        self.send_towards(packet.to, Frame::Packet(packet));
+    }
+
+    fn is_gone(&self, owner: OwnerId) -> bool {
+        let should_be_here = || owner.home == self.me.id && self.roster.driver(owner).is_none();
+        let is_here = || self.links.guests.contains_key(&owner) || self.workers.exists(owner);
+        self.post.is_dead(owner.into()) || (should_be_here() && !is_here())
+    }
+
+    fn send_gone(&mut self, owner: OwnerId, to: Party) {
+        if let Party::Owner(guest) = to
+            && let Some(guest) = self.links.guests.get_mut(&guest)
+        {
+            guest.contacts.remove(&owner.into());
+        }
+        self.send_towards(to, Frame::Gone { owner, to });
+    }
+
+    /// Drops the frame if there is no way to `to` just now.
+    pub(super) fn send_towards(&mut self, to: Party, frame: Frame) {
+        let node = match to {
+            Party::Owner(owner) if self.links.is_attached(owner) => {
+                return self.effects.push(Effect::Send { link: to, frame });
+            }
+            Party::Owner(owner) => self.roster.driver(owner).unwrap_or(owner.home),
+            Party::Node(node) => node,
+        };
+        if node != self.me.id && self.member(node).is_some() && !self.post.is_dead(node.into()) {
+            self.effects.push(Effect::Send { link: node.into(), frame });
+        }
+    }
+
+    pub(super) fn on_attached(&mut self, owner: OwnerId, moves: u32) {
+        if self.post.is_dead(owner.into()) {
+            return;
+        }
+        let guest = self.links.guests.entry(owner).or_default();
+        (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);
+        if !owner.is_driver() {
+            self.on_worker_attached(owner);
+        } else if moves > 0 {
+            self.hear(Rumour::Driver { owner, moves, at: Some(self.me.id) }, None);
+        }
+    }
+
+    pub(super) fn on_detached(&mut self, owner: OwnerId, closed: bool) {
+        if let Some(guest) = self.links.guests.get_mut(&owner) {
+            guest.attached = false;
+            guest.closed_at = closed.then_some(self.now);
+        }
+    }
+
+    pub(super) fn on_exited(&mut self, owner: OwnerId, reason: &str) {
+        self.on_worker_exited(owner, reason);
+        if self.roster.driver(owner).is_some() {
+            self.hear(Rumour::Driver { owner, moves: u32::MAX, at: None }, None);
+        }
+        self.on_death(owner.into());
+    }
+
+    /// Tells everyone who dealt with a dead guest.
+    pub(super) fn announce_death(&mut self, owner: OwnerId) {
+        for contact in self.links.guests.remove(&owner).map(|guest| guest.contacts).unwrap_or_default() {
+            self.send_gone(owner, contact);
+        }
+    }
+
+    pub(super) fn tend_links(&mut self) {
+        let ended = |guest: &Guest| guest.closed_at.is_some_and(|at| self.now - at > RETURN_WITHIN);
+        let ended: Vec<_> = self.links.guests.iter().filter(|(_, guest)| ended(guest)).map(|(id, _)| *id).collect();
+        for owner in ended {
+            self.on_exited(owner, "it closed its link");
+        }
+    }
+}

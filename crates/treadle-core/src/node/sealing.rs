@@ -1,0 +1,151 @@
+//! From a result to the news of it. A small one goes straight to its owner. A large one is stored here and striped
+//! over other nodes, and its owner hears of it only when every stripe has been acknowledged.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::Node;
+use super::upkeep::Depositor;
+use crate::Map;
+use crate::failure::Failure;
+use crate::ids::{JobId, NodeId, Version};
+use crate::message::{Body, Ended, Fate, NodeToOwner, Product};
+use crate::seal::{Holders, Row, Seal};
+use crate::segment::Segment;
+
+#[derive(Debug, Default)]
+pub(super) struct Sealing {
+    unsealed: Map<Version, Unsealed>,
+    /// The news from each task that has something unsealed, in order: a stream's items must not pass each other.
+    lines: Map<Version, VecDeque<Ended>>,
+}
+
+#[derive(Debug)]
+struct Unsealed {
+    seal: Seal,
+    /// The first copy, and the stripes not yet acknowledged.
+    copies_awaited: u32,
+    no_room: bool,
+    job: Option<JobId>,
+}
+
+/// What is to become of a result.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Storage {
+    pub inline_bytes: u32,
+    pub second_copy: bool,
+    /// Whose tasks are held back if too much is unsealed.
+    pub job: Option<JobId>,
+}
+
+impl Sealing {
+    pub fn is_empty(&self) -> bool {
+        self.unsealed.is_empty()
+    }
+}
+
+fn task_of(version: Version) -> Version {
+    Version { record: version.record.task(), ..version }
+}
+
+impl Node {
+    pub(super) fn on_put(&mut self, version: Version, segment: Segment, second_copy: bool) {
+        let product = Product { body: Body::Inline(segment), digest: 0, nested: None };
+        self.report_result(
+            Ended::new(version, Fate::Made(product)),
+            Storage { inline_bytes: 0, second_copy, job: None },
+        );
+    }
+
+    pub(super) fn report_result(&mut self, ended: Ended, storage: Storage) {
+        if let Fate::Made(Product { body: Body::Inline(segment), .. }) = &ended.fate
+            && segment.data.len() > storage.inline_bytes as usize
+            && !self.post.is_dead(ended.version.record.owner.into())
+        {
+            let (version, segment) = (ended.version, segment.clone());
+            self.sealing.lines.entry(task_of(version)).or_default().push_back(ended);
+            self.start_sealing(version, segment, storage);
+        } else {
+            self.report_ended(ended);
+        }
+    }
+
+    pub(super) fn report_ended(&mut self, ended: Ended) {
+        match self.sealing.lines.get_mut(&task_of(ended.version)) {
+            Some(line) => line.push_back(ended),
+            None => self.tell_owner(ended.version.record.owner, NodeToOwner::Ended(ended)),
+        }
+    }
+
+    fn start_sealing(&mut self, version: Version, segment: Segment, storage: Storage) {
+        let (pieces, bytes) = (segment.contents.count() as u32, segment.contents.bytes());
+        let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
+        let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };
+        let stripes: Vec<(u32, NodeId)> =
+            (0..seal.stripes()).filter_map(|stripe| Some((stripe, seal.second_holder(stripe)?))).collect();
+        let cuts: Vec<_> = stripes.iter().map(|&(stripe, _)| seal.indices_of(stripe)).collect();
+
+        self.count_unsealed(storage.job, bytes as i64);
+        let unsealed = Unsealed { seal, copies_awaited: 1 + stripes.len() as u32, no_room: false, job: storage.job };
+        self.sealing.unsealed.insert(version, unsealed);
+        for ((stripe, holder), indices) in stripes.into_iter().zip(cuts) {
+            self.push_stripe(version, stripe, segment.cut(indices.clone()), indices, holder);
+        }
+        self.deposit(version, 0..pieces, segment, Depositor::Ourselves);
+    }
+
+    pub(super) fn on_first_copy(&mut self, version: Version, kept: bool) {
+        self.count_copy(version, kept);
+    }
+
+    /// `holder` is `None` if no node took the stripe; `no_room` if that is because they were full, not gone.
+    pub(super) fn on_stripe_placed(&mut self, version: Version, stripe: u32, holder: Option<NodeId>, no_room: bool) {
+        let seal = &mut self.sealing.unsealed.get_mut(&version).expect("a stripe belongs to a sealing").seal;
+        if holder != seal.second_holder(stripe) {
+            seal.set_holders(stripe, holder.into_iter().chain([seal.home]).collect::<Holders>());
+        }
+        self.count_copy(version, !no_room);
+    }
+
+    fn count_copy(&mut self, version: Version, had_room: bool) {
+        let unsealed = self.sealing.unsealed.get_mut(&version).expect("a copy belongs to a sealing");
+        unsealed.no_room |= !had_room;
+        unsealed.copies_awaited -= 1;
+        if unsealed.copies_awaited == 0 {
+            self.finish_sealing(version);
+        }
+    }
+
+    fn finish_sealing(&mut self, version: Version) {
+        let Unsealed { seal, no_room, job, .. } = self.sealing.unsealed.remove(&version).expect("it was just counted");
+        self.count_unsealed(job, -(seal.bytes as i64));
+        let mut line = self.sealing.lines.remove(&task_of(version)).expect("what is unsealed stands in a line");
+        let ended = line.iter_mut().find(|ended| ended.version == version).expect("what is unsealed stands in a line");
+        let Fate::Made(product) = &mut ended.fate else { unreachable!("only products are sealed") };
+        if no_room {
+            // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by audit.
+            if let Some(nested) = &product.nested {
+                let worker = nested.0;
+                self.tell_owner(worker, NodeToOwner::Discarded(version));
+            }
+            ended.fate = Fate::Failed { failure: Failure::NoRoom { node: self.me.id }, retryable: true };
+            self.store.remove(version);
+        } else {
+            product.body = Body::Stored(Arc::new(seal));
+        }
+
+        while let Some(ended) = line.pop_front_if(|ended| !self.sealing.unsealed.contains_key(&ended.version)) {
+            self.tell_owner(version.record.owner, NodeToOwner::Ended(ended));
+        }
+        if !line.is_empty() {
+            self.sealing.lines.insert(task_of(version), line);
+        }
+    }
+
+    fn count_unsealed(&mut self, job: Option<JobId>, bytes: i64) {
+        if let Some(job) = job.and_then(|job| self.jobs.get_mut(&job)) {
+            job.unsealed_bytes = job.unsealed_bytes.saturating_add_signed(bytes);
+            self.dispatch.stir();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Answering another node's fetch, from the store or, for a piece in demand, from the cache.
+
+use bytes::Bytes;
+
+use super::errands::Want;
+use super::gather::Purpose;
+use super::upkeep::disk_patience;
+use super::{Extent, Node};
+use crate::ids::{NodeId, Version};
+use crate::message::{Manner, NodeToNode, Referral, RequestId};
+
+impl Node {
+    pub(super) fn serve(&mut self, reader: NodeId, id: RequestId, wanted: &[(Version, u32)], manner: Manner) {
+        let purpose = Purpose::Serve(reader, id);
+        if let [(version, index)] = *wanted {
+            let object = version.record.object(index);
+            match manner.referral {
+                Referral::Refused => {}
+                Referral::Accepted => {
+                    if let Some(to) = self.cache.refer(self.now, object, reader) {
+                        return self.tell_node(reader, NodeToNode::Referral { id, to });
+                    }
+                }
+                Referral::Followed => {
+                    let cached = self.cache.get(self.now, object);
+                    let deadline = self.now + 3 * disk_patience(0);
+                    let slot = self.gathering.open(purpose, vec![Bytes::new()], Some(deadline))(0);
+                    if cached.is_some() || !self.cache.join(object, slot) {
+                        self.fill(slot, object, cached);
+                    }
+                    return;
+                }
+            }
+        }
+
+        let (mut pieces, mut elsewhere, mut disk_bytes) = (Vec::with_capacity(wanted.len()), Vec::new(), 0);
+        for (position, &(version, index)) in wanted.iter().enumerate() {
+            match self.store.find(version, index) {
+                Some(Extent::Memory(piece)) if !manner.careful => {
+                    pieces.push(piece);
+                    continue;
+                }
+                Some(Extent::Memory(_)) => {}
+                Some(Extent::Disk { range, .. }) => disk_bytes += range.end - range.start,
+                None => self.report_missing(version, index),
+            }
+            pieces.push(Bytes::new());
+            elsewhere.push(position);
+        }
+        if elsewhere.is_empty() {
+            return self.deliver(purpose, Ok(pieces));
+        }
+        let slot = self.gathering.open(purpose, pieces, manner.hurried.then(|| self.now + disk_patience(disk_bytes)));
+        for position in elsewhere {
+            let (version, index) = wanted[position];
+            self.pursue(Want::local(version, index, Some(slot(position)), manner.careful));
+        }
+    }
+}

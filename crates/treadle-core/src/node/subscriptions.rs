@@ -1,0 +1,70 @@
+//! A node subscribes to a record once, however many of its processes wait for it, and fans the outcome out itself.
+
+use std::mem;
+
+use smallvec::SmallVec;
+
+use super::Node;
+use crate::Map;
+use crate::ids::{OwnerId, RecordId};
+use crate::message::{LIST_LIMIT, NodeToOwner};
+use crate::outcome::Outcome;
+
+/// The local processes that wait for each record of one owner, by serial and item.
+type Watchers = Map<(u64, u32), SmallVec<[OwnerId; 1]>>;
+
+#[derive(Debug, Default)]
+pub(super) struct Subscriptions {
+    by_owner: Map<OwnerId, Watchers>,
+    unsent: Map<OwnerId, Vec<RecordId>>,
+}
+
+impl Subscriptions {
+    pub fn count(&self) -> usize {
+        self.by_owner.values().map(Map::len).sum()
+    }
+
+    /// The watchers learn of the death from their pulses.
+    pub fn remove_owner(&mut self, owner: OwnerId) {
+        self.by_owner.remove(&owner);
+    }
+}
+
+impl Node {
+    pub(super) fn on_watch(&mut self, watcher: OwnerId, records: Vec<RecordId>) {
+        for record in records.into_iter().filter(|record| !self.post.is_dead(record.owner.into())) {
+            let of_owner = self.subscriptions.by_owner.entry(record.owner).or_default();
+            let watchers = of_owner.entry((record.serial, record.item)).or_default();
+            if watchers.is_empty() {
+                self.subscriptions.unsent.entry(record.owner).or_default().push(record);
+            }
+            if !watchers.contains(&watcher) {
+                watchers.push(watcher);
+            }
+        }
+    }
+
+    pub(super) fn send_subscriptions(&mut self) {
+        for (owner, records) in mem::take(&mut self.subscriptions.unsent) {
+            for records in records.chunks(LIST_LIMIT) {
+                self.tell_owner(owner, NodeToOwner::Subscribe(records.to_vec()));
+            }
+        }
+    }
+
+    pub(super) fn on_outcomes(&mut self, owner: OwnerId, outcomes: Vec<(RecordId, Outcome)>) {
+        let Some(of_owner) = self.subscriptions.by_owner.get_mut(&owner) else { return };
+        let mut batches = Map::<OwnerId, Vec<_>>::default();
+        for (record, outcome) in outcomes {
+            for watcher in of_owner.remove(&(record.serial, record.item)).unwrap_or_default() {
+                batches.entry(watcher).or_default().push((record, outcome.clone()));
+            }
+        }
+        if of_owner.is_empty() {
+            self.subscriptions.by_owner.remove(&owner);
+        }
+        for (watcher, batch) in batches {
+            self.tell_owner(watcher, NodeToOwner::Outcomes(batch));
+        }
+    }
+}

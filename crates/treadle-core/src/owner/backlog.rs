@@ -1,0 +1,139 @@
+//! Ready tasks that have not been sent, and what we know of the room for them on each node.
+//!
+//! A node is sent only enough to cover the round trip, measured in expected run time: a few long tasks a slot, or
+//! hundreds of brief ones. The rest stay here, where any node can still have them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use crate::ids::NodeId;
+use crate::resources::Resources;
+use crate::task::{Kind, Strategy, Template};
+use crate::time::Time;
+
+/// The work that may be on its way to, or waiting for, one slot.
+pub(super) const WINDOW: Duration = Duration::from_millis(8);
+/// An idle slot is given at least this much at once, if there is that much.
+pub(super) const HANDFUL: Duration = Duration::from_micros(500);
+
+#[derive(Debug, Default)]
+pub(super) struct Shapes {
+    pub all: IndexMap<Key, Shape, FxBuildHasher>,
+    /// Whether any shape is stirred.
+    pub stirred: bool,
+}
+
+/// Tasks that are placed alike.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Key {
+    pub demand: Resources,
+    pub strategy: Strategy,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Shape {
+    pub seats: IndexMap<NodeId, Seat, FxBuildHasher>,
+    /// Serials, as are the seats' queues. One that is no longer queued is skipped when its turn comes.
+    pub anywhere: VecDeque<u64>,
+    /// The total length of the seats' queues.
+    pub nearby: usize,
+    /// The seat that is tried first. It moves only to spread, so a light job keeps to its warm workers.
+    pub first_seat: usize,
+    pub stirred: bool,
+    pub used_at: Time,
+    pub stuck_since: Option<Time>,
+    pub warned: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Seat {
+    /// How many of these tasks the node can run at once; zero if it is not to be given any.
+    pub slots: u32,
+    /// Whether it could run one, were it well.
+    pub feasible: bool,
+    pub placed: u32,
+    pub placed_work: Duration,
+    /// Tasks whose inputs are mostly there.
+    pub nearby: VecDeque<u64>,
+    /// The node has said that our tasks wait there, and has not yet said otherwise.
+    pub full: bool,
+    pub has_waiting: bool,
+    /// The slots that a recall under way is meant to fill.
+    pub recalling: u32,
+    /// It could not read an input that we can reach.
+    pub shunned_until: Option<Time>,
+}
+
+impl Key {
+    pub fn of(template: &Template) -> Self {
+        // These use no slot to speak of, so filling one node before the next would put them all on one.
+        let weightless = template.kind == Kind::Actor || template.demand == Resources::default();
+        let spread = weightless && template.strategy == Strategy::Default;
+        Self { demand: template.demand.clone(), strategy: if spread { Strategy::Spread } else { template.strategy } }
+    }
+}
+
+impl Shapes {
+    pub fn has_work(&self) -> bool {
+        self.stirred
+    }
+
+    pub fn is_feasible(&self, template: &Template) -> bool {
+        self.all.get(&Key::of(template)).is_none_or(Shape::is_feasible)
+    }
+
+    pub fn update_seat(&mut self, template: &Template, node: NodeId, update: impl FnOnce(&mut Seat)) {
+        if let Some(shape) = self.all.get_mut(&Key::of(template)) {
+            shape.seats.get_mut(&node).map(update);
+            (shape.stirred, self.stirred) = (true, true);
+        }
+    }
+
+    pub fn update_seats(&mut self, node: NodeId, demand: &Resources, update: impl Fn(&mut Seat)) {
+        for (_, shape) in self.all.iter_mut().filter(|(key, _)| key.demand == *demand) {
+            shape.seats.get_mut(&node).map(&update);
+            (shape.stirred, self.stirred) = (true, true);
+        }
+    }
+}
+
+impl Shape {
+    pub fn queued(&self) -> usize {
+        self.anywhere.len() + self.nearby
+    }
+
+    pub fn is_feasible(&self) -> bool {
+        self.seats.values().any(|seat| seat.feasible)
+    }
+
+    pub fn take_all(&mut self) -> Vec<u64> {
+        self.nearby = 0;
+        self.anywhere.drain(..).chain(self.seats.values_mut().flat_map(|seat| seat.nearby.drain(..))).collect()
+    }
+}
+
+impl Seat {
+    pub fn set_full(&mut self, full: bool) {
+        (self.full, self.has_waiting) = (full, full);
+    }
+
+    pub fn recalled(&mut self, more: bool) {
+        (self.recalling, self.has_waiting) = (0, more && self.full);
+    }
+
+    pub fn idle_slots(&self) -> u32 {
+        if self.full || self.shunned_until.is_some() { 0 } else { self.slots.saturating_sub(self.placed) }
+    }
+
+    /// Whether a task sent now would start at once, or as good as.
+    pub fn is_hungry(&self) -> bool {
+        self.idle_slots() > 0 || (!self.full && self.takes(HANDFUL))
+    }
+
+    pub fn takes(&self, work_a_slot: Duration) -> bool {
+        self.shunned_until.is_none() && self.placed_work < work_a_slot * self.slots
+    }
+}

@@ -1,0 +1,175 @@
+//! `get`: wait until all can be read, take what is in this process, and have our node gather the rest.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::lifetime::lost;
+use super::readiness::Readability;
+use super::record::Watcher;
+use super::tickets::Question;
+use super::{Answer, Owner, Step};
+use crate::failure::Loss;
+use crate::ids::{ObjectId, Span, Ticket};
+use crate::message::{OwnerToNode, Picks, RequestId, Sources};
+use crate::time::Time;
+use crate::wire::Blobs;
+
+/// How long reads may go on missing an object that its owner can reach, before the reader is told.
+pub(super) const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
+
+#[derive(Debug)]
+pub(super) struct Get {
+    spans: Vec<Span>,
+    careful: bool,
+    /// The watchers that have not fired.
+    pub missing: usize,
+    stage: Stage,
+    first_miss: Option<Time>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Waiting,
+    /// `pieces` has gaps for what was asked for.
+    Reading {
+        id: RequestId,
+        pieces: Vec<Bytes>,
+    },
+    /// A read missed. It is tried again at the next tick.
+    Resting,
+}
+
+enum Survey {
+    Answer(Answer),
+    Unready(Vec<Span>),
+    /// The pieces that are here, and the objects that are not.
+    Elsewhere(Vec<Bytes>, Vec<ObjectId>),
+}
+
+impl Owner {
+    /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
+    /// with `careful`: nodes then check their copies, drop the bad one and use another.
+    /// The caller must hold `spans` until it has the answer or forgets the ticket.
+    pub fn get(&mut self, spans: &[Span], careful: bool) -> Step {
+        match self.survey(spans) {
+            Survey::Answer(answer) => Step::Done(answer),
+            survey => {
+                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, first_miss: None };
+                let ticket = self.tickets.issue(Question::Get(get.into()));
+                self.act_on_survey(ticket, survey);
+                Step::Pending(ticket)
+            }
+        }
+    }
+
+    fn survey(&self, spans: &[Span]) -> Survey {
+        let mut unready = Vec::new();
+        for &span in spans {
+            match self.readability(span.first()) {
+                Readability::Readable => {}
+                Readability::Pending | Readability::Doubted => unready.push(span),
+                Readability::Failed(failure) => return Survey::Answer(Answer::Failed(span.first(), failure)),
+            }
+        }
+        if !unready.is_empty() {
+            return Survey::Unready(unready);
+        }
+        let (mut pieces, mut elsewhere) = (Vec::with_capacity(spans.len()), Vec::new());
+        for span in spans {
+            let record = &self.records[&span.record];
+            for object in span.objects() {
+                let piece = record.piece(object.index).cloned();
+                if piece.is_none() && self.owns(span.record) && record.seal().is_none() {
+                    return Survey::Answer(Answer::Failed(object, lost(object, Loss::Freed)));
+                }
+                elsewhere.extend(piece.is_none().then_some(object));
+                pieces.push(piece.unwrap_or_default());
+            }
+        }
+        if elsewhere.is_empty() { Survey::Answer(Answer::Pieces(pieces)) } else { Survey::Elsewhere(pieces, elsewhere) }
+    }
+
+    fn open_get(&mut self, ticket: Ticket) -> Option<&mut Get> {
+        if let Some(Question::Get(get)) = self.tickets.open.get_mut(&ticket) { Some(get) } else { None }
+    }
+
+    pub(super) fn advance_get(&mut self, ticket: Ticket) {
+        if let Some(Question::Get(get)) = self.tickets.open.get(&ticket) {
+            match self.survey(&get.spans) {
+                Survey::Answer(answer) => self.answer(ticket, answer),
+                _ if get.missing > 0 || matches!(get.stage, Stage::Reading { .. }) => {}
+                survey => self.act_on_survey(ticket, survey),
+            }
+        }
+    }
+
+    fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
+        let id = self.new_request();
+        let get = self.open_get(ticket).expect("it was just surveyed");
+        match survey {
+            Survey::Answer(answer) => self.answer(ticket, answer),
+            Survey::Unready(spans) => {
+                (get.missing, get.stage) = (spans.len(), Stage::Waiting);
+                spans.into_iter().for_each(|span| self.watch(span.record, Watcher::Ticket(ticket, 1)));
+            }
+            Survey::Elsewhere(pieces, objects) => {
+                get.stage = Stage::Reading { id, pieces };
+                let (careful, picks) = (get.careful, Picks::of(objects.iter().map(|object| object.index)));
+                let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
+                self.tickets.reads.insert(id, ticket);
+                self.tell_own_node(OwnerToNode::Read { id, sources, picks, careful });
+                if self.link.health == crate::member::Health::GivenUp {
+                    self.answer(ticket, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
+        let Some(ticket) = self.tickets.reads.remove(&id) else { return };
+        let get = match self.tickets.open.get_mut(&ticket) {
+            Some(Question::Get(get)) => get,
+            Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
+            _ => return,
+        };
+        let Stage::Reading { id: asked, mut pieces } = std::mem::replace(&mut get.stage, Stage::Resting) else {
+            return;
+        };
+        debug_assert_eq!(asked, id);
+        match result {
+            Ok(Blobs(gathered)) => {
+                pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
+                self.answer(ticket, Answer::Pieces(pieces));
+            }
+            Err(object) if self.now - *get.first_miss.get_or_insert(self.now) >= UNREACHABLE_AFTER => {
+                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+            }
+            Err(object) => self.doubt(object),
+        }
+    }
+
+    pub(super) fn tend_gets(&mut self) {
+        let resting =
+            |question: &Question| matches!(question, Question::Get(get) if matches!(get.stage, Stage::Resting));
+        self.tickets.those(resting).into_iter().for_each(|ticket| self.advance_get(ticket));
+    }
+
+    /// After a move: the old node may never answer.
+    pub(super) fn read_again(&mut self) {
+        for ticket in std::mem::take(&mut self.tickets.reads).into_values() {
+            if let Some(get) = self.open_get(ticket) {
+                get.stage = Stage::Resting;
+                self.advance_get(ticket);
+            }
+        }
+    }
+
+    pub(super) fn fail_reads(&mut self) {
+        for ticket in self.tickets.reads.values().copied().collect::<Vec<_>>() {
+            if let Some(object) = self.open_get(ticket).map(|get| get.spans[0].first()) {
+                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Which part of the owner each frame and message is for.
+
+use super::Owner;
+use crate::frame::Frame;
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::message::{Message, NodeToOwner, OwnerToOwner};
+use crate::time::Time;
+
+impl Owner {
+    /// Takes a frame from this process's node.
+    pub fn handle(&mut self, now: Time, frame: Frame) {
+        self.now = self.clock.advance(now);
+        match frame {
+            Frame::Packet(packet) => {
+                let from = packet.from;
+                for message in self.post.receive(self.now, packet).messages {
+                    self.on_message(from, message);
+                }
+            }
+            Frame::Gone { owner, .. } => self.on_death(owner.into()),
+            Frame::Verdicts(verdicts) => self.on_verdicts(verdicts),
+            Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
+        }
+        self.on_sign_of_life();
+    }
+
+    fn on_message(&mut self, from: Party, message: Message) {
+        match (from, message) {
+            (Party::Node(node), Message::NodeToOwner(message)) => self.on_node_message(node, message),
+            (Party::Owner(owner), Message::OwnerToOwner(message)) => self.on_owner_message(owner, message),
+            (_, message) => debug_assert!(false, "{from:?} sent an owner {message:?}"),
+        }
+    }
+
+    fn on_node_message(&mut self, node: NodeId, message: NodeToOwner) {
+        use NodeToOwner::*;
+        match message {
+            Ended(ended) => self.on_ended(node, ended),
+            Blocked(version) => self.on_blocked(version),
+            Full(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
+            Free(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
+            Recalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),
+            ActorEnded { actor, epoch, reason, may_restart } => self.on_actor_ended(actor, epoch, reason, may_restart),
+            RenewLease { asked } => self.on_renew_lease(node, asked),
+
+            Subscribe(records) => self.on_subscribe(node, records),
+            Fetch { id, objects } => self.on_fetch(node, id, &objects),
+            Audit { stamp, versions } => self.on_audit(node, stamp, versions),
+            CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
+            Copied { id, holder } => self.on_copied(id, holder),
+            Report(ticket, report) => self.on_report(ticket, *report),
+
+            Outcomes(outcomes) => outcomes.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
+            Gathered { id, result } => self.on_gathered(id, result),
+            Roster(listings) => self.on_roster(listings),
+            Job(job) => self.job = Some(job),
+            Define(function) => self.work.define(function),
+            ForgetFunctions => self.work.forget_functions(),
+            Execute { batch, executions } => self.on_execute(batch, executions),
+            Interrupt { version, recursive } => self.on_interrupt(version, recursive),
+            Discarded(version) => self.end_result_loan(version),
+            LeaseUntil(until) => self.on_lease(until),
+            Retire { now } => self.on_retire(now),
+        }
+    }
+
+    pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
+        use OwnerToOwner::*;
+        match message {
+            Hold { id, spans } => self.on_hold(from, id, &spans),
+            Held(id) => self.holds.confirm(id),
+            Release(spans) => self.on_release(from, &spans),
+            Settle(version) => self.holds.once_registered(from, Settled(version)),
+            Settled(version) => self.end_argument_loan(version),
+            Unpin(version) => self.end_result_loan(version),
+
+            Locate(object) => self.on_locate(from, object.record),
+            Located { record, outcome } => self.on_located(record, outcome),
+            Lost { record, cause } => self.on_lost(record, cause),
+            Cancel { record, force, recursive } => _ = self.cancel(record, force, recursive),
+
+            FollowActor(actor) => self.on_follow_actor(from, actor),
+            Actor { actor, whereabouts } => self.callers.update(actor, whereabouts),
+            KillActor { actor, restart } => self.on_kill_actor(actor, restart),
+            Name { ticket, name, claim } => self.on_name(from, ticket, name, claim),
+            Named { ticket, holder } => self.on_named(ticket, holder),
+            Unname(actor) => self.names.remove(actor),
+        }
+    }
+}

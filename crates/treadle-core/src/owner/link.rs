@@ -1,0 +1,132 @@
+//! The one link to this process's node. The owner tells the node whom it depends on and takes its verdicts on them;
+//! the only silence that it judges itself is the node's own. A driver then moves to another node.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Effect, Owner};
+use crate::Set;
+use crate::frame::Frame;
+use crate::ids::Party;
+use crate::member::{Health, Member};
+use crate::time::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
+
+/// How many nodes a driver is offered to move to at a time.
+const CANDIDATES: usize = 4;
+const ASK_TO_MOVE_EVERY: Duration = Duration::from_secs(1);
+/// A holder's death is announced, and delays nobody, so holders are asked after only on every so many pulses.
+const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
+
+#[derive(Debug)]
+pub(super) struct Link {
+    node: Arc<Member>,
+    pub health: Health,
+    broken: bool,
+    unanswered_since: Option<Time>,
+    pulsed_at: Option<Time>,
+    pulses: u64,
+    asked_to_move_at: Option<Time>,
+}
+
+impl Link {
+    pub fn new(node: Arc<Member>) -> Self {
+        let (unanswered_since, pulsed_at, asked_to_move_at) = Default::default();
+        Self { node, health: Health::Fine, broken: false, unanswered_since, pulsed_at, pulses: 0, asked_to_move_at }
+    }
+}
+
+impl Owner {
+    pub fn node(&self) -> &Arc<Member> {
+        &self.link.node
+    }
+
+    /// A driver's link broke: it asks to be reattached at once.
+    pub fn link_broke(&mut self) {
+        self.link.broken = true;
+        self.link.unanswered_since.get_or_insert(self.now);
+        self.judge_link();
+    }
+
+    pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
+        self.now = self.clock.advance(now);
+        let left = mem::replace(&mut self.link, Link::new(node)).node.id;
+        self.view.moved_from(self.now, Some(left).filter(|&left| left != self.link.node.id));
+        self.post.resend(|_| true);
+        self.view.following = false;
+        self.follow_roster();
+        self.watch_again();
+        self.read_again();
+        self.put_again();
+        self.pulse();
+    }
+
+    /// The process is about to end in good order. Poll, and send what comes out.
+    pub fn leave(&mut self) {
+        if self.id.is_driver() {
+            self.effects.push(Effect::Send(Frame::Goodbye));
+        } else if !self.is_needed() {
+            self.release_all_holds();
+        }
+    }
+
+    pub(super) fn on_sign_of_life(&mut self) {
+        if !self.link.broken && self.link.unanswered_since.take().is_some() {
+            self.judge_link();
+        }
+    }
+
+    pub(super) fn tend_link(&mut self) {
+        self.view.tick(self.now);
+        self.judge_link();
+        if self.link.pulsed_at.is_none_or(|at| self.now - at >= BEAT) {
+            self.pulse();
+        }
+    }
+
+    fn judge_link(&mut self) {
+        let health = match self.link.unanswered_since.map(|since| self.now - since).unwrap_or_default() {
+            silence if silence >= GIVE_UP_AFTER => Health::GivenUp,
+            silence if silence >= SUSPECT_AFTER || self.link.broken => Health::Suspect,
+            _ => Health::Fine,
+        };
+        if mem::replace(&mut self.link.health, health) != health {
+            self.view.note_change_in_everyone();
+        }
+        let may_ask = self.link.asked_to_move_at.is_none_or(|at| self.now - at >= ASK_TO_MOVE_EVERY);
+        if health != Health::Fine && self.id.is_driver() && may_ask {
+            self.link.asked_to_move_at = Some(self.now);
+            let candidates = self.nodes_to_move_to();
+            self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
+        }
+    }
+
+    fn nodes_to_move_to(&mut self) -> Vec<Arc<Member>> {
+        let (here, mut others) = (self.link.node.clone(), self.view.members());
+        others.retain(|member| member.id != here.id);
+        self.rng.shuffle(&mut others);
+        others.sort_by_key(|member| (!self.view.looks_well(member.id), member.id.machine() != here.id.machine()));
+        others.truncate(CANDIDATES);
+        others.extend(self.link.broken.then_some(here));
+        others
+    }
+
+    fn pulse(&mut self) {
+        let mut watching: Set<Party> = Set::default();
+        watching.extend(self.launches.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
+        watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
+        watching.extend(self.holds.lenders().chain(self.loans.borrowers()).map(Party::Owner));
+        watching.extend(self.tickets.awaited());
+        self.link.pulses += 1;
+        if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
+            watching.extend(self.lifetimes.holders().map(Party::Owner).chain(self.post.undelivered()));
+        }
+        watching.retain(|&party| party != self.id.into() && !self.post.is_dead(party));
+
+        self.link.pulsed_at = Some(self.now);
+        if !watching.is_empty() || !self.tickets.is_empty() || self.id.is_driver() {
+            self.link.unanswered_since.get_or_insert(self.now);
+            self.effects.push(Effect::Send(Frame::Pulse { watching: watching.into_iter().collect() }));
+        }
+    }
+}

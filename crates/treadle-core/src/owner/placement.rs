@@ -1,0 +1,290 @@
+//! Choosing a node for each ready task: an idle slot before a busy one, and near its inputs before anywhere. A task
+//! that waits on one node while another has an idle slot is recalled.
+
+use std::cmp::Reverse;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
+use super::submit::{Stage, Task};
+use super::{Effect, Owner, Target};
+use crate::BUDGET;
+use crate::failure::Failure;
+use crate::ids::{NodeId, RecordId};
+use crate::member::{Health, Standing};
+use crate::message::OwnerToNode;
+use crate::resources::Resources;
+use crate::task::Strategy;
+
+/// Even tasks that need nothing need a process each.
+const MOST_SLOTS: u64 = 1024;
+/// Less input than this is not worth going to.
+const NEARBY_FROM_BYTES: u64 = 64 << 10;
+const INPUTS_SAMPLED: usize = 8;
+/// How long news of a node that has just joined may take to reach us.
+const NEWS_TAKES: Duration = Duration::from_secs(2);
+const FORGET_SHAPE_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    IdleNearby,
+    IdleAnywhere,
+    BusyNearby,
+    BusyAnywhere,
+    /// Idle slots take what is near other nodes, once those nodes have all that they can use.
+    IdleSteal,
+}
+
+impl Pass {
+    const ALL: [Pass; 5] =
+        [Self::IdleNearby, Self::IdleAnywhere, Self::BusyNearby, Self::BusyAnywhere, Self::IdleSteal];
+
+    fn has_room(self, seat: &Seat) -> bool {
+        if matches!(self, Self::BusyNearby | Self::BusyAnywhere) { seat.takes(WINDOW) } else { seat.is_hungry() }
+    }
+
+    fn has_tasks(self, shape: &Shape) -> bool {
+        if matches!(self, Self::IdleAnywhere | Self::BusyAnywhere) {
+            !shape.anywhere.is_empty()
+        } else {
+            shape.nearby > 0
+        }
+    }
+
+    fn take(self, shape: &mut Shape, seat: usize) -> Option<u64> {
+        let serial = match self {
+            Self::IdleAnywhere | Self::BusyAnywhere => return shape.anywhere.pop_front(),
+            Self::IdleNearby | Self::BusyNearby => shape.seats[seat].nearby.pop_front(),
+            Self::IdleSteal => shape.seats.values_mut().max_by_key(|seat| seat.nearby.len())?.nearby.pop_back(),
+        };
+        serial.inspect(|_| shape.nearby -= 1)
+    }
+}
+
+impl Owner {
+    pub(super) fn enqueue(&mut self, id: RecordId) {
+        self.task_mut(id).stage = Stage::Queued;
+        let task = self.task(id).expect("it was just queued");
+        if let Target::Actor(actor) = task.target {
+            return self.callers.stir(actor);
+        }
+        let (key, again) = (Key::of(&task.template), task.attempts > 0);
+        let near =
+            if key.strategy == Strategy::Default && task.bounces == 0 { self.home_of_inputs(id, task) } else { None };
+        let index = self.shapes.all.get_index_of(&key).unwrap_or_else(|| self.add_shape(key));
+        let shape = &mut self.shapes.all[index];
+        (shape.stirred, shape.used_at, self.shapes.stirred) = (true, self.now, true);
+        let queue = match near.and_then(|node| shape.seats.get_mut(&node)).filter(|seat| seat.slots > 0) {
+            Some(seat) => {
+                shape.nearby += 1;
+                &mut seat.nearby
+            }
+            None => &mut shape.anywhere,
+        };
+        if again { queue.push_front(id.serial) } else { queue.push_back(id.serial) }
+    }
+
+    /// A holder of the largest of a few inputs. Siblings sample from different places, and so share out a column.
+    fn home_of_inputs(&self, id: RecordId, task: &Task) -> Option<NodeId> {
+        let (table, picks) = task.needs.as_ref()?.inputs.as_ref()?;
+        let records = self.tables.records(*table);
+        let samples = records.len().min(INPUTS_SAMPLED);
+        let offset = (id.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let positions = (0..samples).map(|nth| (offset + nth * records.len() / samples) % records.len());
+        let sealed = positions.filter_map(|position| Some((position, self.records.get(&records[position])?.seal()?)));
+        let (position, seal) = sealed.min_by_key(|(_, seal)| Reverse(seal.mean_piece_bytes().checked_ilog(4)))?;
+        if seal.mean_piece_bytes() * (records.len() as u64) < NEARBY_FROM_BYTES {
+            return None;
+        }
+        let stripe = seal.stripe_of(picks.at(position));
+        let gathering = seal.row.get(stripe as usize).copied().filter(|_| records.len() > INPUTS_SAMPLED);
+        gathering.into_iter().chain(seal.holders(stripe)).find(|&node| self.is_usable(node))
+    }
+
+    fn add_shape(&mut self, key: Key) -> usize {
+        let (index, _) = self.shapes.all.insert_full(key, Shape::default());
+        self.reseat_shape(index);
+        index
+    }
+
+    pub(super) fn reseat(&mut self) {
+        (0..self.shapes.all.len()).for_each(|index| self.reseat_shape(index));
+    }
+
+    /// The nodes that could run such a task, were they well, and how many at once.
+    fn candidates(&self, Key { demand, strategy }: &Key) -> Vec<(NodeId, u32)> {
+        // A worker's children must reach its node before it blocks, or the node will start something shallower.
+        let may_guess = !self.id.is_driver() && *strategy == Strategy::Default;
+        if !self.view.has_roster && !may_guess {
+            return Vec::new();
+        }
+        let mut able = self.view.members();
+        able.retain(|member| member.resources.fits(demand) > 0 && self.health(member.id) != Health::Dead);
+        match *strategy {
+            Strategy::OnNode { node, soft }
+                if !soft || (self.is_usable(node) && able.iter().any(|it| it.id == node)) =>
+            {
+                able.retain(|member| member.id == node);
+            }
+            // A node with no CPUs was started to keep work off it.
+            _ if *demand == Resources::default() && able.iter().any(|member| member.resources.cpu > 0) => {
+                able.retain(|member| member.resources.cpu > 0);
+            }
+            _ => {}
+        }
+        able.iter().map(|member| (member.id, member.resources.fits(demand).min(MOST_SLOTS) as u32)).collect()
+    }
+
+    fn reseat_shape(&mut self, index: usize) {
+        let candidates = self.candidates(self.shapes.all.get_index(index).expect("it is in range").0);
+        let slots: Vec<u32> =
+            candidates.iter().map(|&(node, slots)| if self.is_usable(node) { slots } else { 0 }).collect();
+        let shape = &mut self.shapes.all[index];
+        let first_time = shape.seats.is_empty();
+        shape.seats.values_mut().for_each(|seat| (seat.slots, seat.feasible) = (0, false));
+        for ((node, _), slots) in candidates.into_iter().zip(slots) {
+            let seat = shape.seats.entry(node).or_default();
+            (seat.slots, seat.feasible) = (slots, true);
+        }
+        for seat in shape.seats.values_mut().filter(|seat| seat.slots == 0) {
+            shape.nearby -= seat.nearby.len();
+            shape.anywhere.extend(seat.nearby.drain(..));
+        }
+        if first_time && !shape.seats.is_empty() {
+            // Many drivers attach to the same node, so they do not start there.
+            let here = shape.seats.get_index_of(&self.id.home).filter(|_| !self.id.is_driver());
+            shape.first_seat = here.unwrap_or_else(|| self.rng.usize(..shape.seats.len()));
+        }
+        (shape.stirred, self.shapes.stirred) = (true, true);
+    }
+
+    pub(super) fn place_tasks(&mut self) {
+        if !mem::take(&mut self.shapes.stirred) {
+            return;
+        }
+        let mut budget = 2 * BUDGET;
+        for index in 0..self.shapes.all.len() {
+            if mem::take(&mut self.shapes.all[index].stirred) {
+                Pass::ALL.into_iter().for_each(|pass| self.fill_seats(index, pass, &mut budget));
+                if budget == 0 {
+                    (self.shapes.all[index].stirred, self.shapes.stirred) = (true, true);
+                    return;
+                }
+                self.recall_waiting_tasks(index);
+            }
+        }
+    }
+
+    fn fill_seats(&mut self, index: usize, pass: Pass, budget: &mut usize) {
+        let (key, shape) = self.shapes.all.get_index(index).expect("it is in range");
+        if !pass.has_tasks(shape) {
+            return;
+        }
+        let (spread, count) = (key.strategy == Strategy::Spread, shape.seats.len());
+        let in_turn = spread || matches!(pass, Pass::BusyAnywhere | Pass::IdleSteal);
+        let seats = (0..count).map(|offset| (shape.first_seat + offset) % count);
+        let mut open: std::collections::VecDeque<usize> =
+            seats.filter(|&seat| pass.has_room(&shape.seats[seat])).collect();
+        while *budget > 0
+            && pass.has_tasks(&self.shapes.all[index])
+            && let Some(seat) = open.pop_front()
+        {
+            let shape = &mut self.shapes.all[index];
+            let Some(serial) = pass.take(shape, seat) else { continue };
+            let (node, id) = (*shape.seats.get_index(seat).expect("it is in range").0, self.own_record(serial));
+            *budget -= 1;
+            if self.may_launch(id) {
+                let work = self.launch(id, node, pass == Pass::IdleAnywhere && count > 1);
+                let shape = &mut self.shapes.all[index];
+                let taken = &mut shape.seats[seat];
+                (taken.placed, taken.placed_work) = (taken.placed + 1, taken.placed_work + work);
+                taken.has_waiting |= taken.full;
+                if spread {
+                    shape.first_seat = (seat + 1) % count;
+                }
+            }
+            match pass.has_room(&self.shapes.all[index].seats[seat]) {
+                true if in_turn => open.push_back(seat),
+                true => open.push_front(seat),
+                false => {}
+            }
+        }
+    }
+
+    fn recall_waiting_tasks(&mut self, index: usize) {
+        let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
+        let may_recall = |seat: &Seat| seat.has_waiting && seat.recalling == 0 && seat.slots > 0 && seat.placed > 0;
+        if shape.queued() > 0 || !shape.seats.values().any(may_recall) {
+            return;
+        }
+        let spoken_for: u32 = shape.seats.values().filter(|seat| seat.slots > 0).map(|seat| seat.recalling).sum();
+        let mut idle = shape.seats.values().map(Seat::idle_slots).sum::<u32>().saturating_sub(spoken_for);
+        let mut recalls = Vec::new();
+        for (&node, seat) in shape.seats.iter_mut().filter(|(_, seat)| may_recall(seat)) {
+            seat.recalling = idle.min(seat.placed.saturating_sub(seat.slots).max(1));
+            idle -= seat.recalling;
+            let handful = HANDFUL.div_duration_f32(seat.placed_work / seat.placed).clamp(1.0, 64.0) as u32;
+            recalls.extend((seat.recalling > 0).then_some((node, seat.recalling * handful)));
+        }
+        let demand = key.demand.clone();
+        for (node, most) in recalls {
+            self.send_runs();
+            self.tell_node(node, OwnerToNode::Recall { demand: demand.clone(), most });
+        }
+    }
+
+    pub(super) fn tend_shapes(&mut self) {
+        self.shapes.all.retain(|_, shape| {
+            let busy = shape.queued() > 0 || shape.seats.values().any(|seat| seat.placed > 0);
+            busy || self.now - shape.used_at < FORGET_SHAPE_AFTER
+        });
+        for index in 0..self.shapes.all.len() {
+            let shape = &mut self.shapes.all[index];
+            for seat in shape.seats.values_mut() {
+                shape.stirred |= seat.shunned_until.take_if(|until| *until <= self.now).is_some();
+            }
+            self.shapes.stirred |= shape.stirred;
+            if shape.queued() == 0 || shape.seats.values().any(|seat| seat.slots > 0) {
+                (shape.stuck_since, shape.warned) = (None, false);
+            } else {
+                let waited = self.now - *shape.stuck_since.get_or_insert(self.now);
+                self.explain_or_fail(index, waited);
+            }
+        }
+    }
+
+    /// No node can take this shape's tasks just now.
+    fn explain_or_fail(&mut self, index: usize, waited: Duration) {
+        let (Key { demand, strategy }, shape) = self.shapes.all.get_index(index).expect("it is in range");
+        let unschedulable = |node, why: &str| Failure::Unschedulable { reason: format!("node {node} {why}") };
+        let failure = match *strategy {
+            _ if self.link.health == Health::GivenUp => Failure::NodeDied(self.node().id),
+            Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
+                Some(Standing::Dead) => unschedulable(node, "is dead"),
+                Some(_) if self.health(node) >= Health::GivenUp => unschedulable(node, "does not answer"),
+                Some(Standing::Silent) if waited >= NEWS_TAKES => unschedulable(node, "does not answer"),
+                Some(_) if !shape.is_feasible() && self.view.has_roster => {
+                    unschedulable(node, &format!("lacks {demand}"))
+                }
+                None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
+                _ => return,
+            },
+            _ if shape.warned || shape.is_feasible() || waited < NEWS_TAKES / 2 => return,
+            _ => {
+                let warning = format!(
+                    "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
+                );
+                self.shapes.all[index].warned = true;
+                return self.effects.push(Effect::Warn(warning));
+            }
+        };
+        let failure = Arc::new(failure);
+        for serial in self.shapes.all[index].take_all() {
+            let id = self.own_record(serial);
+            if self.task(id).is_some_and(|task| task.stage == Stage::Queued) {
+                self.fail(id, failure.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Whether a record is ready, and telling whoever waits when it becomes so.
+//!
+//! Resolving a record costs the same however many wait: its list of watchers is queued whole, and fired under the
+//! budget. A subscribed node is owed only a list of ids, turned into a batch when its channel has credit, so a slow
+//! subscriber delays nobody and misses nothing.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::lifetime::lost;
+use super::record::{Record, State, Watcher};
+use super::{Owner, Status};
+use crate::failure::{Failure, Loss};
+use crate::ids::{NodeId, ObjectId, Party, RecordId};
+use crate::member::Health;
+use crate::message::{LIST_LIMIT, OwnerToNode};
+use crate::outcome::Outcome;
+use crate::post::Post;
+use crate::{BUDGET, Map};
+
+/// Outcomes may carry values, so a batch of them is kept shorter than other lists.
+const OUTCOMES_A_BATCH: usize = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Readiness {
+    fired: VecDeque<(RecordId, SmallVec<[Watcher; 1]>)>,
+    owed: Map<NodeId, VecDeque<RecordId>>,
+    to_watch: Vec<RecordId>,
+}
+
+/// What a reader may do with an object just now.
+#[derive(Debug)]
+pub(super) enum Readability {
+    Pending,
+    /// Saved, but no copy is known to be reachable. Readers wait until it is found, made again or lost.
+    Doubted,
+    Readable,
+    Failed(Arc<Failure>),
+}
+
+impl Readiness {
+    pub fn has_work(&self, post: &Post) -> bool {
+        !self.fired.is_empty()
+            || !self.to_watch.is_empty()
+            || self.owed.keys().any(|&node| post.has_credit(node.into()))
+    }
+
+    pub fn forget_subscriber(&mut self, party: Party) {
+        if let Party::Node(node) = party {
+            self.owed.remove(&node);
+        }
+    }
+}
+
+impl Owner {
+    pub fn status(&self, record: RecordId) -> Status {
+        match self.readability(record.object(0)) {
+            Readability::Pending => Status::Pending,
+            Readability::Doubted | Readability::Readable => Status::Saved,
+            Readability::Failed(failure) => Status::Failed(failure),
+        }
+    }
+
+    pub(super) fn readability(&self, object: ObjectId) -> Readability {
+        let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
+        let Some(record) = self.records.get(&id) else { return failed(Loss::Freed) };
+        match &record.state {
+            State::Value(_) | State::Pieces(_) => return Readability::Readable,
+            State::Failed(failure) => return Readability::Failed(failure.clone()),
+            _ => {}
+        }
+        match (self.health(id.owner), self.recovery.loss(id), &record.state) {
+            (Health::Dead, ..) => failed(Loss::OwnerDied),
+            (Health::GivenUp, ..) => failed(Loss::OwnerSilent),
+            (_, Some(cause), _) => failed(cause),
+            (.., State::Pending | State::Watched) => Readability::Pending,
+            _ if self.recovery.is_troubled(id) => Readability::Doubted,
+            (.., State::Freed) => failed(Loss::Freed),
+            _ => Readability::Readable,
+        }
+    }
+
+    /// The caller has found the record pending or doubted.
+    pub(super) fn watch(&mut self, id: RecordId, watcher: Watcher) {
+        let Record { state, watchers, .. } = &mut self.records[&id];
+        if matches!(state, State::Pending) && id.owner != self.id {
+            *state = State::Watched;
+            self.readiness.to_watch.push(id);
+        }
+        // Waits that timed out leave their watchers behind. Sweeping before the list grows keeps that cheap and bounded.
+        if watchers.len() == watchers.capacity() {
+            watchers.retain(|watcher| match *watcher {
+                Watcher::Table(table) => self.tables.is_in_use(table),
+                Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
+                Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
+                Watcher::Subscriber(_) => true,
+            });
+            watchers.reserve(watchers.len());
+        }
+        watchers.push(watcher);
+    }
+
+    /// Records the outcome of one of our own pending records. It never changes again.
+    pub(super) fn resolve(&mut self, id: RecordId, state: State) {
+        debug_assert!(self.records[&id].is_pending(), "an outcome is recorded once");
+        self.set_state(id, state);
+        self.fire_watchers(id);
+        let record = &self.records[&id];
+        let pieces = match &record.state {
+            State::Stored(seal) => seal.pieces,
+            State::Pieces(pieces) => pieces.len() as u32,
+            _ => 1,
+        };
+        if !record.refs.covers(0..pieces) {
+            self.lifetimes.unsettle(id);
+        }
+        if record.seal().is_some() {
+            self.recovery.examine_soon(id);
+        }
+    }
+
+    /// Takes in news of a borrowed record.
+    pub(super) fn learn(&mut self, id: RecordId, outcome: Outcome) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| record.is_pending() && id.owner != self.id) {
+            record.state = outcome.into();
+            self.fire_watchers(id);
+        }
+    }
+
+    pub(super) fn fire_watchers(&mut self, id: RecordId) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| !record.watchers.is_empty()) {
+            self.readiness.fired.push_back((id, mem::take(&mut record.watchers)));
+        }
+    }
+
+    pub(super) fn fire_one(&mut self) -> bool {
+        let Some((id, watchers)) = self.readiness.fired.front_mut() else { return false };
+        let (id, watcher) = (*id, watchers.pop().expect("no empty list is queued"));
+        if watchers.is_empty() {
+            self.readiness.fired.pop_front();
+        }
+        match watcher {
+            Watcher::Table(table) => self.on_input_changed(table, id),
+            Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
+            Watcher::Feed { feed, token } => self.feed(feed, token),
+            Watcher::Subscriber(node) => self.readiness.owed.entry(node).or_default().push_back(id),
+        }
+        true
+    }
+
+    pub(super) fn on_subscribe(&mut self, node: NodeId, records: Vec<RecordId>) {
+        for id in records {
+            if self.records.get(&id).is_some_and(Record::is_pending) {
+                self.watch(id, Watcher::Subscriber(node));
+            } else {
+                self.readiness.owed.entry(node).or_default().push_back(id);
+            }
+        }
+    }
+
+    pub(super) fn outcome_of(&self, id: RecordId) -> Outcome {
+        let known = self.records.get(&id).and_then(Record::outcome);
+        known.unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))
+    }
+
+    pub(super) fn send_notifications(&mut self) {
+        let mut budget = 2 * BUDGET;
+        for (node, mut owed) in mem::take(&mut self.readiness.owed) {
+            while !owed.is_empty() && budget > 0 && self.post.has_credit(node.into()) {
+                let batch = owed.drain(..owed.len().min(OUTCOMES_A_BATCH));
+                let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_of(id))).collect();
+                budget = budget.saturating_sub(outcomes.len());
+                self.tell_node(node, OwnerToNode::Outcomes(outcomes));
+            }
+            if !owed.is_empty() {
+                self.readiness.owed.insert(node, owed);
+            }
+        }
+    }
+
+    pub(super) fn send_subscriptions(&mut self) {
+        for records in mem::take(&mut self.readiness.to_watch).chunks(LIST_LIMIT) {
+            self.tell_own_node(OwnerToNode::Watch(records.to_vec()));
+        }
+    }
+
+    /// After a move: the subscriptions were the old node's.
+    pub(super) fn watch_again(&mut self) {
+        let watched = self.records.iter().filter(|(_, record)| matches!(record.state, State::Watched));
+        self.readiness.to_watch = watched.map(|(id, _)| *id).collect();
+    }
+}

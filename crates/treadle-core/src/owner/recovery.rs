@@ -1,0 +1,216 @@
+//! What happens when no copy of a saved record can be reached. Only its owner decides: it runs the task again if it
+//! can, and accepts the result only if it is the same bytes; otherwise it waits for the holders until it gives up on
+//! them. A loss fails those who wait, and deletes nothing: if a copy comes back, later readers get it.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use super::Owner;
+use super::record::{Record, State};
+use super::tickets::Question;
+use crate::failure::Loss;
+use crate::ids::{ObjectId, OwnerId, RecordId};
+use crate::member::Health;
+use crate::message::OwnerToOwner;
+use crate::outcome::Outcome;
+use crate::time::{RECOVERY_LIMIT, Time};
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    troubles: Map<RecordId, Trouble>,
+    to_examine: VecDeque<RecordId>,
+    /// The records below this position have yet to be examined. Removals move records down, so none is missed.
+    unscanned: usize,
+    /// Something that was readable no longer is, and those who counted on it have not looked since.
+    sweep_due: bool,
+    pub reruns: u64,
+}
+
+#[derive(Debug)]
+struct Trouble {
+    since: Time,
+    loss: Option<Loss>,
+    /// The borrowers that asked where it is, or were told that it is lost.
+    concerned: Set<OwnerId>,
+}
+
+impl Recovery {
+    pub fn is_troubled(&self, id: RecordId) -> bool {
+        !self.troubles.is_empty() && self.troubles.contains_key(&id)
+    }
+
+    pub fn loss(&self, id: RecordId) -> Option<Loss> {
+        if self.troubles.is_empty() { None } else { self.troubles.get(&id)?.loss }
+    }
+
+    pub fn forget(&mut self, id: RecordId) {
+        if !self.troubles.is_empty() {
+            self.troubles.remove(&id);
+        }
+    }
+
+    pub fn examine_soon(&mut self, id: RecordId) {
+        self.to_examine.push_back(id);
+    }
+
+    pub fn examine_all(&mut self, records: usize, owners_changed: bool) {
+        self.unscanned = records;
+        self.sweep_due |= owners_changed;
+    }
+
+    fn trouble(&mut self, now: Time, id: RecordId) -> &mut Trouble {
+        self.troubles.entry(id).or_insert_with(|| {
+            self.sweep_due = true;
+            Trouble { since: now, loss: None, concerned: Set::default() }
+        })
+    }
+}
+
+impl Owner {
+    /// A read of this object missed.
+    pub(super) fn doubt(&mut self, object: ObjectId) {
+        let id = object.record;
+        if self.owns(id) {
+            self.examine(id);
+        } else if self.records.contains_key(&id) && !self.recovery.is_troubled(id) {
+            self.recovery.trouble(self.now, id);
+            self.tell_owner(id.owner, OwnerToOwner::Locate(object));
+        }
+    }
+
+    /// A rerun wants this input again. Its own rerun is queued, not started, so a long lineage does not recurse.
+    pub(super) fn doubt_if_freed(&mut self, object: ObjectId) {
+        let record = &self.records[&object.record];
+        let trimmed = record.rare.as_ref().is_some_and(|rare| rare.trimmed.covers(object.span().indices()));
+        if matches!(record.state, State::Freed) || trimmed {
+            self.recovery.trouble(self.now, object.record);
+            self.recovery.examine_soon(object.record);
+        }
+    }
+
+    pub(super) fn examine_one_record(&mut self) -> bool {
+        if let Some(id) = self.recovery.to_examine.pop_front() {
+            self.examine(id);
+            return true;
+        }
+        let Some(position) = self.recovery.unscanned.min(self.records.len()).checked_sub(1) else {
+            self.recovery.unscanned = 0;
+            return false;
+        };
+        self.recovery.unscanned = position;
+        let (&id, _) = self.records.get_index(position).expect("it is in range");
+        if self.owns(id) {
+            self.examine(id);
+        } else if self.health(id.owner) >= Health::GivenUp {
+            self.fire_watchers(id);
+        }
+        true
+    }
+
+    /// Works out afresh how one of our own records stands, from its seal and what we believe of its holders.
+    pub(super) fn examine(&mut self, id: RecordId) {
+        let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty()) else { return };
+        let Some(health) = self.health_of_copies(record) else { return };
+        if health == Health::Fine {
+            self.end_trouble(id);
+            return self.repair(id);
+        }
+        let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));
+        let since = self.recovery.trouble(self.now, id).since;
+        let loss = if has_task {
+            (self.now - since >= RECOVERY_LIMIT).then_some(Loss::RerunTooSlow)
+        } else {
+            (health >= Health::GivenUp).then_some(Loss::NoCopy)
+        };
+        if has_task && !running {
+            self.recovery.reruns += 1;
+            self.rerun(id);
+        }
+        if let Some(cause) = loss.filter(|&cause| self.recovery.loss(id) != Some(cause)) {
+            self.declare_lost(id, cause);
+        }
+    }
+
+    /// The health of the best holder of the worst stripe that anyone wants, or `None` if it needs no holder.
+    fn health_of_copies(&self, record: &Record) -> Option<Health> {
+        let seal = match &record.state {
+            State::Stored(seal) => seal,
+            State::Freed => return Some(Health::Dead),
+            _ => return None,
+        };
+        if record.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| record.refs.overlaps(gone))) {
+            return Some(Health::Dead);
+        }
+        let wanted = (0..seal.stripes()).filter(|&stripe| record.refs.overlaps(seal.indices_of(stripe)));
+        let best =
+            |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
+        wanted.map(best).max()
+    }
+
+    fn declare_lost(&mut self, id: RecordId, cause: Loss) {
+        let trouble = self.recovery.trouble(self.now, id);
+        trouble.loss = Some(cause);
+        trouble.concerned.extend(self.lifetimes.holders_of(id));
+        for borrower in trouble.concerned.clone() {
+            self.tell_owner(borrower, OwnerToOwner::Lost { record: id, cause });
+        }
+        self.recovery.sweep_due = true;
+        self.fire_watchers(id);
+    }
+
+    fn end_trouble(&mut self, id: RecordId) {
+        if let Some(mut trouble) = self.recovery.troubles.remove(&id) {
+            trouble.concerned.extend(self.lifetimes.holders_of(id));
+            for borrower in trouble.concerned {
+                self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
+            }
+            self.fire_watchers(id);
+        }
+    }
+
+    pub(super) fn on_locate(&mut self, from: OwnerId, id: RecordId) {
+        self.examine(id);
+        let Some(trouble) = self.recovery.troubles.get_mut(&id) else {
+            return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
+        };
+        trouble.concerned.insert(from);
+        if let Some(cause) = trouble.loss {
+            self.tell_owner(from, OwnerToOwner::Lost { record: id, cause });
+        }
+    }
+
+    pub(super) fn on_located(&mut self, id: RecordId, outcome: Outcome) {
+        if let Some(record) = self.records.get_mut(&id) {
+            record.state = outcome.into();
+            self.recovery.forget(id);
+            self.fire_watchers(id);
+        }
+    }
+
+    pub(super) fn on_lost(&mut self, id: RecordId, cause: Loss) {
+        if self.records.contains_key(&id) {
+            self.recovery.trouble(self.now, id).loss = Some(cause);
+            self.recovery.sweep_due = true;
+            self.fire_watchers(id);
+        }
+    }
+
+    pub(super) fn tend_recovery(&mut self) {
+        let Recovery { troubles, to_examine, .. } = &mut self.recovery;
+        let overdue = |trouble: &Trouble| trouble.loss.is_none() && self.now - trouble.since >= RECOVERY_LIMIT;
+        to_examine
+            .extend(troubles.iter().filter(|(id, trouble)| id.owner == self.id && overdue(trouble)).map(|(id, _)| id));
+
+        // Nothing watches a record that was readable, so after a loss everyone who is still waiting looks again.
+        if mem::take(&mut self.recovery.sweep_due) {
+            self.tables.reconsider_all();
+            for ticket in self.tickets.those(|question| matches!(question, Question::Wait { .. })) {
+                self.wake(ticket);
+            }
+            for ticket in self.tickets.those(|question| matches!(question, Question::Get(_))) {
+                self.advance_get(ticket);
+            }
+        }
+    }
+}

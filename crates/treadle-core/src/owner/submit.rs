@@ -1,0 +1,344 @@
+//! A task's life at its owner: submitted, waiting for its inputs, queued, placed, and ended; and perhaps all over again.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::lifetime::lost;
+use super::record::State;
+use super::tables::{Gate, may_pass};
+use super::tickets::Question;
+use super::{Backpressure, Owner, Progress, Submission, Target};
+use crate::failure::Failure;
+use crate::ids::{RecordId, Span, TableId};
+use crate::message::Picks;
+use crate::task::{Kind, Returns, Template};
+use crate::time::Time;
+
+/// Room for well over a million small tasks.
+const BACKLOG_BYTES: usize = 768 << 20;
+/// Beyond this, finished tasks are forgotten, and their results rely on their copies alone.
+const LINEAGE_BYTES: usize = 256 << 20;
+/// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
+const TASK_BYTES: usize = 400;
+
+#[derive(Debug, Default)]
+pub(super) struct Tasks {
+    to_review: VecDeque<u64>,
+    pub active: usize,
+    pub backlog_bytes: usize,
+    lineage_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Task {
+    pub template: Arc<Template>,
+    pub target: Target,
+    pub arguments: Bytes,
+    pub needs: Option<Box<Needs>>,
+    /// Of the result that was acknowledged. A rerun must match it.
+    pub digest: u64,
+    pub attempts: u32,
+    pub retries_left: u32,
+    pub depth: u16,
+    pub stage: Stage,
+    pub cancelled: bool,
+    pub bounces: u8,
+}
+
+#[derive(Debug)]
+pub(super) struct Needs {
+    pub inputs: Option<(TableId, Picks)>,
+    pub nested: Vec<Span>,
+    pub first_miss: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Waiting,
+    Queued,
+    Placed,
+    /// A constructor whose actor is running.
+    Living,
+    /// Kept only so that it can be run again.
+    Lineage,
+}
+
+impl Needs {
+    pub fn table(&self) -> Option<TableId> {
+        self.inputs.as_ref().map(|(table, _)| *table)
+    }
+}
+
+impl Task {
+    pub fn is_active(&self) -> bool {
+        self.stage != Stage::Lineage
+    }
+
+    pub fn table(&self) -> Option<TableId> {
+        self.needs.as_ref()?.table()
+    }
+
+    /// Uses up one retry, if there is one.
+    pub fn take_retry(&mut self) -> bool {
+        let may = self.retries_left > 0 && !self.cancelled;
+        self.retries_left -= u32::from(may && self.retries_left != u32::MAX);
+        may
+    }
+
+    fn weight(&self) -> usize {
+        let needs = self.needs.as_ref().map_or(0, |needs| {
+            let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
+            size_of::<Needs>() + size_of_val(&needs.nested[..]) + picks
+        });
+        TASK_BYTES + self.arguments.len() + needs
+    }
+}
+
+impl Tasks {
+    pub fn has_work(&self) -> bool {
+        !self.to_review.is_empty()
+    }
+
+    pub fn review_all(&mut self, serials: &[u64]) {
+        self.to_review.extend(serials);
+    }
+}
+
+impl Owner {
+    /// The caller gets one count on each object that the task returns.
+    pub fn submit(&mut self, submission: Submission) -> Result<RecordId, Backpressure> {
+        if !self.has_room() {
+            let ticket = self.tickets.issue(Question::Room);
+            self.tickets.blocked.push(ticket);
+            return Err(Backpressure(ticket));
+        }
+        let id = self.new_record_id();
+        self.create(id, submission.template.returns.pieces());
+        self.start(id, submission);
+        Ok(id)
+    }
+
+    fn has_room(&self) -> bool {
+        self.tasks.backlog_bytes + self.tables.bytes < BACKLOG_BYTES || self.tasks.active == 0
+    }
+
+    pub(super) fn start(&mut self, id: RecordId, submission: Submission) {
+        let Submission { template, target, arguments, inputs, nested, parent } = submission;
+        self.follow_roster();
+        let inputs = (!inputs.is_empty()).then(|| {
+            let table = self.mention_table(inputs.iter().map(|input| input.record).collect());
+            (table, Picks::of(inputs.iter().map(|input| input.index)))
+        });
+        let needs =
+            (inputs.is_some() || !nested.is_empty()).then(|| Box::new(Needs { inputs, nested, first_miss: None }));
+        if template.returns == Returns::Stream {
+            self.streams.insert(id.serial, Default::default());
+        }
+        if !template.second_copy {
+            self.records[&id].rare().one_copy = true;
+        }
+        if let Target::Actor(actor) = target {
+            self.queue_call(actor, id.serial);
+        }
+        let (depth, retries_left) = (parent.map_or(0, |parent| self.adopt(parent, id)), template.retries);
+        let (digest, attempts, stage, cancelled, bounces) = (0, 0, Stage::Waiting, false, 0);
+        let task = Task {
+            template,
+            target,
+            arguments,
+            needs,
+            digest,
+            attempts,
+            retries_left,
+            depth,
+            stage,
+            cancelled,
+            bounces,
+        };
+        self.records[&id].task = Some(task.into());
+        self.activate(id);
+    }
+
+    pub(super) fn task(&self, id: RecordId) -> Option<&Task> {
+        self.records.get(&id)?.task.as_deref()
+    }
+
+    pub(super) fn task_mut(&mut self, id: RecordId) -> &mut Task {
+        self.records[&id].task.as_mut().expect("the caller has seen the task")
+    }
+
+    /// Takes hold of all that the task needs, and lets it start.
+    fn activate(&mut self, id: RecordId) {
+        let task = self.task_mut(id);
+        task.stage = Stage::Waiting;
+        let (weight, needs) = (task.weight(), task.needs.take());
+        self.tasks.active += 1;
+        self.tasks.backlog_bytes += weight;
+        if let Some(needs) = needs {
+            self.hold(&needs.nested);
+            needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
+            self.task_mut(id).needs = Some(needs);
+        }
+        self.review(id);
+    }
+
+    /// Runs a finished task again. Inputs that were freed since are made again in their turn.
+    pub(super) fn rerun(&mut self, id: RecordId) {
+        let task = self.task_mut(id);
+        task.needs.iter_mut().for_each(|needs| needs.first_miss = None);
+        let (weight, inputs) = (task.weight(), task.needs.as_ref().and_then(|needs| needs.inputs.clone()));
+        self.tasks.lineage_bytes -= weight;
+        let mut spans = Vec::new();
+        if let Some((table, picks)) = &inputs {
+            let records = self.tables.records(*table).iter().enumerate();
+            spans.extend(records.map(|(position, record)| record.object(picks.at(position)).span()));
+        }
+        self.hold(&spans);
+        spans.iter().for_each(|span| self.doubt_if_freed(span.first()));
+        inputs.into_iter().for_each(|(table, _)| self.tables.reconsider(table));
+        self.activate(id);
+        self.release_all(&spans);
+    }
+
+    /// Lets go of all that the task needed. Its attempts must have been landed or abandoned.
+    fn deactivate(&mut self, id: RecordId) {
+        self.release_needs(id);
+        let task = self.task_mut(id);
+        task.stage = Stage::Lineage;
+        let (weight, actor) = (task.weight(), if let Target::Actor(actor) = task.target { Some(actor) } else { None });
+        self.tasks.active -= 1;
+        self.tasks.backlog_bytes -= weight;
+        self.tasks.lineage_bytes += weight;
+        actor.into_iter().for_each(|actor| self.end_call(actor));
+        if self.records[&id].refs.is_empty() {
+            self.lifetimes.unsettle(id);
+        }
+        if !self.tickets.blocked.is_empty() && self.has_room() {
+            mem::take(&mut self.tickets.blocked).into_iter().for_each(|ticket| self.wake(ticket));
+        }
+    }
+
+    fn release_needs(&mut self, id: RecordId) {
+        if let Some(needs) = self.task_mut(id).needs.take() {
+            self.release_all(&needs.nested);
+            needs.table().into_iter().for_each(|table| self.stop_using_table(table));
+            self.task_mut(id).needs = Some(needs);
+        }
+    }
+
+    /// For a constructor that will not run again.
+    pub(super) fn shed_arguments(&mut self, id: RecordId) {
+        self.release_needs(id);
+        let task = self.task_mut(id);
+        let (before, table) = (task.weight(), task.table());
+        (task.arguments, task.needs) = Default::default();
+        let after = task.weight();
+        self.tasks.backlog_bytes -= before - after;
+        table.into_iter().for_each(|table| self.forget_table(table));
+    }
+
+    pub(super) fn forget_task(&mut self, id: RecordId) {
+        if let Some(task) = self.records[&id].task.take() {
+            debug_assert!(!task.is_active());
+            self.tasks.lineage_bytes -= task.weight();
+            task.table().into_iter().for_each(|table| self.forget_table(table));
+        }
+    }
+
+    /// Ends a task whose record has its outcome. It is remembered if `repeatable`, and a rerun could ever be wanted.
+    pub(super) fn conclude(&mut self, id: RecordId, repeatable: bool) {
+        self.abandon_attempts(id);
+        self.deactivate(id);
+        let (stored, task) =
+            (!matches!(self.records[&id].state, State::Value(_) | State::Pieces(_)), self.task_mut(id));
+        let template = &task.template;
+        let allowed = template.kind == Kind::Function && template.returns != Returns::Stream && template.retries > 0;
+        let is_stream = template.returns == Returns::Stream;
+        task.cancelled = false;
+        if !(repeatable && stored && allowed && self.tasks.lineage_bytes + self.tables.bytes < LINEAGE_BYTES) {
+            self.forget_task(id);
+        }
+        if is_stream {
+            self.end_stream(id);
+        }
+    }
+
+    pub(super) fn fail(&mut self, id: RecordId, failure: Arc<Failure>) {
+        if self.actors.is_alive(id) {
+            return self.on_constructor_failed(id, &failure);
+        }
+        if self.records[&id].is_pending() {
+            self.resolve(id, State::Failed(failure));
+        } else {
+            // A rerun that fails changes nothing that was recorded. It only ends the hope of making the object again.
+            self.recovery.examine_soon(id);
+        }
+        self.conclude(id, false);
+    }
+
+    pub(super) fn review_one_task(&mut self) -> bool {
+        self.tasks.to_review.pop_front().map(|serial| self.review(self.own_record(serial))).is_some()
+    }
+
+    /// Moves a task on if its inputs allow, or fails it if they never will.
+    pub(super) fn review(&mut self, id: RecordId) {
+        let Some(task) = self.task(id).filter(|task| matches!(task.stage, Stage::Waiting | Stage::Queued)) else {
+            return;
+        };
+        if self.launches.has_attempts(id.serial) && task.stage == Stage::Queued {
+            return;
+        }
+        match task.table().map_or(Gate::Open, |table| self.tables.gate(table)) {
+            _ if task.cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
+            Gate::Open if task.stage == Stage::Waiting => self.enqueue(id),
+            Gate::Open | Gate::Closed => {}
+            Gate::Failed(_, failure) if may_pass(failure) && !self.records[&id].is_pending() => {}
+            Gate::Failed(record, failure) => {
+                let failure = match **failure {
+                    Failure::Lost { object, cause } if object.record == record => {
+                        lost(self.input_from(task, record), cause)
+                    }
+                    _ => failure.clone(),
+                };
+                self.fail(id, failure);
+            }
+        }
+    }
+
+    /// Whether a queued task may be sent now. If not, it goes back to waiting.
+    pub(super) fn may_launch(&mut self, id: RecordId) -> bool {
+        let Some(task) = self.task(id).filter(|task| task.stage == Stage::Queued) else { return false };
+        let open = task.table().is_none_or(|table| matches!(self.tables.gate(table), Gate::Open));
+        if !open {
+            self.task_mut(id).stage = Stage::Waiting;
+            self.tasks.to_review.push_back(id.serial);
+        }
+        open
+    }
+
+    fn input_from(&self, task: &Task, record: RecordId) -> crate::ids::ObjectId {
+        let (table, picks) = task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()).expect("it has an input");
+        let position = self.tables.records(*table).iter().position(|&input| input == record);
+        record.object(picks.at(position.expect("the record is in the table")))
+    }
+
+    pub fn progress(&self, record: RecordId) -> Progress {
+        let id = record.task();
+        let task = match self.task(id) {
+            _ if self.status(record) != super::Status::Pending => return Progress::Ready,
+            _ if !self.owns(id) => return Progress::Borrowed,
+            None => return Progress::Placed(self.node().id),
+            Some(task) => task,
+        };
+        let input = task.table().and_then(|table| self.tables.first_unreadable(table));
+        match (self.launches.node_of(id.serial), input, &task.target) {
+            (Some(node), ..) => Progress::Placed(node),
+            (_, Some(input), _) => Progress::WaitingForInput(input),
+            (.., Target::Actor(actor)) => Progress::WaitingForActor(*actor),
+            _ => Progress::Queued { feasible: self.shapes.is_feasible(&task.template) },
+        }
+    }
+}

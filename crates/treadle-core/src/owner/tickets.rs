@@ -1,0 +1,174 @@
+//! Questions that could not be answered on the spot. The core never calls back: it wakes a ticket, and its holder asks.
+
+use std::collections::VecDeque;
+
+use super::get::Get;
+use super::{Answer, Effect, Owner, Step};
+use crate::ids::{NodeId, Party, RecordId, Ticket};
+use crate::member::{Health, Listing, Standing};
+use crate::message::{OwnerToNode, RequestId};
+use crate::node::Report;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(super) struct Tickets {
+    pub open: Map<Ticket, Question>,
+    /// The reads that our node has been asked for.
+    pub reads: Map<RequestId, Ticket>,
+    /// Those that wait for room in the backlog.
+    pub blocked: Vec<Ticket>,
+    /// Feeds are numbered apart, to fit in a watcher.
+    pub feeds_opened: u32,
+    issued: u64,
+}
+
+#[derive(Debug)]
+pub(super) enum Question {
+    Wait { missing: usize },
+    Get(Box<Get>),
+    Feed(VecDeque<u64>),
+    Reread(RecordId),
+    Room,
+    Name { driver: Party, claimant: Option<RecordId> },
+    Roster,
+    Reports { awaited: Set<NodeId>, reports: Vec<Report> },
+    Answered(Answer),
+}
+
+impl Tickets {
+    pub fn issue(&mut self, question: Question) -> Ticket {
+        self.issued += 1;
+        let ticket = Ticket(u64::from(u32::MAX) + self.issued);
+        self.open.insert(ticket, question);
+        ticket
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket)
+    }
+
+    pub fn those(&self, kind: impl Fn(&Question) -> bool) -> Vec<Ticket> {
+        self.open.iter().filter(|(_, question)| kind(question)).map(|(ticket, _)| *ticket).collect()
+    }
+
+    /// Whoever owes us an answer.
+    pub fn awaited(&self) -> Vec<Party> {
+        let parties = |question: &Question| match question {
+            Question::Name { driver, .. } => vec![*driver],
+            Question::Reports { awaited, .. } => awaited.iter().map(|&node| node.into()).collect(),
+            _ => Vec::new(),
+        };
+        self.open.values().flat_map(parties).collect()
+    }
+}
+
+impl Owner {
+    pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> {
+        if !matches!(self.tickets.open.get(&ticket), Some(Question::Answered(_))) {
+            return None;
+        }
+        let Some(Question::Answered(answer)) = self.tickets.open.remove(&ticket) else { unreachable!("just matched") };
+        Some(answer)
+    }
+
+    /// Ends a ticket of any kind. Harmless if it has ended.
+    pub fn forget(&mut self, ticket: Ticket) {
+        match self.tickets.open.remove(&ticket) {
+            Some(Question::Name { claimant: Some(actor), .. }) => self.withdraw_claim(actor),
+            Some(Question::Room) => self.tickets.blocked.retain(|&blocked| blocked != ticket),
+            _ => {}
+        }
+    }
+
+    pub(super) fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        if let Some(question) = self.tickets.open.get_mut(&ticket) {
+            *question = Question::Answered(answer);
+            self.effects.push(Effect::Wake(ticket));
+        }
+    }
+
+    /// For a ticket whose holder simply asks again.
+    pub(super) fn wake(&mut self, ticket: Ticket) {
+        if self.tickets.open.remove(&ticket).is_some() {
+            self.effects.push(Effect::Wake(ticket));
+        }
+    }
+
+    /// Every node, with our own verdict on it where that is worse than the roster's.
+    pub fn roster(&mut self) -> Step {
+        self.follow_roster();
+        if !self.view.has_roster {
+            return Step::Pending(self.tickets.issue(Question::Roster));
+        }
+        let judged = |listing: &Listing| {
+            let standing = match self.health(listing.member.id) {
+                Health::Fine | Health::Suspect => listing.standing,
+                Health::GivenUp => listing.standing.max(Standing::Silent),
+                Health::Dead => Standing::Dead,
+            };
+            Listing { standing, ..listing.clone() }
+        };
+        Step::Done(Answer::Roster(self.view.listings.values().map(judged).collect()))
+    }
+
+    pub fn reports(&mut self) -> Step {
+        self.follow_roster();
+        let ticket = self.tickets.issue(Question::Reports { awaited: Set::default(), reports: Vec::new() });
+        if self.view.has_roster {
+            self.ask_for_reports(ticket);
+        }
+        Step::Pending(ticket)
+    }
+
+    fn ask_for_reports(&mut self, ticket: Ticket) {
+        let nodes = self.view.members().into_iter().map(|member| member.id);
+        let awaited: Set<NodeId> = nodes.filter(|&node| self.health(node) == Health::Fine).collect();
+        awaited.iter().for_each(|&node| self.tell_node(node, OwnerToNode::AskReport(ticket)));
+        self.tickets.open.insert(ticket, Question::Reports { awaited, reports: Vec::new() });
+        self.answer_reports_if_all_in(ticket);
+    }
+
+    pub(super) fn answer_roster_questions(&mut self) {
+        for ticket in self.tickets.those(|question| matches!(question, Question::Roster)) {
+            if let Step::Done(answer) = self.roster() {
+                self.answer(ticket, answer);
+            }
+        }
+        let unasked = |question: &Question| matches!(question, Question::Reports { awaited, .. } if awaited.is_empty());
+        self.tickets.those(unasked).into_iter().for_each(|ticket| self.ask_for_reports(ticket));
+    }
+
+    pub(super) fn on_report(&mut self, ticket: Ticket, report: Report) {
+        if let Some(Question::Reports { awaited, reports }) = self.tickets.open.get_mut(&ticket) {
+            awaited.remove(&report.listing.member.id);
+            reports.push(report);
+            self.answer_reports_if_all_in(ticket);
+        }
+    }
+
+    fn answer_reports_if_all_in(&mut self, ticket: Ticket) {
+        if let Some(Question::Reports { awaited, reports }) = self.tickets.open.get(&ticket)
+            && awaited.iter().all(|&node| self.health(node) != Health::Fine)
+        {
+            self.answer(ticket, Answer::Reports(reports.clone()));
+        }
+    }
+
+    pub(super) fn answer_for_the_silent(&mut self) {
+        let asked = |question: &Question| matches!(question, Question::Reports { awaited, .. } if !awaited.is_empty());
+        self.tickets.those(asked).into_iter().for_each(|ticket| self.answer_reports_if_all_in(ticket));
+        self.fail_names_if_driver_is_lost();
+        if self.link.health == Health::GivenUp {
+            self.fail_reads();
+            self.keep_unstored_puts();
+        }
+    }
+}

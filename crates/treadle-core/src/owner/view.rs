@@ -1,0 +1,153 @@
+//! What this owner believes of everyone else, and setting off the consequences when that changes.
+
+use std::mem;
+use std::sync::Arc;
+
+use super::Owner;
+use crate::Map;
+use crate::ids::{NodeId, Party};
+use crate::member::{Health, Listing, Member, Standing};
+use crate::message::OwnerToNode;
+use crate::time::{SUSPECT_AFTER, Time};
+
+#[derive(Debug)]
+pub(super) struct View {
+    pub listings: Map<NodeId, Listing>,
+    pub following: bool,
+    pub has_roster: bool,
+    /// Only those that are not fine.
+    verdicts: Map<Party, Health>,
+    /// The node that a driver has just left stays suspect until its new node has had time to judge.
+    left: Option<(NodeId, Time)>,
+    nodes_changed: bool,
+    owners_changed: bool,
+}
+
+impl View {
+    pub fn new(member: Arc<Member>) -> Self {
+        let listings = Map::from_iter([(member.id, Listing { member, edition: 0, standing: Standing::Alive })]);
+        let (following, has_roster, verdicts, left, nodes_changed, owners_changed) = Default::default();
+        Self { listings, following, has_roster, verdicts, left, nodes_changed, owners_changed }
+    }
+
+    pub fn standing(&self, node: NodeId) -> Option<Standing> {
+        self.listings.get(&node).map(|listing| listing.standing)
+    }
+
+    /// Every node not known to be dead.
+    pub fn members(&self) -> Vec<Arc<Member>> {
+        let living = self.listings.values().filter(|listing| listing.standing != Standing::Dead);
+        living.map(|listing| listing.member.clone()).collect()
+    }
+
+    pub fn looks_well(&self, node: NodeId) -> bool {
+        self.standing(node) == Some(Standing::Alive) && self.verdict(node.into()) == Health::Fine
+    }
+
+    fn verdict(&self, party: Party) -> Health {
+        let just_left = self.left.is_some_and(|(node, _)| party == node.into());
+        self.verdicts.get(&party).copied().unwrap_or(if just_left { Health::Suspect } else { Health::Fine })
+    }
+
+    pub fn moved_from(&mut self, now: Time, node: Option<NodeId>) {
+        self.left = node.map(|node| (node, now));
+        self.note_change_in_everyone();
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.nodes_changed |= self.left.take_if(|(_, at)| now - *at > SUSPECT_AFTER * 3 / 2).is_some();
+    }
+
+    pub fn note_change_in_everyone(&mut self) {
+        (self.nodes_changed, self.owners_changed) = (true, true);
+    }
+}
+
+impl Owner {
+    pub(super) fn health(&self, party: impl Into<Party>) -> Health {
+        match party.into() {
+            party if party == self.id.into() => Health::Fine,
+            party if self.post.is_dead(party) => Health::Dead,
+            // Without our node we can reach nobody.
+            party if party == self.node().id.into() || self.link.health == Health::GivenUp => self.link.health,
+            party => self.view.verdict(party),
+        }
+    }
+
+    /// Whether a node should be given tasks and copies.
+    pub(super) fn is_usable(&self, node: NodeId) -> bool {
+        self.view.standing(node) == Some(Standing::Alive) && self.health(node) == Health::Fine
+    }
+
+    pub(super) fn follow_roster(&mut self) {
+        if !mem::replace(&mut self.view.following, true) {
+            self.tell_own_node(OwnerToNode::FollowRoster);
+        }
+    }
+
+    pub(super) fn on_roster(&mut self, listings: Vec<Listing>) {
+        for listing in listings {
+            let (node, dead) = (listing.member.id, listing.standing == Standing::Dead);
+            if self.view.listings.get(&node).is_none_or(|known| listing.supersedes(known)) {
+                self.view.listings.insert(node, listing);
+                if dead {
+                    self.on_death(node.into());
+                }
+            }
+        }
+        (self.view.has_roster, self.view.nodes_changed) = (true, true);
+        self.answer_roster_questions();
+    }
+
+    pub(super) fn on_verdicts(&mut self, verdicts: Vec<(Party, Health)>) {
+        let (dead, unwell): (Map<_, _>, Map<_, _>) =
+            verdicts.into_iter().partition(|(_, health)| *health == Health::Dead);
+        dead.into_keys().for_each(|party| self.on_death(party));
+        let before = mem::replace(&mut self.view.verdicts, unwell);
+        let changed = |party: &Party| before.get(party) != self.view.verdicts.get(party);
+        for party in before.keys().chain(self.view.verdicts.keys()).copied().filter(changed).collect::<Vec<_>>() {
+            self.note_change_in(party);
+        }
+    }
+
+    pub(super) fn on_death(&mut self, party: Party) {
+        // Our node's last words say that it is dead. Until we have another, it is all that we can talk to.
+        if party == self.node().id.into() {
+            return self.link_broke();
+        }
+        if party != self.id.into() && self.post.bury(self.now, party) {
+            self.note_change_in(party);
+            self.view.owners_changed |= matches!(party, Party::Node(_));
+            self.names.remove_those_of(|owner| self.post.is_dead(owner.into()));
+            self.readiness.forget_subscriber(party);
+            self.launches.forget_node(party);
+        }
+    }
+
+    fn note_change_in(&mut self, party: Party) {
+        match party {
+            Party::Node(_) => self.view.nodes_changed = true,
+            Party::Owner(owner) => {
+                let is_driver = self.job.as_ref().is_some_and(|job| job.id.driver == owner);
+                self.view.owners_changed |= is_driver || self.holds.borrows_from(owner);
+            }
+        }
+    }
+
+    pub(super) fn act_on_news(&mut self) {
+        let (nodes, owners) = (mem::take(&mut self.view.nodes_changed), mem::take(&mut self.view.owners_changed));
+        if nodes {
+            self.reseat();
+            self.reconsider_attempts();
+            self.tend_actors();
+            self.reconsider_repairs();
+        }
+        if (nodes && self.repairs.has_copies()) || (owners && self.holds.borrowed_records() > 0) {
+            self.recovery.examine_all(self.records.len(), owners);
+        }
+        if nodes || owners {
+            self.callers.stir_all();
+            self.answer_for_the_silent();
+        }
+    }
+}

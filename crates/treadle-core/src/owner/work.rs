@@ -1,0 +1,246 @@
+//! A worker's side of running tasks: what its node has sent it, and its reports back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::lifetime::lost;
+use super::tickets::Question;
+use super::{Answer, Assignment, Effect, Ending, Output, Owner, Step, Target};
+use crate::Map;
+use crate::failure::{Failure, Loss};
+use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
+use crate::message::{Batch, Body, Ended, Execution, Fate, OwnerToNode, Product};
+use crate::task::{Function, Kind};
+use crate::time::Time;
+use crate::wire::Blobs;
+
+/// Tasks that were expected to be brief are handed back when one of them has run this long.
+const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
+/// With fewer calls than this waiting, an actor sends each result before it starts the next, in case that is its last.
+const LINGER_FROM_CALLS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Work {
+    functions: Map<FunctionId, Arc<Function>>,
+    queue: VecDeque<(Arc<Batch>, Target, Execution)>,
+    running: Map<RecordId, Running>,
+    last_started_at: Time,
+    /// By the clock that counts pauses.
+    lease_until: Time,
+    retirement: Retirement,
+}
+
+#[derive(Debug)]
+struct Running {
+    attempt: Attempt,
+    depth: u16,
+    children: Vec<RecordId>,
+    items: u32,
+    unreadable: Option<ObjectId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Retirement {
+    #[default]
+    No,
+    WhenUnneeded,
+    WhenIdle,
+    Exiting,
+}
+
+impl Work {
+    pub fn define(&mut self, function: Arc<Function>) {
+        self.functions.insert(function.id, function);
+    }
+
+    pub fn forget_functions(&mut self) {
+        self.functions.clear();
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        matches!(self.retirement, Retirement::WhenUnneeded | Retirement::WhenIdle)
+    }
+
+    fn has_queued_functions(&self) -> bool {
+        self.queue.back().is_some_and(|(batch, ..)| batch.template.kind == Kind::Function)
+    }
+}
+
+impl Owner {
+    pub(super) fn on_execute(&mut self, batch: Arc<Batch>, executions: Vec<Execution>) {
+        let target = match batch.call {
+            Some(call) => Target::Actor(call.actor),
+            None => Target::Function(self.work.functions[&batch.template.function].clone()),
+        };
+        self.work.queue.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
+        self.effects.push(Effect::TaskArrived);
+        if self.work.retirement >= Retirement::WhenIdle {
+            self.return_queue(Fate::ActorGone { may_have_run: false });
+        }
+    }
+
+    pub(super) fn on_lease(&mut self, until: Time) {
+        self.work.lease_until = until;
+        self.effects.extend((!self.work.queue.is_empty()).then_some(Effect::TaskArrived));
+    }
+
+    pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
+        self.now = self.clock.advance(now);
+        let Work { queue, running, lease_until, .. } = &mut self.work;
+        let (batch, target, execution) = queue.pop_front_if(|(batch, _, execution)| {
+            (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
+        })?;
+        let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
+        running.insert(task, Running { attempt, depth, children: Vec::new(), items: 0, unreadable: None });
+        self.work.last_started_at = self.now;
+        let (template, restarted) = (batch.template.clone(), batch.restarted);
+        Some(Assignment { task, attempt, template, target, arguments: arguments.0, inputs: inputs.0, gpus, restarted })
+    }
+
+    /// Whether the next task is known to be so brief that the last result may wait for it and share a packet.
+    pub fn next_task_is_brief(&self) -> bool {
+        let Some((batch, ..)) = self.work.queue.front() else { return false };
+        batch.is_brief() && (batch.call.is_none() || self.work.queue.len() >= LINGER_FROM_CALLS)
+    }
+
+    /// Notes a child of a running task, and returns its depth.
+    pub(super) fn adopt(&mut self, parent: RecordId, child: RecordId) -> u16 {
+        let Some(Running { children, depth, .. }) = self.work.running.get_mut(&parent) else { return 1 };
+        if children.len() == children.capacity() {
+            children.retain(|child| self.records.get(child).is_some_and(|record| record.is_pending()));
+            children.reserve(children.len());
+        }
+        children.extend((!self.actors.is_alive(child)).then_some(child));
+        depth.saturating_add(1)
+    }
+
+    pub fn yield_item(&mut self, task: RecordId, output: Output) {
+        let running = self.work.running.get_mut(&task).expect("only a running task yields");
+        running.items += 1;
+        let version = Version { record: RecordId { item: running.items, ..task }, attempt: running.attempt };
+        let fate = Fate::Made(self.product(version, output));
+        self.tell_own_node(OwnerToNode::Ended(Ended::new(version, fate)));
+    }
+
+    fn product(&mut self, version: Version, Output { segment, nested }: Output) -> Product {
+        if !nested.is_empty() {
+            self.lend_result(version, nested.iter().flat_map(|(_, spans)| spans).copied().collect());
+        }
+        let nested = (!nested.is_empty()).then(|| Box::new((self.id, nested)));
+        Product { digest: segment.digest(), body: Body::Inline(segment), nested }
+    }
+
+    /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
+    pub fn finish(&mut self, task: RecordId, ending: Ending, took: Duration) {
+        let running = self.work.running.remove(&task).expect("only a running task finishes");
+        let version = Version { record: task, attempt: running.attempt };
+        let exited = matches!(ending, Ending::ActorExited);
+        let fate = match ending {
+            Ending::Returned(output) => Fate::Made(self.product(version, output)),
+            Ending::Raised { error, retryable } => Fate::Failed { failure: Failure::Raised(error), retryable },
+            Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
+            Ending::ActorExited => Fate::ActorGone { may_have_run: true },
+            Ending::Unreadable => match running.unreadable {
+                Some(object) => Fate::InputMissing(object),
+                None => {
+                    let reason = "an input kept failing its checksum".to_owned();
+                    Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }
+                }
+            },
+        };
+        let borrower = self.has_unconfirmed_holds().then_some(self.id);
+        self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), borrower }));
+        if exited {
+            self.on_retire(true);
+        } else if self.work.queue.front().is_some_and(|(.., next)| next.version.record == task) {
+            self.effects.push(Effect::TaskArrived);
+        }
+    }
+
+    /// An input failed its checksum. `Pieces` to check again, or `Failed`: then finish with `Ending::Unreadable`.
+    pub fn reread_inputs(&mut self, task: RecordId) -> Step {
+        let (id, ticket) = (self.new_request(), self.tickets.issue(Question::Reread(task)));
+        self.tickets.reads.insert(id, ticket);
+        let version = Version { record: task, attempt: self.work.running[&task].attempt };
+        self.tell_own_node(OwnerToNode::Reread { id, version });
+        Step::Pending(ticket)
+    }
+
+    pub(super) fn on_reread(&mut self, ticket: Ticket, task: RecordId, result: Result<Blobs, ObjectId>) {
+        if let Some(running) = self.work.running.get_mut(&task) {
+            running.unreadable = result.as_ref().err().copied();
+        }
+        let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
+        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0)));
+    }
+
+    /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.
+    pub fn set_blocked(&mut self, blocked: bool) {
+        if blocked {
+            // Its children must be at the node before its slot is free, or something shallower will take it.
+            (0..crate::BUDGET).take_while(|_| self.step()).count();
+            self.place_tasks();
+            self.send_runs();
+            self.return_queue(Fate::Unstarted);
+        }
+        self.tell_own_node(OwnerToNode::Blocked(blocked));
+    }
+
+    fn return_queue(&mut self, fate: Fate) {
+        while let Some((.., execution)) = self.work.queue.pop_front() {
+            self.tell_own_node(OwnerToNode::Ended(Ended::new(execution.version, fate.clone())));
+        }
+    }
+
+    pub(super) fn on_interrupt(&mut self, version: Version, recursive: bool) {
+        let task = version.record;
+        if let Some(position) = self.work.queue.iter().position(|(.., queued)| queued.version == version) {
+            self.work.queue.remove(position);
+            self.tell_own_node(OwnerToNode::Ended(Ended::new(version, Fate::failed(Failure::Cancelled { task }))));
+        } else if let Some(running) = self.work.running.get(&task).filter(|it| it.attempt == version.attempt) {
+            self.effects.push(Effect::Interrupt(task));
+            for child in if recursive { running.children.clone() } else { Vec::new() } {
+                _ = self.cancel(child, false, true);
+            }
+        }
+    }
+
+    /// Returns when to look again.
+    pub(super) fn tend_work(&mut self) -> Option<Time> {
+        if self.work.retirement == Retirement::WhenIdle {
+            self.tend_retirement();
+        }
+        if !self.work.has_queued_functions() || self.work.queue.len() + self.work.running.len() < 2 {
+            return None;
+        }
+        let started_at = if self.work.running.is_empty() { self.now } else { self.work.last_started_at };
+        if self.now - started_at < HAND_BACK_AFTER {
+            return Some(started_at + HAND_BACK_AFTER);
+        }
+        self.return_queue(Fate::Unstarted);
+        None
+    }
+
+    pub(super) fn on_retire(&mut self, now: bool) {
+        let asked = if now { Retirement::WhenIdle } else { Retirement::WhenUnneeded };
+        self.work.retirement = self.work.retirement.max(asked);
+        if now {
+            self.return_queue(Fate::ActorGone { may_have_run: false });
+        }
+        self.tend_retirement();
+    }
+
+    pub(super) fn tend_retirement(&mut self) {
+        let idle = self.work.running.is_empty() && self.work.queue.is_empty();
+        if self.work.is_retiring() && idle && (self.work.retirement == Retirement::WhenIdle || !self.is_needed()) {
+            self.work.retirement = Retirement::Exiting;
+            self.effects.push(Effect::Exit);
+        }
+    }
+
+    /// Whether another process would lose anything if this one ended.
+    pub(super) fn is_needed(&self) -> bool {
+        self.tasks.active > 0 || !self.loans.is_empty() || self.lifetimes.holders().next().is_some()
+    }
+}

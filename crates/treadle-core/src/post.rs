@@ -1,0 +1,144 @@
+//! One party's channels to all others, and the names of the dead, whose letters are neither sent nor opened.
+
+use crate::channel::{Channel, Delivery};
+use crate::frame::{Lane, Packet};
+use crate::ids::Party;
+use crate::message::Message;
+use crate::time::{FORGET_AFTER, Time};
+use crate::{Map, Set};
+
+const BULK_FROM_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Post {
+    me: Party,
+    channels: Map<(Party, Lane), Channel>,
+    /// Channels that may have something to send. Short, and may repeat itself.
+    stirred: Vec<(Party, Lane)>,
+    /// Channels that wait for an acknowledgement, or owe one.
+    unsettled: Set<(Party, Lane)>,
+    dead: Map<Party, Time>,
+    pub messages_sent: u64,
+    pub packets_sent: u64,
+}
+
+impl Post {
+    pub fn new(me: Party) -> Self {
+        let (channels, stirred, unsettled, dead) = Default::default();
+        Self { me, channels, stirred, unsettled, dead, messages_sent: 0, packets_sent: 0 }
+    }
+
+    fn channel(&mut self, peer: Party, lane: Lane) -> Option<&mut Channel> {
+        if self.is_dead(peer) {
+            return None;
+        }
+        if self.stirred.last() != Some(&(peer, lane)) {
+            self.stirred.push((peer, lane));
+        }
+        Some(self.channels.entry((peer, lane)).or_default())
+    }
+
+    pub fn send(&mut self, to: Party, message: Message) {
+        debug_assert_ne!(to, self.me);
+        let weight = message.weight();
+        let lane = if weight >= BULK_FROM_BYTES && message.may_be_overtaken() { Lane::Bulk } else { Lane::Main };
+        self.messages_sent += 1;
+        if let Some(channel) = self.channel(to, lane) {
+            channel.send(message, weight);
+        }
+    }
+
+    pub fn probe(&mut self, to: Party) {
+        if let Some(channel) = self.channel(to, Lane::Main) {
+            channel.probe();
+        }
+    }
+
+    /// The path to these peers has changed.
+    pub fn resend(&mut self, to: impl Fn(Party) -> bool) {
+        for (&key, channel) in self.channels.iter_mut().filter(|((peer, _), _)| to(*peer)) {
+            channel.resend();
+            self.stirred.push(key);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, packet: Packet) -> Delivery {
+        self.channel(packet.from, packet.lane).map(|channel| channel.receive(now, packet)).unwrap_or_default()
+    }
+
+    pub fn flush(&mut self, now: Time) -> Vec<Packet> {
+        let mut packets = Vec::new();
+        for (peer, lane) in self.stirred.drain(..) {
+            let Some(channel) = self.channels.get_mut(&(peer, lane)) else { continue };
+            channel.flush(now, (self.me, peer, lane), &mut packets);
+            if channel.needs_ticks() {
+                self.unsettled.insert((peer, lane));
+            }
+        }
+        self.packets_sent += packets.len() as u64;
+        packets
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.unsettled.retain(|key| {
+            let Some(channel) = self.channels.get_mut(key) else { return false };
+            channel.tick(now);
+            if channel.has_output() {
+                self.stirred.push(*key);
+            }
+            channel.needs_ticks()
+        });
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.unsettled.is_empty()
+    }
+
+    pub fn has_credit(&self, to: Party) -> bool {
+        self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
+    }
+
+    /// The peers that have not acknowledged everything.
+    pub fn undelivered(&self) -> impl Iterator<Item = Party> {
+        let waiting = |key: &&(Party, Lane)| self.channels.get(key).is_some_and(|channel| !channel.is_delivered());
+        self.unsettled.iter().chain(&self.stirred).filter(waiting).map(|&(peer, _)| peer)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Party> {
+        self.channels.keys().filter(|(_, lane)| *lane == Lane::Main).map(|&(peer, _)| peer)
+    }
+
+    pub fn knows(&self, peer: Party) -> bool {
+        self.channels.contains_key(&(peer, Lane::Main))
+    }
+
+    /// A worker is dead if its node is.
+    pub fn is_dead(&self, peer: Party) -> bool {
+        let with_its_node = |peer| match peer {
+            Party::Owner(owner) => !owner.is_driver() && self.dead.contains_key(&owner.home.into()),
+            Party::Node(_) => false,
+        };
+        !self.dead.is_empty() && (self.dead.contains_key(&peer) || with_its_node(peer))
+    }
+
+    /// Returns whether this is news.
+    pub fn bury(&mut self, now: Time, peer: Party) -> bool {
+        if self.is_dead(peer) {
+            return false;
+        }
+        self.dead.insert(peer, now);
+        self.channels.remove(&(peer, Lane::Main));
+        if let Party::Node(node) = peer {
+            self.channels.retain(|(other, _), _| match other {
+                Party::Node(other) => *other != node,
+                Party::Owner(owner) => owner.is_driver() || owner.home != node,
+            });
+        }
+        true
+    }
+
+    /// Workers come and go without end, so their names cannot be kept for ever. Asking after one finds it gone again.
+    pub fn forget_old_graves(&mut self, now: Time) {
+        self.dead.retain(|peer, died| matches!(peer, Party::Node(_)) || now - *died < FORGET_AFTER);
+    }
+}
