@@ -1,0 +1,146 @@
+//! Real node processes carrying frames between drivers that are no more than links.
+
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use treadle_core::frame::{Frame, Lane, Packet, Signals};
+use treadle_core::ids::Party;
+use treadle_core::member::Standing;
+use treadle_core::message::{Message, NodeToNode, RequestId};
+use treadle_core::wire::Blobs;
+use treadle_net::discovery::Home;
+use treadle_net::memory::Buffer;
+use treadle_net::{ClusterKey, Connection, Hello, connect_tls, connect_unix};
+use treadle_node::daemon::admin::{Reply, Request};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const DRIVER: Hello = Hello::Driver { returning: None };
+
+struct Node {
+    process: Child,
+    address: String,
+    socket: PathBuf,
+    key: ClusterKey,
+}
+
+impl Node {
+    fn start(home: &TempDir, arguments: &[&str]) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_treadle"));
+        command.args(["node", "--python=false"]).args(arguments).env("TREADLE_HOME", home.path());
+        let mut process = command.env("TREADLE_LOG", "warn").stdout(Stdio::piped()).spawn().unwrap();
+        let address = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let entry = Home::at(home.path()).unwrap().find(&address).unwrap().unwrap();
+        Self { process, address, socket: entry.socket, key: ClusterKey::load(&entry.key_file).unwrap() }
+    }
+
+    /// One with a single thread, and one with several.
+    fn pair(home: &TempDir) -> (Self, Self) {
+        let small = Self::start(home, &["--cpus=1"]);
+        let large = Self::start(home, &["--cpus=16", "--join", &small.address]);
+        (small, large)
+    }
+
+    fn connect(&self, hello: Hello) -> Connection {
+        connect_unix(&self.socket, &self.key, hello, PATIENCE).unwrap()
+    }
+
+    fn await_standing_of(&self, other: &Node, standing: Standing) {
+        let (mut admin, deadline) = (self.connect(Hello::Admin), Instant::now() + PATIENCE);
+        loop {
+            let Reply::Roster(roster) = admin.request(&Request::Roster, PATIENCE).unwrap() else { panic!() };
+            if roster.iter().any(|listing| listing.member.pid == other.process.id() && listing.standing == standing) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{roster:?}");
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+fn party(driver: &Connection) -> Party {
+    driver.welcome.owner.unwrap().into()
+}
+
+fn packet(from: Party, to: Party, lane: Lane, sequence: u64, payload: &Bytes) -> Frame {
+    let message = Message::NodeToNode(NodeToNode::Fetched { id: RequestId(0), pieces: Blobs(vec![payload.clone()]) });
+    let messages = Some(Arc::new(vec![message]));
+    Frame::Packet(Packet { from, to, lane, sequence, acknowledged: 0, signals: Signals::default(), messages })
+}
+
+/// Sends `count` payloads on each lane, and checks that as many arrive from the other driver, whole and in order.
+fn exchange(driver: &mut Connection, other: Party, payloads: &[Bytes], count: u64) {
+    let (us, deadline) = (party(driver), Instant::now() + PATIENCE);
+    let payload = |sequence: u64| &payloads[sequence as usize % payloads.len()];
+    for (sequence, lane) in (0..count).flat_map(|sequence| [(sequence, Lane::Main), (sequence, Lane::Bulk)]) {
+        driver.sender.queue(&packet(us, other, lane, sequence, payload(sequence)));
+    }
+    driver.sender.flush_by(deadline).unwrap();
+    let (mut next, mut frames) = ([0, 0], Vec::new());
+    while next != [count, count] {
+        assert!(Instant::now() < deadline, "only {next:?} came");
+        if !driver.receiver.receive(&mut frames).unwrap() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        for frame in frames.drain(..) {
+            let Frame::Packet(Packet { from, lane, sequence, messages: Some(messages), .. }) = frame else { continue };
+            let [Message::NodeToNode(NodeToNode::Fetched { pieces, .. })] = &messages[..] else { continue };
+            assert_eq!((from, sequence), (other, next[lane as usize]));
+            assert!(pieces.0[0] == payload(sequence));
+            next[lane as usize] += 1;
+        }
+    }
+}
+
+#[test]
+fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
+    let home = tempfile::tempdir().unwrap();
+    let (small, large) = Node::pair(&home);
+    let mut local = small.connect(DRIVER);
+    let mut remote = connect_tls(&large.address, &large.key, DRIVER, PATIENCE).unwrap();
+    for (node, driver) in [(&small, &mut local), (&large, &mut remote)] {
+        let answer: Frame = driver.request(&Frame::Pulse { watching: Vec::new() }, PATIENCE).unwrap();
+        assert!(matches!(answer, Frame::Verdicts(_)), "{} answered {answer:?}", node.address);
+    }
+    let payloads = [10, 9000, 125_000, 3 << 20].map(|len| {
+        let mut buffer = Buffer::shared(len).unwrap();
+        Buffer::fill_blocks(&mut buffer, 251, |offset, block| block.fill(offset as u8));
+        buffer.freeze()
+    });
+    let (to_local, to_remote) = (party(&local), party(&remote));
+    thread::scope(|scope| {
+        scope.spawn(|| exchange(&mut local, to_remote, &payloads, 100));
+        exchange(&mut remote, to_local, &payloads, 100);
+    });
+}
+
+#[test]
+fn a_killed_neighbour_is_known_to_be_dead_not_merely_silent() {
+    let home = tempfile::tempdir().unwrap();
+    let (small, mut large) = Node::pair(&home);
+    small.await_standing_of(&large, Standing::Alive);
+    large.process.kill().unwrap();
+    small.await_standing_of(&large, Standing::Dead);
+}
+
+#[test]
+fn a_paused_neighbour_falls_silent_and_comes_back() {
+    let home = tempfile::tempdir().unwrap();
+    let (small, large) = Node::pair(&home);
+    for (signal, standing) in [(Signal::STOP, Standing::Silent), (Signal::CONT, Standing::Alive)] {
+        kill_process(Pid::from_child(&large.process), signal).unwrap();
+        small.await_standing_of(&large, standing);
+    }
+}
