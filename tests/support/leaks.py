@@ -23,7 +23,8 @@ def processes() -> list[psutil.Process]:
 
 
 def leftovers() -> list[str]:
-    found = [str(path) for path in HOME.rglob("*")]
+    # Unlike rglob, walk carries on when a node removes its folder meanwhile.
+    found = [os.path.join(parent, name) for parent, folders, files in os.walk(HOME) for name in folders + files]
     for process in processes():
         with contextlib.suppress(psutil.Error):
             found.append(f"process {process.pid}: {' '.join(process.cmdline())}")
