@@ -57,11 +57,10 @@ impl Node {
 
     fn start_tethered(&self) -> Result<Started, Error> {
         let tether = Tether::from_stdin().map_err(Error::Launch)?;
+        tether.watch().map_err(Error::Launch)?;
         let started = self.start();
         tether.report(&started.as_ref().map(|started| started.entry.clone()).map_err(Error::to_string));
-        let started = started.map_err(|_| Error::Reported)?;
-        tether.watch().map_err(Error::Launch)?;
-        Ok(started)
+        started.map_err(|_| Error::Reported)
     }
 
     fn start(&self) -> Result<Started, Error> {

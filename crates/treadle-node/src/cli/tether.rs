@@ -15,6 +15,7 @@ use treadle_net::discovery::Entry;
 
 /// A forked child of the launcher keeps the socket open, so the node also looks at who its parent is.
 const PARENT_CHECK: Duration = Duration::from_millis(500);
+const REPEAT: Duration = Duration::from_millis(100);
 const RELEASE: &[u8] = b"\n";
 
 /// The node's entry, or why it could not start. One line of JSON.
@@ -45,6 +46,12 @@ impl Tether {
         serde_json::from_str(&line).ok()
     }
 
+    /// Has the node leave.
+    pub fn cut(&self) {
+        // It fails only if the node has gone already.
+        let _ = self.socket.shutdown(std::net::Shutdown::Both);
+    }
+
     /// Lets the node outlive us.
     pub fn release(&self) -> io::Result<()> {
         (&self.socket).write_all(RELEASE)
@@ -62,12 +69,19 @@ impl Tether {
         let _ = serde_json::to_string(report).map(|line| (&self.socket).write_all((line + "\n").as_bytes()));
     }
 
-    /// Has this process sent SIGINT when the launcher goes without having released it.
-    pub fn watch(self) -> io::Result<()> {
-        self.socket.set_read_timeout(Some(PARENT_CHECK))?;
+    /// Interrupts this process when the launcher goes without having released it.
+    ///
+    /// Until the daemon handles SIGINT, the signal would end the process before it had removed its files. So it is
+    /// ignored until then, and sent again and again.
+    pub fn watch(&self) -> io::Result<()> {
+        // SAFETY: ignoring a signal installs no code.
+        unsafe { libc::signal(libc::SIGINT, libc::SIG_IGN) };
+        let (socket, launcher) = (self.socket.try_clone()?, self.parent);
+        socket.set_read_timeout(Some(PARENT_CHECK))?;
         let watch = move || {
-            if !is_released(&self.socket, self.parent) {
-                kill_process(getpid(), Signal::INT).expect("a process may signal itself");
+            let released = is_released(&socket, launcher);
+            while !released && kill_process(getpid(), Signal::INT).is_ok() {
+                std::thread::sleep(REPEAT);
             }
         };
         std::thread::Builder::new().name("tether".into()).spawn(watch).map(drop)

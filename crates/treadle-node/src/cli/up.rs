@@ -88,6 +88,7 @@ fn await_rosters(nodes: &[Entry]) -> Result<(), Error> {
 
 /// Leaves nothing of a start that has failed, some of whose nodes may still be trying to join.
 fn abandon(home: &Home, launched: &[Launched]) {
+    launched.iter().for_each(|node| node.tether.cut());
     let pids: HashSet<u32> = launched.iter().map(|node| node.process.id()).collect();
     let stopped = down::interrupt(pids.iter().copied())
         .and_then(|()| down::sweep(home, |entry| pids.contains(&entry.pid), Folder::all_in(home)?));
