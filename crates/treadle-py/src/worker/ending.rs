@@ -21,6 +21,9 @@ type Values = SmallVec<[Encoded; 1]>;
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     let mut values = [Encoded::repeatable(value)?];
     let output = output(value.py(), &mut values)?;
+    if task.ended.load(Ordering::Relaxed) {
+        return Err(PyValueError::new_err("A task that has ended cannot yield."));
+    }
     task.session.with(|owner| owner.yield_item(task.record, output))?;
     task.session.flush_soon();
     Ok(())
