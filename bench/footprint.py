@@ -21,9 +21,9 @@ from pathlib import Path
 import numpy as np
 import psutil
 import shuffle
-from treadle.cluster_utils import Cluster, Node
 
 import treadle
+from treadle.cluster_utils import Cluster, Node
 
 MIB, GIB = 1 << 20, 1 << 30
 COPIES = 2

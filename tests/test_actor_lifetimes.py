@@ -4,12 +4,12 @@ import os
 import signal
 
 import pytest
-from treadle.exceptions import ActorDiedError, RayActorError
 
 import treadle
 from support import eventually
 from support.processes import is_gone
 from support.tasks import Boom, Keeper, after, echo, fail, on, stays_pending
+from treadle.exceptions import ActorDiedError, RayActorError
 
 pytestmark = pytest.mark.usefixtures("job")
 

@@ -1,12 +1,12 @@
 """Finding actors by name."""
 
 import pytest
-from treadle.exceptions import ActorAlreadyExistsError
 
 import treadle
 from support import eventually
 from support.processes import driver
 from support.tasks import Keeper, on
+from treadle.exceptions import ActorAlreadyExistsError
 
 pytestmark = pytest.mark.usefixtures("job")
 

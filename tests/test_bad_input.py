@@ -3,10 +3,10 @@
 import threading
 
 import pytest
-from treadle.exceptions import RayError, RayTaskError
 
 import treadle
 from support.tasks import Keeper, echo
+from treadle.exceptions import RayError, RayTaskError
 
 
 @pytest.fixture(autouse=True)

@@ -6,11 +6,11 @@ import random
 from dataclasses import dataclass
 
 import pytest
-from treadle.exceptions import ObjectLostError
 
 import treadle
 from support import KIB, MIB
 from support.tasks import Boom, Keeper, after, echo, fail, on, stays_pending
+from treadle.exceptions import ObjectLostError
 
 pytestmark = pytest.mark.usefixtures("job")
 

@@ -5,13 +5,13 @@ import contextlib
 import time
 
 import pytest
-from treadle.exceptions import TaskCancelledError, WorkerCrashedError
 
 import treadle
 from support import eventually
 from support.processes import is_gone
 from support.tasks import Keeper, after, echo, on, stays_pending
 from treadle import exceptions
+from treadle.exceptions import TaskCancelledError, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("job")
 

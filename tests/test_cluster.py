@@ -4,13 +4,13 @@ import os
 
 import psutil
 import pytest
-from treadle.exceptions import ActorUnschedulableError, RayActorError, TaskUnschedulableError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 import treadle
 from support import MIB, eventually
 from support.processes import is_gone
 from support.tasks import Keeper, after, echo, on, stays_pending, where
+from treadle.exceptions import ActorUnschedulableError, RayActorError, TaskUnschedulableError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 @pytest.fixture(autouse=True)

@@ -4,11 +4,11 @@ import asyncio
 import os
 
 import pytest
-from treadle.exceptions import TaskCancelledError, WorkerCrashedError
 
 import treadle
 from support import MIB
 from support.tasks import Boom, echo, on, stays_pending
+from treadle.exceptions import TaskCancelledError, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("job")
 

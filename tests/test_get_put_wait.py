@@ -3,11 +3,11 @@
 import copy
 
 import pytest
-from treadle.exceptions import GetTimeoutError
 
 import treadle
 from support import MIB
 from support.tasks import Boom, after, echo, fail, on
+from treadle.exceptions import GetTimeoutError
 
 pytestmark = pytest.mark.usefixtures("job")
 

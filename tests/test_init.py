@@ -5,12 +5,12 @@ import socket
 
 import psutil
 import pytest
-from treadle.exceptions import RayError
 
 import treadle
 from support import eventually
 from support.processes import driver, is_gone
 from support.tasks import Keeper, echo, where
+from treadle.exceptions import RayError
 
 
 def test_init_starts_a_node_with_the_resources_asked_for_and_shutdown_ends_it():

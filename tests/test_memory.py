@@ -6,11 +6,11 @@ import subprocess
 
 import numpy as np
 import pytest
-from treadle.exceptions import ObjectStoreFullError, OutOfDiskError
 
 import treadle
 from support import GIB, KIB, MIB, eventually, metrics
 from support.tasks import echo, on
+from treadle.exceptions import ObjectStoreFullError, OutOfDiskError
 
 STORE = 80 * MIB
 

@@ -4,11 +4,11 @@ import os
 from collections import Counter
 
 import pytest
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 import treadle
 from support import eventually
 from support.tasks import Keeper, after, echo, on, stays_pending, where
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = pytest.mark.usefixtures("job")
 

@@ -5,12 +5,12 @@ import signal
 import sys
 
 import pytest
-from treadle.exceptions import WorkerCrashedError
 
 import treadle
 from support import eventually
 from support.processes import is_gone
 from support.tasks import Boom, after, echo, on
+from treadle.exceptions import WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("job")
 

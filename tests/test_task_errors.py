@@ -3,11 +3,11 @@
 import threading
 
 import pytest
-from treadle.exceptions import RayError, RayTaskError
 
 import treadle
 from support.tasks import Boom, Keeper, echo, fail, on
 from treadle import exceptions
+from treadle.exceptions import RayError, RayTaskError
 
 pytestmark = pytest.mark.usefixtures("job")
 

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from treadle.cluster_utils import Cluster
 
 import treadle
 from support import MIB, ON_RAY, leaks
 from support.signals import Gate, Log
+from treadle.cluster_utils import Cluster
 
 _shared_cluster_is_up = False
 

@@ -118,8 +118,10 @@ pub struct Product {
     pub body: Body,
     pub digest: u64,
     /// The worker that keeps them alive until it is sent `Unpin`, and the refs inside each piece.
-    pub nested: Option<Box<(OwnerId, Vec<(u32, Vec<Span>)>)>>,
+    pub nested: Option<Box<(OwnerId, RefsByPiece)>>,
 }
+
+type RefsByPiece = Vec<(u32, Vec<Span>)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {

@@ -28,12 +28,14 @@ const MOST_BOUNCES: u8 = 2;
 const MOST_ESTIMATES: usize = 4096;
 const ORDERS_A_RUN: usize = 512;
 
+type Run = (Arc<Batch>, Vec<Order>);
+
 #[derive(Debug, Default)]
 pub(super) struct Launches {
     /// By serial. A task has more than one attempt out only when it has a backup.
     pub flights: Map<u64, SmallVec<[Flight; 1]>>,
     flights_by_node: Map<NodeId, usize>,
-    unsent: Map<NodeId, Vec<(Arc<Batch>, Vec<Order>)>>,
+    unsent: Map<NodeId, Vec<Run>>,
     knows_job: Set<NodeId>,
     functions: Map<FunctionId, (Arc<Function>, Set<NodeId>)>,
     estimates: Map<FunctionId, Duration>,
