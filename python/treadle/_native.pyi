@@ -5,6 +5,7 @@ Calls that block release the GIL, can be interrupted by Ctrl-C, and give up a fu
 Ids are lower-case hex. Timeouts are seconds; `None` is no limit, and a negative one is a `ValueError`.
 
 The extension calls back into one module, `treadle._hooks`, which it imports on first use. See `Hooks`.
+Warnings need no hook: they go straight to standard error, so they appear even while Python is busy.
 """
 
 import asyncio
