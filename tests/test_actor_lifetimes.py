@@ -218,3 +218,12 @@ def test_a_method_may_retry_exceptions_and_a_call_overrides_how_often(log):
         with pytest.raises(Boom):
             treadle.get(method.remote(label))
     assert log.lines() == ["method"] * 3 + ["call"] * 2
+
+
+@pytest.mark.differs_from_ray("Ray pins for good whatever a function captured")
+def test_a_handle_that_a_function_captured_goes_with_the_function():
+    def pid_through_a_task(keeper):
+        return treadle.get(treadle.remote(lambda: treadle.get(keeper.pid.remote())).remote())
+
+    pid = pid_through_a_task(Keeper.remote())
+    eventually(lambda: is_gone(pid))

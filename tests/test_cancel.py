@@ -212,3 +212,14 @@ def test_a_timeout_counts_only_running_time(gate):
     assert treadle.wait(refs, timeout=2.5) == ([], refs)
     gate.open()
     assert treadle.get(refs) == [1, 2]
+
+
+@pytest.mark.differs_from_ray("Ray confirms the cancellation only at the call's turn")
+def test_a_call_that_waits_for_one_of_an_actors_threads_is_cancelled_at_once(gate):
+    keeper = Keeper.options(max_concurrency=2).remote()
+    busy = [keeper.hold.remote(gate) for _ in range(2)]
+    gate.wait_for(2)
+    queued = keeper.add.remote(1)
+    assert stays_pending(queued, *busy)
+    treadle.cancel(queued)
+    assert_cancelled(queued)

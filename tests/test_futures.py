@@ -97,3 +97,20 @@ class TestAsCompleted:
             return sorted(map(treadle.get, treadle.as_completed([*borrowed, own])))
 
         assert treadle.get(on("a", collect, num_cpus=2).remote([on("b", after).remote(gate, 1)])) == [1, 2]
+
+
+@pytest.mark.differs_from_ray("Ray runs callbacks on the thread that would deliver the result")
+def test_callbacks_may_wait_for_another_future(gate):
+    first, results = after.remote(gate, 1), queue.Queue()
+    later = echo.remote(echo.remote(first)).future()
+    for _ in range(100):
+        first.future().add_done_callback(lambda _: results.put(later.result()))
+    gate.open()
+    assert [results.get(timeout=25) for _ in range(100)] == [1] * 100
+
+
+@pytest.mark.differs_from_ray("Ray leaves it pending")
+def test_shutdown_fails_a_pending_future(gate):
+    future = after.remote(gate).future()
+    treadle.shutdown()
+    assert isinstance(future.exception(timeout=25), treadle.exceptions.RayError)

@@ -16,12 +16,11 @@ if TYPE_CHECKING:
 
 
 class AsyncHost(ActorHost):
-    """Runs the constructor and every method, async or not, on one event loop, with up to `concurrency` in progress."""
+    """Runs the constructor and every method, async or not, on one event loop."""
 
-    def __init__(self, cls: Callable[..., object], concurrency: int) -> None:
+    def __init__(self, cls: Callable[..., object]) -> None:
         super().__init__(cls)
         self._loop = asyncio.new_event_loop()
-        self._turns = asyncio.Semaphore(concurrency)
         self._calls: dict[str, asyncio.Task[Any]] = {}
         threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
 
@@ -61,8 +60,7 @@ class AsyncHost(ActorHost):
         _current.coroutine_task.set(task)
         try:
             try:
-                async with self._turns:
-                    result = await self._call(task)
+                result = await self._call(task)
             except BaseException as error:
                 task.fail(error)
             else:

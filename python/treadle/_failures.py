@@ -116,9 +116,10 @@ def failure_error(failure: Failure) -> RayError:
                 f"The task for object {failure.object_id} was stopped at its timeout of {failure.seconds:g} s."
             )
         case "unschedulable":
-            return exceptions.TaskUnschedulableError(
-                f"The task cannot be scheduled: {failure.reason}. Choose another node, or pass soft=True."
-            )
+            advice = f"cannot be scheduled: {failure.reason}. Choose another node, or pass soft=True."
+            if failure.actor_id is None:
+                return exceptions.TaskUnschedulableError(f"The task {advice}")
+            return exceptions.ActorUnschedulableError(f"Actor {failure.actor_id} {advice}")
         case "actor_died":
             return _actor_died(failure)
         case "actor_unavailable":

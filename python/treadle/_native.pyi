@@ -133,7 +133,7 @@ class Failure:
         "node_died",  # node_id
         "cancelled",  # task_id
         "timed_out",  # seconds
-        "unschedulable",  # reason
+        "unschedulable",  # reason, and actor_id for an actor
         "actor_died",  # actor_id, reason, and payload if the constructor raised
         "actor_unavailable",  # actor_id, reason
         "no_room",  # node_id
@@ -329,6 +329,9 @@ def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: C
 
     `on_cancel` gets the id of each handed-over task that is cancelled.
     """
+
+def set_concurrency(tasks: int) -> None:
+    """How many tasks `serve` may have handed over and not seen end. One, until this is called."""
 
 def current_task() -> Task | None:
     """The task that this thread is inside `run` for, or else the ambient one, or else the main thread's."""

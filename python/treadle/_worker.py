@@ -58,6 +58,7 @@ class _Worker:
         details: ActorDetails = details_of(task)
         _current.actor = _current.Actor(task.id, details.name, details.interface, task.resources, task.restarted)
         self._host = _host_for(details, target)
+        _native.set_concurrency(details.max_concurrency)
         return self._host.construct
 
     def cancel(self, task_id: str) -> None:
@@ -73,7 +74,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     if details.is_async:
         from treadle._async_host import AsyncHost
 
-        return AsyncHost(cls, details.max_concurrency)
+        return AsyncHost(cls)
     return ActorHost(cls) if details.max_concurrency == 1 else ThreadedHost(cls, details.max_concurrency)
 
 

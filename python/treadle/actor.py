@@ -131,7 +131,10 @@ def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
 
 
 def exit_actor() -> NoReturn:
-    """Ends the calling actor in good order, and for good. The current call and any queued ones fail."""
+    """Ends the calling actor in good order, and for good.
+
+    The current call and any queued ones fail. Others that are in progress get a few seconds to finish.
+    """
     if _current.actor is None:
         raise TypeError("exit_actor() was called outside an actor.")
     raise _current.ActorExit

@@ -19,8 +19,9 @@ pub enum Failure {
         task: RecordId,
     },
     TimedOut(Duration),
-    /// The task is tied to a node that is gone, or can never run it.
+    /// The task, or else `actor`, is tied to a node that is gone, or can never run it.
     Unschedulable {
+        actor: Option<RecordId>,
         reason: String,
     },
     /// `cause` is the exception, if the constructor raised one.

@@ -39,7 +39,11 @@ mod _native {
     #[pymodule_export]
     use crate::session::connect::{connect_driver, connect_worker, disconnect, identity, is_connected, job_setup};
     #[pymodule_export]
-    use crate::worker::{running::current_task, serve::serve, task::Task};
+    use crate::worker::{
+        running::current_task,
+        serve::{serve, set_concurrency},
+        task::Task,
+    };
 
     use pyo3::prelude::*;
 

@@ -145,7 +145,10 @@ impl Owner {
 
     pub(super) fn on_constructor_failed(&mut self, id: RecordId, failure: &Arc<Failure>) {
         let (reason, cause) = match &**failure {
-            Failure::Unschedulable { .. } => return self.bury_actor(id, failure.clone(), true),
+            Failure::Unschedulable { reason, .. } => {
+                let failure = Failure::Unschedulable { actor: Some(id), reason: reason.clone() };
+                return self.bury_actor(id, Arc::new(failure), true);
+            }
             Failure::Raised(error) => ("its constructor raised an exception".to_owned(), Some(error.clone())),
             Failure::WorkerCrashed { reason } => (format!("its process ended in the constructor: {reason}"), None),
             Failure::NodeDied(node) => (format!("node {node} was lost while it was starting"), None),

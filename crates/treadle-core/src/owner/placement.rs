@@ -257,7 +257,8 @@ impl Owner {
     /// No node can take this shape's tasks just now.
     fn explain_or_fail(&mut self, index: usize, waited: Duration) {
         let (Key { demand, strategy }, shape) = self.shapes.all.get_index(index).expect("it is in range");
-        let unschedulable = |node, why: &str| Failure::Unschedulable { reason: format!("node {node} {why}") };
+        let unschedulable =
+            |node, why: &str| Failure::Unschedulable { actor: None, reason: format!("node {node} {why}") };
         let failure = match *strategy {
             _ if self.link.health == Health::GivenUp => Failure::NodeDied(self.node().id),
             Strategy::OnNode { node, soft: false } => match self.view.standing(node) {

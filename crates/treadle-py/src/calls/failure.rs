@@ -30,7 +30,9 @@ impl Failure {
             NodeDied(node) => Self { node_id: Some(node.to_string()), ..of("node_died") },
             Cancelled { task } => Self { task_id: Some(task.to_string()), ..of("cancelled") },
             TimedOut(limit) => Self { seconds: Some(limit.as_secs_f64()), ..of("timed_out") },
-            Unschedulable { reason } => Self { reason: Some(reason), ..of("unschedulable") },
+            Unschedulable { actor, reason } => {
+                Self { actor_id: actor.map(|id| id.to_string()), reason: Some(reason), ..of("unschedulable") }
+            }
             ActorDied { actor, reason, cause } => Self {
                 actor_id: Some(actor.to_string()),
                 reason: Some(reason),

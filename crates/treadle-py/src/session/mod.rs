@@ -61,6 +61,8 @@ pub struct State {
     pub running: Map<RecordId, Arc<Cancellation>>,
     /// Those of them whose cancellation Python has not heard of.
     pub newly_cancelled: Vec<RecordId>,
+    /// How many may run at once. The rest stay with the owner, which checks the lease and can give them back unrun.
+    pub concurrency: usize,
     /// Whether this worker should exit.
     pub dismissed: bool,
 }
@@ -88,6 +90,12 @@ impl Session {
     pub fn take_in_drops(&self) -> PyResult<()> {
         while self.with(|owner| self.ledger.settle(owner))? {}
         Ok(())
+    }
+
+    /// Wakes the threads that wait for this bell.
+    pub fn ring(&self, bell: Bell) {
+        let woken = lock(&self.state).sleepers.take(bell);
+        woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
     }
 
     /// Flushes within a millisecond, at no cost to the caller.
@@ -188,6 +196,7 @@ impl State {
             sleepers: Sleepers::default(),
             running: Map::default(),
             newly_cancelled: vec![],
+            concurrency: 1,
             dismissed: false,
         }
     }

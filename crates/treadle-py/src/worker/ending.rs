@@ -11,7 +11,9 @@ use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
 
+use super::running;
 use super::task::Task;
+use crate::session::waiting::Bell;
 use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::{clock, hooks, lock};
@@ -58,12 +60,16 @@ pub fn end(task: &Task, ending: Ending) -> PyResult<()> {
     }
     let took = lock(&task.started).map_or(Duration::ZERO, |started| clock::now() - started);
     task.session.take_in_drops()?;
-    let more_is_coming = {
+    let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
+        let was_full = state.running.len() >= state.concurrency;
         state.running.remove(&task.record);
         state.owner.finish(task.record, ending, took);
-        state.owner.next_task_is_brief()
+        (was_full, state.owner.next_task_is_brief())
     };
+    if was_full && !running::on_main_thread() {
+        task.session.ring(Bell::Work);
+    }
     if more_is_coming {
         task.session.flush_soon();
     } else {

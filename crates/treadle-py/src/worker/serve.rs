@@ -27,7 +27,8 @@ fn next(state: &mut State) -> Look<Next> {
             return Look::Found(Next::TellOfCancel(task));
         }
     }
-    match state.owner.next_task(clock::now()) {
+    let has_room = state.running.len() < state.concurrency;
+    match has_room.then(|| state.owner.next_task(clock::now())).flatten() {
         Some(assignment) => {
             let cancellation = Arc::<Cancellation>::default();
             state.running.insert(assignment.task, Arc::clone(&cancellation));
@@ -36,6 +37,12 @@ fn next(state: &mut State) -> Look<Next> {
         None if state.dismissed => Look::Found(Next::Exit),
         None => Look::Again(Bell::Work),
     }
+}
+
+#[pyfunction]
+pub fn set_concurrency(py: Python<'_>, tasks: usize) -> PyResult<()> {
+    session::connect::current(py)?.state()?.concurrency = tasks;
+    Ok(())
 }
 
 #[pyfunction]
