@@ -1,0 +1,27 @@
+"""Real faults for real node processes. The tests and the benchmarks share it, so it stays clear of pytest.
+
+    with Fleet(networked=True) as fleet:
+        nodes = fleet.start(5)
+        treadle.init(address=nodes[0].address)
+        fleet.cut_off(nodes[3])
+
+Signals, restarts and flipped bytes need no privilege. Networks and disks need root: ask `can_make_networks` and
+`can_make_disks` first. Nothing here touches the machine's own network, and all of it ends with the process.
+"""
+
+from faultkit.corruption import flip_in_memory, flip_on_disk
+from faultkit.disk import Disk, can_make_disks
+from faultkit.fleet import Fleet, Member
+from faultkit.network import Host, Network, can_make_networks
+
+__all__ = [
+    "Disk",
+    "Fleet",
+    "Host",
+    "Member",
+    "Network",
+    "can_make_disks",
+    "can_make_networks",
+    "flip_in_memory",
+    "flip_on_disk",
+]

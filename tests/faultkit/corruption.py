@@ -1,0 +1,48 @@
+"""Flips a bit in a node's copies of some bytes, behind its back."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+_STEP_BYTES = 4 << 20
+
+
+def flip_in_memory(pid: int, sample: bytes) -> int:
+    """Spoils each place in a process's memory that holds `sample`, and says how many there were.
+
+    A memory file that the process was handed is sealed even against this. One that it filled itself is not.
+    """
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        return sum(_flip(memory.fileno(), region, sample) for region in _writable_regions(pid))
+
+
+def flip_on_disk(folder: Path, sample: bytes) -> int:
+    """The same for the files that the node with this folder has spilled."""
+    flipped = 0
+    for path in (folder / "spill").iterdir():
+        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            flipped += _flip(file.fileno(), range(os.fstat(file.fileno()).st_size), sample)
+    return flipped
+
+
+def _writable_regions(pid: int) -> Iterator[range]:
+    """Those with any page in memory."""
+    for fields in map(str.split, Path(f"/proc/{pid}/smaps").read_text().splitlines()):
+        if not fields[0].endswith(":"):
+            region, is_writable = range(*(int(end, 16) for end in fields[0].split("-"))), "w" in fields[1]
+        elif fields[0] == "Rss:" and is_writable and int(fields[1]):
+            yield region
+
+
+def _flip(descriptor: int, region: range, sample: bytes) -> int:
+    flipped, middle = 0, len(sample) // 2
+    for start in region[::_STEP_BYTES]:
+        with contextlib.suppress(OSError):  # It has been unmapped since we listed it.
+            block = os.pread(descriptor, min(_STEP_BYTES + len(sample) - 1, region.stop - start), start)
+            at = -1
+            while (at := block.find(sample, at + 1)) >= 0:
+                # The process is running, and may have put something else there by now.
+                if os.pread(descriptor, len(sample), start + at) == sample:
+                    flipped += os.pwrite(descriptor, bytes([sample[middle] ^ 1]), start + at + middle)
+    return flipped

@@ -1,0 +1,171 @@
+"""A cluster whose nodes can be killed, frozen, cut off and restarted."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import psutil
+
+from faultkit.disk import Disk
+from faultkit.network import Host, Network
+from treadle import _daemon
+
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+_JOIN_S = 60
+
+
+class Member(_daemon.Node):
+    """A node, with what it takes to start it again. `kill` ends it, and its workers then end by themselves."""
+
+    def __init__(self, host: Host | None, options: dict[str, Any]) -> None:
+        self.host, self.options = host, options
+        self._frozen: list[psutil.Process] = []
+        with host.entered() if host else contextlib.nullcontext():
+            super().__init__("cluster", listen=host and host.ip, **options)
+
+    def freeze(self, *, workers: bool = True) -> None:
+        """Stops it, and unless told otherwise all that it started, as if its machine had stopped."""
+        pending = [psutil.Process(self.pid)]
+        while pending:
+            with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
+                process = pending.pop()
+                process.suspend()
+                self._frozen.append(process)
+                pending += process.children() if workers else []
+
+    def thaw(self) -> None:
+        while self._frozen:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._frozen.pop().resume()
+
+    def is_answering(self) -> bool:
+        return self.is_running() and not self._frozen
+
+    def copy_folder(self, to: Path) -> Path:
+        """Backs its folder up as it is now, for `Fleet.restart`."""
+        with contextlib.suppress(shutil.Error):  # A socket cannot be copied, and spill files come and go.
+            shutil.copytree(self.folder, to)
+        return to
+
+    def metrics(self) -> dict[str, float]:
+        """By name, without the `treadle_` in front."""
+        with self.host.entered() if self.host else contextlib.nullcontext():
+            url = next(node["metrics_url"] for node in self.roster() if node["node_id"] == self.node_id)
+            with _DIRECT.open(url, timeout=10) as response:
+                samples = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#"]
+        return {name.removeprefix("treadle_"): float(value) for name, value in samples}
+
+    def roster(self) -> list[dict[str, Any]]:
+        return list(json.loads(_daemon.run("status", "--json", "--brief", f"--address={self.address}"))["nodes"])
+
+
+class Fleet:
+    """Use it in a `with`. `options` are those of `treadle node`, for every node.
+
+    If it is `networked`, each node has a host of its own. So has the calling thread, `outside`, until the `with` ends.
+    """
+
+    def __init__(self, *, networked: bool = False, **options: Any) -> None:
+        self.members: list[Member] = []
+        self._networked = networked
+        self._disks: list[Disk] = []
+        self._options = {"cpus": 1, "gpus": 0, "object_store_memory": "512MiB"} | options
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fleet-", dir="/tmp")))
+            self.key_file = self.folder / "key"
+            _daemon.run("key", str(self.key_file))
+            if self._networked:
+                self.network = stack.enter_context(contextlib.closing(Network()))
+                self.outside = self.network.add_host()
+                stack.enter_context(self.outside.entered())
+            stack.callback(self._stop)
+            self._cleanup = stack.pop_all()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._cleanup.close()
+
+    def start(self, count: int = 1, **options: Any) -> list[Member]:
+        """Adds nodes, and returns once each of them lists the others."""
+        hosts = [self.network.add_host() if self._networked else None for _ in range(count)]
+        started = [self._launch(host, options) for host in hosts]
+        await_rosters(started)
+        return started
+
+    def restart(self, node: Member, folder: Literal["old", "none"] | Path = "old") -> Member:
+        """Kills a node and starts another at its address, with its old folder, with none, or with a copy of one."""
+        if node.is_running():
+            self.kill(node)
+        if folder != "old":
+            shutil.rmtree(node.folder)
+        if isinstance(folder, Path):
+            shutil.copytree(folder, node.folder)
+        return self._launch(node.host, node.options | {"port": node.port, "dir": node.folder})
+
+    def kill(self, *nodes: Member) -> None:
+        """All at once."""
+        for node in nodes:
+            os.kill(node.pid, signal.SIGKILL)
+        for node in nodes:
+            node.kill()
+            node.thaw()
+
+    def cut_off(self, *nodes: Member, way: Literal["both", "in", "out"] = "both", also: Iterable[Host] = ()) -> None:
+        """Parts these nodes, and the hosts in `also`, from the rest. `way` says which of their packets are lost."""
+        near = {node.host for node in nodes if node.host}.union(also)
+        far = set(self.network.hosts) - near
+        self.network.cut(*((far, near) if way == "in" else (near, far)), both_ways=way == "both")
+
+    def heal(self) -> None:
+        self.network.heal()
+
+    def add_disk(self, size: int) -> Disk:
+        """For `start(dir=disk.path / "node")`."""
+        self._disks.append(Disk(self.folder / f"disk-{len(self._disks)}", size))
+        return self._disks[-1]
+
+    def remote_environment(self) -> dict[str, str]:
+        """For a driver that is to see no local node, and so links to them over TLS."""
+        return os.environ | {"TREADLE_HOME": str(self.folder / "elsewhere"), "TREADLE_KEY_FILE": str(self.key_file)}
+
+    def answering(self) -> list[Member]:
+        return list(filter(Member.is_answering, self.members))
+
+    def total(self, metric: str, nodes: Iterable[Member] | None = None) -> float:
+        with ThreadPoolExecutor() as pool:
+            return sum(found[metric] for found in pool.map(Member.metrics, nodes or self.answering()))
+
+    def _launch(self, host: Host | None, options: dict[str, Any]) -> Member:
+        seed = next((node.address for node in self.answering()), None)
+        self.members.append(Member(host, self._options | options | {"join": seed, "key_file": self.key_file}))
+        return self.members[-1]
+
+    def _stop(self) -> None:
+        for disk in self._disks:
+            disk.resume()
+        self.kill(*filter(Member.is_running, self.members))
+        for node in self.members:
+            node.thaw()
+        _daemon.stop_all(self.members)
+        for disk in self._disks:
+            disk.close()
+
+
+def await_rosters(nodes: list[Member]) -> None:
+    deadline, wanted = time.monotonic() + _JOIN_S, {node.node_id for node in nodes}
+    for node in nodes:
+        while missing := wanted - {listed["node_id"] for listed in node.roster() if listed["alive"]}:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"After {_JOIN_S} s, {node} still has no news of {', '.join(sorted(missing))}")
+            time.sleep(0.02)
