@@ -1,0 +1,50 @@
+//! An actor has one instance at a time, which takes each caller's calls in order.
+
+use treadle_core::Map;
+use treadle_core::ids::{OwnerId, RecordId};
+
+use super::Ledger;
+
+#[derive(Debug, Default)]
+pub(super) struct Actor {
+    /// The workers that have run its constructor, in order.
+    pub instances: Vec<OwnerId>,
+    /// The rank of each caller's latest call on the latest instance.
+    latest_calls: Map<OwnerId, usize>,
+    /// A program killed it, or asked it to exit.
+    pub dismissed: bool,
+    /// It has a name, which does not keep it alive, and its creator has dropped the handle that did.
+    pub abandoned: bool,
+}
+
+impl Ledger {
+    pub fn dismissed(&mut self, actor: RecordId) {
+        self.actors.entry(actor).or_default().dismissed = true;
+    }
+
+    pub fn abandoned(&mut self, actor: RecordId) {
+        self.actors.entry(actor).or_default().abandoned = true;
+    }
+
+    pub(super) fn instance_started(&mut self, id: RecordId, worker: OwnerId) {
+        let restarts = self.tasks[&id].template.retries;
+        let actor = self.actors.entry(id).or_default();
+        assert!(actor.instances.len() as u64 <= restarts.into(), "an actor was restarted too often: {id:?}");
+        actor.instances.push(worker);
+        actor.latest_calls.clear();
+    }
+
+    pub(super) fn method_started(&mut self, call: RecordId, worker: OwnerId) {
+        let task = &self.tasks[&call];
+        let id = task.actor.expect("a method has an actor");
+        let actor = self.actors.entry(id).or_default();
+        let latest = actor.instances.last();
+        assert!(latest == Some(&worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
+        let earlier = actor.latest_calls.insert(call.owner, task.rank);
+        assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
+    }
+
+    pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
+        self.actors.values().any(|actor| actor.instances.contains(&worker))
+    }
+}

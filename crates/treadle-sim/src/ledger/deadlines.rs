@@ -1,0 +1,54 @@
+//! Nobody waits for ever, and nobody waits more than 30 s for what has been lost.
+
+use std::time::Duration;
+
+use treadle_core::ids::{ObjectId, OwnerId};
+use treadle_core::time::Time;
+
+use super::{HarmKind, Ledger};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A thread that is blocked on its owner.
+#[derive(Clone, Debug)]
+pub struct Waiter {
+    pub since: Time,
+    pub objects: Vec<ObjectId>,
+    /// Whether the loss of any one object ends the wait.
+    pub needs_all: bool,
+}
+
+impl Ledger {
+    pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
+        let resumed = self.lives[&reader.into()].paused_until;
+        let since = waiter.since.max(self.last_fault).max(resumed);
+        if self.now - since <= PATIENCE || self.is_orphan(reader) {
+            return;
+        }
+        let lost = |object: &ObjectId| !self.is_ready(*object) && self.now - self.owner_lost_at(*object) > PATIENCE;
+        let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().all(|&object| self.is_ready(object));
+        let overdue = all_ready || waiter.needs_all && waiter.objects.iter().any(lost);
+        let node_resumed = self.lives[&reader.home.into()].paused_until;
+        let frozen = !reader.is_driver() && self.now - node_resumed <= PATIENCE;
+        assert!(!overdue || frozen, "a waiter had no answer in 30 s: {reader:?} {waiter:?}");
+
+        let stalled = self.now - self.last_activity > PATIENCE && !self.work_may_be_held_up(reader);
+        assert!(!stalled, "no progress: {reader:?} {waiter:?}");
+    }
+
+    /// Now, if it has not been.
+    fn owner_lost_at(&self, object: ObjectId) -> Time {
+        self.lives[&object.record.owner.into()].ended.map_or(self.now, |(time, _)| time)
+    }
+
+    /// Tasks may wait for a fault to end if they have nowhere to run until then, or if their job is cut off.
+    fn work_may_be_held_up(&self, reader: OwnerId) -> bool {
+        let lately = Time(self.now.0.saturating_sub(PATIENCE.as_micros() as u64));
+        let driver = self.lives[&reader.into()].driver.unwrap_or(reader);
+        let disk = |kind| matches!(kind, HarmKind::FullDisk | HarmKind::StalledDisk);
+        let mut recent = self.harms.iter().filter(|harm| lately <= harm.until);
+        self.was_silenced(reader, lately)
+            || self.was_silenced(driver, lately)
+            || recent.any(|harm| harm.beyond_promise || disk(harm.kind))
+    }
+}

@@ -1,0 +1,112 @@
+//! The faults so far, as far as they bear on what was promised.
+
+use std::time::Duration;
+
+use treadle_core::ids::{OwnerId, Party};
+use treadle_core::time::Time;
+
+use super::{End, Ledger};
+use crate::world::Sites;
+
+/// After a cut heals, all that was saved can be read again within this.
+pub const HEALING_TIME: Duration = Duration::from_secs(5);
+/// Failures this far apart count as single ones.
+pub const REPAIR_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HarmKind {
+    /// Of one Python process.
+    Crash,
+    /// Of a node or a machine.
+    Death,
+    /// A cut, or a pause too long to be harmless.
+    Silence,
+    Drain,
+    Rot,
+    FullDisk,
+    StalledDisk,
+}
+
+#[derive(Debug)]
+pub struct Harm {
+    pub kind: HarmKind,
+    pub sites: Sites,
+    pub from: Time,
+    pub until: Time,
+    /// It is more than one failure, or it left no node to hold a second copy.
+    pub beyond_promise: bool,
+}
+
+impl Harm {
+    /// Whether it can explain an error for a reader who asked at this time.
+    pub(super) fn lingers_at(&self, asked: Time) -> bool {
+        matches!(self.kind, HarmKind::Death | HarmKind::Rot) || asked <= self.until + HEALING_TIME
+    }
+
+    fn threatens_copies(&self) -> bool {
+        !matches!(self.kind, HarmKind::Crash | HarmKind::Drain)
+    }
+
+    fn is_close_to(&self, other: &Harm) -> bool {
+        !std::ptr::eq(self, other) && self.from < other.until + REPAIR_TIME && other.from < self.until + REPAIR_TIME
+    }
+}
+
+impl Ledger {
+    pub fn harmed(&mut self, harm: Harm) {
+        self.harms.push(harm);
+    }
+
+    /// Any fault, harmful or not.
+    pub fn disturbed(&mut self, until: Time) {
+        self.tally.faults += 1;
+        self.last_fault = self.now;
+        self.calm_from = self.calm_from.max(until);
+    }
+
+    pub fn calm_for(&self) -> Duration {
+        self.now - self.calm_from
+    }
+
+    /// Whether a driver has died with no node there to see it, or with that node's own end hard on its heels.
+    pub fn a_driver_died_unseen(&self) -> bool {
+        let died = |(party, life): (&Party, &super::Life)| {
+            let killed = life.ended.is_some_and(|(_, end)| end == End::Fault);
+            let remote = |driver: &OwnerId| life.site != self.site_of(driver.home.into());
+            matches!(party, Party::Owner(driver) if driver.is_driver() && killed && (remote(driver) || self.any_outage()))
+        };
+        self.lives.iter().any(died)
+    }
+
+    pub(super) fn any_outage(&self) -> bool {
+        self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Drain))
+    }
+
+    /// How many attempts at one task the faults can have cost.
+    pub(super) fn setbacks(&self) -> u32 {
+        let cost = |harm: &Harm| match harm.kind {
+            _ if harm.beyond_promise => u32::MAX,
+            HarmKind::Drain => 0,
+            _ => 1,
+        };
+        self.harms.iter().map(cost).fold(0, u32::saturating_add)
+    }
+
+    pub(super) fn one_copy_at_risk(&self, asked: Time) -> bool {
+        self.harms.iter().any(|harm| harm.threatens_copies() && harm.lingers_at(asked))
+    }
+
+    pub(super) fn both_copies_at_risk(&self, asked: Time) -> bool {
+        let threats = || self.harms.iter().filter(|harm| harm.threatens_copies());
+        let compounded = |harm: &Harm| harm.beyond_promise || threats().any(|other| harm.is_close_to(other));
+        threats().any(|harm| harm.lingers_at(asked) && compounded(harm))
+    }
+
+    /// Whether this process has been unable to hear, or to be heard.
+    pub(super) fn was_silenced(&self, owner: OwnerId, asked: Time) -> bool {
+        let site = self.site_of(owner.into());
+        let silences =
+            |harm: &Harm| harm.kind == HarmKind::Silence && (harm.sites.contains(site) || harm.beyond_promise);
+        self.harms.iter().any(|harm| silences(harm) && harm.lingers_at(asked))
+    }
+}

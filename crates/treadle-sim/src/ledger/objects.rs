@@ -1,0 +1,94 @@
+//! Readers get bytes that were really made for the object they asked for, and they all get the same.
+
+use std::sync::Arc;
+
+use treadle_core::failure::Failure;
+use treadle_core::ids::{ObjectId, OwnerId};
+use treadle_core::time::Time;
+
+use super::Ledger;
+use crate::python::Value;
+
+#[derive(Debug, Default)]
+pub(super) struct Made {
+    /// One for each attempt that made different bytes.
+    stamps: Vec<u64>,
+    has_refs: bool,
+    verdict: Option<Verdict>,
+}
+
+/// What some reader has been told, and so all must be.
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    /// With its stamp, once anyone has read it.
+    Saved(Option<u64>),
+    Failed(Arc<Failure>),
+}
+
+impl Ledger {
+    pub fn put(&mut self, object: ObjectId, value: &Value, second_copy: bool) {
+        assert!(self.puts.insert(object, second_copy).is_none(), "an id was used twice: {object:?}");
+        self.made(object, value);
+    }
+
+    pub fn made(&mut self, object: ObjectId, value: &Value) {
+        let made = self.made.entry(self.origin(object)).or_default();
+        made.has_refs |= !value.refs.is_empty();
+        if !made.stamps.contains(&value.stamp) {
+            made.stamps.push(value.stamp);
+        }
+    }
+
+    pub fn saw_saved(&mut self, object: ObjectId) {
+        let made = self.made.entry(self.origin(object)).or_default();
+        assert!(!made.stamps.is_empty(), "an object was ready before it was made: {object:?}");
+        let verdict = made.verdict.get_or_insert(Verdict::Saved(None));
+        assert!(matches!(verdict, Verdict::Saved(_)), "readers disagree: {object:?} is saved, and was {verdict:?}");
+    }
+
+    pub fn saw_value(&mut self, object: ObjectId, value: &Value) {
+        self.tally.values_read += 1;
+        self.saw_saved(object);
+        let origin = self.origin(object);
+        let made = self.made.entry(origin).or_default();
+        let genuine = made.stamps.contains(&value.stamp) && value.index == object.index - origin.index;
+        assert!(genuine, "a reader got another object's bytes: {object:?} gave {value:?}");
+        if let Some(Verdict::Saved(agreed)) = &mut made.verdict {
+            let agreed = *agreed.get_or_insert(value.stamp);
+            assert!(agreed == value.stamp, "readers disagree: {object:?} gave the bytes of two attempts");
+        }
+    }
+
+    /// `asked` is when the reader began to wait.
+    pub fn saw_failure(&mut self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
+        self.tally.failures_read += 1;
+        if self.is_orphan(reader) {
+            return;
+        }
+        self.check_excused(reader, asked, object, failure);
+        if !failure.is_loss() {
+            let told = Verdict::Failed(failure.clone());
+            let made = self.made.entry(self.origin(object)).or_default();
+            let verdict = made.verdict.get_or_insert(Verdict::Failed(failure.clone()));
+            assert!(*verdict == told, "readers disagree: {object:?} is {told:?}, and was {verdict:?}");
+        }
+    }
+
+    /// Whether someone has been told that it is ready.
+    pub(super) fn is_ready(&self, object: ObjectId) -> bool {
+        self.made.get(&self.origin(object)).is_some_and(|made| made.verdict.is_some())
+    }
+
+    pub(super) fn was_ever_saved(&self, object: ObjectId) -> bool {
+        self.made.get(&self.origin(object)).is_some_and(|made| matches!(made.verdict, Some(Verdict::Saved(_))))
+    }
+
+    /// Whether nothing that it leads to can still be waiting for a task to run.
+    pub fn is_settled(&self, object: ObjectId) -> bool {
+        self.made.get(&self.origin(object)).is_some_and(|made| made.verdict.is_some() && !made.has_refs)
+    }
+
+    fn origin(&self, object: ObjectId) -> ObjectId {
+        if self.puts.contains_key(&object) { object } else { object.record.object(0) }
+    }
+}

@@ -1,0 +1,110 @@
+//! What was submitted, how often it ran, and what it depends on.
+
+use std::sync::Arc;
+
+use treadle_core::Set;
+use treadle_core::ids::{ObjectId, OwnerId, RecordId};
+use treadle_core::task::{Kind, Template};
+
+use super::Ledger;
+
+#[derive(Debug)]
+pub(super) struct Task {
+    pub template: Arc<Template>,
+    pub inputs: Vec<ObjectId>,
+    /// For a method.
+    pub actor: Option<RecordId>,
+    pub parent: Option<RecordId>,
+    /// How many tasks were submitted before it, by anyone.
+    pub rank: usize,
+    pub starts: u32,
+    pub raises: u32,
+    /// For a stream that has run to its end or raised, how many items it yielded first.
+    pub items: Option<u32>,
+    pub cancel: Option<Cancel>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cancel {
+    pub force: bool,
+    pub recursive: bool,
+}
+
+impl Ledger {
+    pub fn submitted(
+        &mut self,
+        id: RecordId,
+        template: Arc<Template>,
+        inputs: Vec<ObjectId>,
+        actor: Option<RecordId>,
+        parent: Option<RecordId>,
+    ) {
+        let rank = self.tasks.len();
+        let task = Task { template, inputs, actor, parent, rank, starts: 0, raises: 0, items: None, cancel: None };
+        assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
+    }
+
+    /// Returns the objects that the task should have been given.
+    pub fn started(&mut self, id: RecordId, worker: OwnerId) -> Vec<ObjectId> {
+        self.tally.tasks_started += 1;
+        let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
+        task.starts += 1;
+        assert!(task.starts == 1 || task.template.retries > 0, "a task with no retries ran twice: {id:?}");
+        let inputs = task.inputs.clone();
+        match task.template.kind {
+            Kind::Function => {}
+            Kind::Actor => self.instance_started(id, worker),
+            Kind::Method => self.method_started(id, worker),
+        }
+        inputs
+    }
+
+    pub fn raised(&mut self, id: RecordId) {
+        self.task_mut(id).raises += 1;
+    }
+
+    pub fn stream_ended(&mut self, id: RecordId, items: u32) {
+        self.task_mut(id).items = Some(items);
+    }
+
+    pub fn cancelled(&mut self, id: RecordId, how: Cancel) {
+        let cancel = self.task_mut(id).cancel.get_or_insert_default();
+        cancel.force |= how.force;
+        cancel.recursive |= how.recursive;
+    }
+
+    pub fn is_task(&self, record: RecordId) -> bool {
+        self.tasks.contains_key(&record)
+    }
+
+    pub fn came_before(&self, one: RecordId, other: RecordId) -> bool {
+        self.tasks.get(&one.task()).is_some_and(|one| one.rank < self.tasks[&other].rank)
+    }
+
+    /// Every request to cancel this task, or recursively to cancel one that led to it.
+    pub(super) fn cancels_of(&self, id: RecordId) -> impl Iterator<Item = Cancel> {
+        let forebears = std::iter::successors(self.tasks[&id].parent, |parent| self.tasks[parent].parent);
+        let inherited = forebears.filter_map(|parent| self.tasks[&parent].cancel).filter(|cancel| cancel.recursive);
+        self.tasks[&id].cancel.into_iter().chain(inherited)
+    }
+
+    pub(super) fn may_be_killed(&self, id: RecordId) -> bool {
+        self.tasks[&id].template.timeout.is_some() || self.cancels_of(id).any(|cancel| cancel.force)
+    }
+
+    /// The object and all that it was computed from, actors included.
+    pub(super) fn ancestry(&self, object: ObjectId) -> Vec<ObjectId> {
+        let (mut found, mut seen, mut next) = (vec![object], Set::default(), 0);
+        while let Some(object) = found.get(next) {
+            next += 1;
+            if let Some(task) = self.tasks.get(&object.record.task()).filter(|task| seen.insert(task.rank)) {
+                found.extend(task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0))));
+            }
+        }
+        found
+    }
+
+    fn task_mut(&mut self, id: RecordId) -> &mut Task {
+        self.tasks.get_mut(&id).expect("the task was submitted")
+    }
+}

@@ -1,0 +1,85 @@
+//! Runs seeds on every core, or replays one.
+
+use std::collections::BTreeMap;
+use std::io::Write as _;
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use treadle_sim::{Run, Tally, Weather};
+
+/// Runs Treadle's state machines under a seeded, faulty network and clock, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, on as many threads as RAYON_NUM_THREADS says or else on every core.
+    Search {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// Skips the seeds that have any other weather.
+        #[arg(long)]
+        weather: Option<Weather>,
+        /// Stops at the lowest seed that fails, and prints its trace.
+        #[arg(long)]
+        first: bool,
+    },
+    /// Prints everything that happens under one seed.
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Replay { seed } => replay(seed),
+        Command::Search { count, from, weather, first } => {
+            // A failing seed's panic is its verdict, and is printed as that.
+            std::panic::set_hook(Box::new(|_| {}));
+            let runs = runs(from..from + count, weather);
+            if first { replay_first_failure(runs) } else { summarise(runs) }
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn runs(seeds: Range<u64>, weather: Option<Weather>) -> impl IndexedParallelIterator<Item = Run> {
+    let seeds: Vec<u64> = seeds.filter(|&seed| weather.is_none_or(|only| Weather::of(seed) == only)).collect();
+    seeds.into_par_iter().with_max_len(1).map(|seed| treadle_sim::run(seed, false))
+}
+
+fn replay(seed: u64) -> bool {
+    let run = treadle_sim::run(seed, true);
+    // A pager may stop reading early.
+    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {:?}", run.trace, run.verdict);
+    run.verdict.is_ok()
+}
+
+fn replay_first_failure(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
+    runs.by_exponential_blocks().find_first(|run| run.verdict.is_err()).is_none_or(|run| replay(run.seed))
+}
+
+fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
+    let (began, count) = (Instant::now(), runs.len());
+    let mut total = Tally::default();
+    let mut failures: BTreeMap<String, Vec<(u64, String)>> = BTreeMap::new();
+    for run in runs.collect::<Vec<_>>() {
+        match run.verdict {
+            Ok(tally) => total += tally,
+            Err(why) => failures.entry(headline(&why).to_owned()).or_default().push((run.seed, why)),
+        }
+    }
+    for (headline, alike) in &failures {
+        println!("{} x {headline}", alike.len());
+        for (seed, why) in alike.iter().take(5) {
+            println!("    seed {seed} ({:?}){:.240}", Weather::of(*seed), &why[headline.len()..]);
+        }
+    }
+    let failed: usize = failures.values().map(Vec::len).sum();
+    println!("{failed} of {count} seeds failed in {:.1?}; the rest checked {total:?}", began.elapsed());
+    failures.is_empty()
+}
+
+/// A verdict says what went wrong, and after a colon, to whom.
+fn headline(why: &str) -> &str {
+    why.split_once(": ").map_or(why, |(headline, _)| headline)
+}

@@ -1,0 +1,145 @@
+//! What a seed decides before anything runs. Each seed leaves out about half of all features and kinds of fault,
+//! so that those which remain meet each other often.
+
+use crate::chance::Chance;
+
+/// How much goes wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weather {
+    /// Nothing.
+    Calm,
+    /// Only what must cause no error: short pauses, broken links, joins and drains.
+    Gentle,
+    /// One failure.
+    Single,
+    /// Failures far enough apart for copies to be repaired in between.
+    Spaced,
+    /// Anything, at any time.
+    Storm,
+}
+
+impl Weather {
+    pub fn of(seed: u64) -> Self {
+        use Weather::*;
+        [Calm, Gentle, Single, Single, Spaced, Storm, Storm][(seed % 7) as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    ResetLinks,
+    ShortPause,
+    PauseEveryone,
+    MemoryPressure,
+    Join,
+    Drain,
+    KillWorker,
+    KillDriver,
+    KillNode,
+    PowerOff,
+    LongPause,
+    CutOff,
+    Partition,
+    FlipByte,
+    FillDisk,
+    StallDisk,
+}
+
+impl Fault {
+    const HARMLESS: [Fault; 6] =
+        [Self::ResetLinks, Self::ShortPause, Self::PauseEveryone, Self::MemoryPressure, Self::Join, Self::Drain];
+    const FAILURES: [Fault; 11] = [
+        Self::KillWorker,
+        Self::KillDriver,
+        Self::KillNode,
+        Self::KillNode,
+        Self::PowerOff,
+        Self::LongPause,
+        Self::CutOff,
+        Self::CutOff,
+        Self::FlipByte,
+        Self::FillDisk,
+        Self::StallDisk,
+    ];
+}
+
+/// Which parts of the programming model the programs use.
+#[derive(Clone, Copy, Debug)]
+pub struct Features {
+    pub stored_values: bool,
+    pub nested_tasks: bool,
+    pub nested_refs: bool,
+    pub actors: bool,
+    pub streams: bool,
+    pub cancels: bool,
+    pub exceptions: bool,
+    pub long_tasks: bool,
+    /// `max_retries=0`, `copies=1`, `max_calls`, timeouts and placement.
+    pub options: bool,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub weather: Weather,
+    pub nodes: u32,
+    pub machines: u32,
+    pub most_cpus: u32,
+    pub store_bytes: u64,
+    /// On loopback, a refused connection proves a death.
+    pub loopback: bool,
+    pub slowest_hop_micros: u64,
+    pub drivers: u32,
+    /// For each of a driver's threads.
+    pub steps: u32,
+    pub features: Features,
+    /// The last strikes first.
+    pub faults: Vec<Fault>,
+}
+
+impl Plan {
+    pub fn draw(weather: Weather, chance: &mut Chance) -> Self {
+        let nodes: u32 = chance.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]);
+        let machines = chance.of([1, nodes.div_ceil(2), nodes, nodes]);
+        Self {
+            weather,
+            nodes,
+            machines,
+            most_cpus: chance.within(1..4),
+            store_bytes: chance.of([200 << 10, 1 << 20, 1 << 30]),
+            loopback: machines == 1 && chance.one_in(2),
+            slowest_hop_micros: chance.of([100, 2_000, 30_000]),
+            drivers: chance.of([1, 1, 2]),
+            steps: chance.of([4, 8, 16, 32]),
+            features: Features::draw(chance),
+            faults: draw_faults(weather, chance),
+        }
+    }
+}
+
+impl Features {
+    fn draw(chance: &mut Chance) -> Self {
+        Self {
+            stored_values: !chance.one_in(4),
+            nested_tasks: chance.one_in(2),
+            nested_refs: chance.one_in(2),
+            actors: chance.one_in(2),
+            streams: chance.one_in(3),
+            cancels: chance.one_in(3),
+            exceptions: chance.one_in(3),
+            long_tasks: chance.one_in(2),
+            options: chance.one_in(3),
+        }
+    }
+}
+
+fn draw_faults(weather: Weather, chance: &mut Chance) -> Vec<Fault> {
+    let (kinds, count) = match weather {
+        Weather::Calm => return Vec::new(),
+        Weather::Gentle => (Fault::HARMLESS.to_vec(), 1..6),
+        Weather::Single => (Fault::FAILURES.to_vec(), 1..2),
+        Weather::Spaced => (Fault::FAILURES.to_vec(), 2..5),
+        Weather::Storm => ([&Fault::HARMLESS[..], &Fault::FAILURES, &[Fault::Partition; 2]].concat(), 2..9),
+    };
+    let kinds: Vec<Fault> = (0..chance.within(1..7)).filter_map(|_| chance.pick(&kinds)).collect();
+    (0..chance.within(count)).filter_map(|_| chance.pick(&kinds)).collect()
+}

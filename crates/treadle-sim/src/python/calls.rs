@@ -1,0 +1,166 @@
+//! Making objects: tasks, shuffles, streams and puts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use treadle_core::ids::{FunctionId, ObjectId, RecordId};
+use treadle_core::owner::{Submission, Target};
+use treadle_core::resources::{CPU, Resources};
+use treadle_core::task::{Function, Kind, Returns, Strategy, Template};
+
+use super::Context;
+use super::script::Script;
+use super::value::{Call, CallEnd, Ref, Value, padded, spans_of};
+
+impl Script {
+    pub(super) fn call_function(&mut self, cx: &mut Context) {
+        let returns = cx.chance.of([1, 1, 1, 2, 5]);
+        let template = draw_template(cx, Kind::Function, Returns::Fixed(returns));
+        let mut inputs = cx.chance.some(self.objects(cx), 3);
+        // Sometimes a chain, whose middle nobody holds.
+        for _ in 0..cx.chance.of([1, 1, 1, 3]) {
+            let previous = std::mem::take(&mut inputs);
+            let is_link = |held: Ref| previous.contains(&held.object());
+            let task = self.call(cx, &template, function_for(&template), previous.clone());
+            if cx.chance.one_in(3) {
+                self.refs.release_if(cx, |_, held| is_link(held));
+            }
+            inputs.push(task.object(0));
+        }
+    }
+
+    pub(super) fn shuffle(&mut self, cx: &mut Context) {
+        let (maps, reduces) = (cx.chance.within(1..5), cx.chance.of([2, 3, 4, 9]));
+        let mapper = draw_template(cx, Kind::Function, Returns::Fixed(reduces));
+        let reducer = draw_template(cx, Kind::Function, Returns::Fixed(1));
+        let (map, reduce) = (function_for(&mapper), function_for(&reducer));
+        let maps: Vec<RecordId> = (0..maps).map(|_| self.call(cx, &mapper, map.clone(), Vec::new())).collect();
+        for index in 0..reduces {
+            self.call(cx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
+        }
+        self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.chance.one_in(8));
+    }
+
+    pub(super) fn start_stream(&mut self, cx: &mut Context) {
+        let template = draw_template(cx, Kind::Function, Returns::Stream);
+        let inputs = cx.chance.some(self.objects(cx), 1);
+        self.call(cx, &template, function_for(&template), inputs);
+    }
+
+    /// Submits a function or a method, and keeps what it returns.
+    pub(super) fn call(
+        &mut self,
+        cx: &mut Context,
+        template: &Arc<Template>,
+        target: Target,
+        inputs: Vec<ObjectId>,
+    ) -> RecordId {
+        let actor = if let Target::Actor(actor) = target { Some(actor) } else { None };
+        let submission = self.draw_submission(cx, template, target, inputs.clone());
+        let task = cx.owner.submit(submission).expect("no program here can fill a backlog");
+        cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
+        cx.ledger.submitted(task, template.clone(), inputs, actor, self.task());
+        self.record_creation(task);
+        match template.returns {
+            Returns::Fixed(count) => (0..count).for_each(|index| self.refs.adopt(Ref::Object(task.object(index)))),
+            Returns::Stream => self.streams.push(task),
+        }
+        task
+    }
+
+    pub(super) fn draw_submission(
+        &self,
+        cx: &mut Context,
+        template: &Arc<Template>,
+        target: Target,
+        inputs: Vec<ObjectId>,
+    ) -> Submission {
+        let (features, refs) = (cx.features, self.draw_refs(cx));
+        let nested = spans_of(&refs);
+        let busy = features.nested_tasks || features.nested_refs;
+        let longest_micros = if features.long_tasks && cx.chance.one_in(4) { 20_000_000 } else { 100_000 };
+        let call = Call {
+            hints: cx.owner.hints(&nested),
+            refs,
+            depth: self.depth() + 1,
+            under_actor: self.is_in_actor() || template.kind != Kind::Function,
+            steps: if busy && cx.chance.one_in(2) { cx.chance.within(1..7 - self.depth()) } else { 0 },
+            sleep: cx.chance.micros(10..longest_micros),
+            result_bytes: cx.draw_size(),
+            items: cx.chance.within(0..5),
+            deterministic: !cx.chance.one_in(3),
+            end: match cx.chance.within(0..20) {
+                0 if features.exceptions => CallEnd::Raise,
+                1 | 2 if features.exceptions && template.kind != Kind::Actor => CallEnd::Flake,
+                3 if features.cancels && template.kind == Kind::Method => CallEnd::ExitActor,
+                _ => CallEnd::Return,
+            },
+        };
+        let padding = if cx.chance.one_in(20) { cx.draw_size() } else { 0 };
+        let arguments = padded(&call, padding).into();
+        Submission { template: template.clone(), target, arguments, inputs, nested, parent: self.task() }
+    }
+
+    pub(super) fn put(&mut self, cx: &mut Context) {
+        let refs = self.draw_refs(cx);
+        let nested = spans_of(&refs);
+        let value = Value { stamp: cx.chance.bits(), index: 0, hints: cx.owner.hints(&nested), refs };
+        let (piece, second_copy) = (value.to_piece(cx.draw_size()), !(cx.features.options && cx.chance.one_in(4)));
+        let bytes = piece.len();
+        let object = cx.owner.put(piece, nested, second_copy);
+        cx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
+        cx.ledger.put(object, &value, second_copy);
+        self.record_creation(object.record);
+        self.refs.adopt(Ref::Object(object));
+    }
+
+    /// Refs to pickle inside something else.
+    pub(super) fn draw_refs(&self, cx: &mut Context) -> Vec<Ref> {
+        if cx.features.nested_refs { cx.chance.some(self.usable(cx), 3) } else { Vec::new() }
+    }
+
+    fn record_creation(&mut self, record: RecordId) {
+        if let Some(running) = self.running_mut() {
+            running.created.push(record);
+        }
+    }
+}
+
+pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Template> {
+    let mut template = Template {
+        kind,
+        function: FunctionId(u128::from(cx.chance.within(0..4)).to_le_bytes()),
+        name: String::new(),
+        returns,
+        demand: Resources::default(),
+        strategy: Strategy::Default,
+        retries: cx.chance.of([0, 1, 3]),
+        max_calls: 0,
+        timeout: None,
+        second_copy: !(cx.features.options && cx.chance.one_in(4)),
+        details: Default::default(),
+    };
+    if kind == Kind::Function {
+        template.demand = Resources::from_amounts([(CPU, cx.chance.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);
+        template.strategy = cx.chance.of([Strategy::Default, Strategy::Default, Strategy::Spread]);
+        template.retries = 3;
+        if cx.features.options {
+            draw_options(cx, &mut template);
+        }
+    }
+    Arc::new(template)
+}
+
+fn draw_options(cx: &mut Context, template: &mut Template) {
+    match cx.chance.within(0..8) {
+        0 | 1 => template.retries = 0,
+        2 => template.max_calls = cx.chance.within(1..3),
+        3 => template.timeout = Some(Duration::from_millis(cx.chance.of([20, 3_000]))),
+        4 => template.strategy = Strategy::OnNode { node: cx.owner.node().id, soft: cx.chance.one_in(2) },
+        _ => {}
+    }
+}
+
+pub fn function_for(template: &Template) -> Target {
+    Target::Function(Arc::new(Function { id: template.function, code: template.function.0.to_vec().into() }))
+}

@@ -1,0 +1,145 @@
+//! What users' programs do with an owner, chosen at random. A thread looks at a ticket only after it is woken, so a
+//! lost wake-up is a hang here just as it would be in Python.
+
+mod actors;
+mod calls;
+mod reads;
+mod refs;
+mod script;
+mod task;
+mod value;
+
+use std::fmt::Arguments;
+
+use treadle_core::Set;
+use treadle_core::ids::{RecordId, Ticket};
+use treadle_core::owner::Owner;
+use treadle_core::time::Time;
+
+pub use self::actors::STAGE;
+use self::script::{Role, Script};
+use self::task::Instance;
+pub use self::value::Value;
+use crate::chance::Chance;
+use crate::ledger::{Ledger, Waiter};
+use crate::plan::Features;
+use crate::trace::Trace;
+
+/// All that a program can touch.
+pub struct Context<'a> {
+    pub owner: &'a mut Owner,
+    pub ledger: &'a mut Ledger,
+    pub chance: &'a mut Chance,
+    pub trace: &'a mut Trace,
+    pub features: Features,
+    pub now: Time,
+    /// The same moment on this machine's clock.
+    pub local: Time,
+}
+
+impl Context<'_> {
+    fn note(&mut self, what: Arguments) {
+        self.trace.note(self.now, format_args!("{:?} PY {what}", self.owner.id()));
+    }
+}
+
+/// The threads of one Python process.
+#[derive(Debug, Default)]
+pub struct Interpreter {
+    threads: Vec<Script>,
+    instance: Option<Instance>,
+    woken: Set<Ticket>,
+    may_have_task: bool,
+    told_to_exit: bool,
+    left: bool,
+}
+
+impl Interpreter {
+    pub fn driver(threads: u32, steps: u32) -> Self {
+        Self { threads: (0..threads).map(|_| Script::new(Role::Driver, steps)).collect(), ..Self::default() }
+    }
+
+    pub fn run(&mut self, cx: &mut Context) {
+        if self.told_to_exit {
+            return self.leave(cx);
+        }
+        self.take_tasks(cx);
+        for mut thread in std::mem::take(&mut self.threads) {
+            thread.resume(cx, &mut self.woken);
+            match thread.role {
+                Role::Task(_) if thread.is_idle() => {
+                    thread.finish_task(cx, &mut self.instance);
+                    self.may_have_task = true;
+                }
+                Role::Driver if cx.ledger.letting_go => thread.let_go(cx),
+                _ => self.threads.push(thread),
+            }
+        }
+        if let Some(instance) = self.instance.as_mut().filter(|_| cx.ledger.letting_go) {
+            instance.kept.release_all(cx);
+        }
+    }
+
+    fn take_tasks(&mut self, cx: &mut Context) {
+        while self.wants_task() {
+            match cx.owner.next_task(cx.local) {
+                Some(assignment) => self.threads.push(Script::for_task(cx, assignment)),
+                None => self.may_have_task = false,
+            }
+        }
+    }
+
+    fn wants_task(&self) -> bool {
+        self.may_have_task && self.threads.len() < self.instance.as_ref().map_or(1, |instance| instance.concurrency)
+    }
+
+    fn leave(&mut self, cx: &mut Context) {
+        if let Some(mut instance) = self.instance.take() {
+            instance.kept.release_all(cx);
+        }
+        if !std::mem::replace(&mut self.left, true) {
+            cx.owner.leave();
+        }
+    }
+
+    /// When a thread can go on without being woken.
+    pub fn next_due(&self) -> Option<Time> {
+        self.threads.iter().filter_map(Script::due).chain(self.wants_task().then_some(Time(0))).min()
+    }
+
+    pub fn wake(&mut self, ticket: Ticket) {
+        self.woken.insert(ticket);
+    }
+
+    pub fn task_arrived(&mut self) {
+        self.may_have_task = true;
+    }
+
+    pub fn interrupt(&mut self, task: RecordId) {
+        self.threads.iter_mut().for_each(|thread| thread.interrupt(task));
+    }
+
+    pub fn exit(&mut self) {
+        self.told_to_exit = true;
+    }
+
+    pub fn reread_everything(&mut self) {
+        self.threads.iter_mut().for_each(Script::reread_everything);
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.left
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.threads.iter().all(Script::is_idle)
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = RecordId> {
+        self.threads.iter().filter_map(Script::task)
+    }
+
+    pub fn waiters(&self) -> impl Iterator<Item = &Waiter> {
+        self.threads.iter().filter_map(Script::waiter)
+    }
+}

@@ -1,0 +1,249 @@
+//! Everything that blocks: get, wait, feeds, streams and names. Each answer goes to the ledger.
+
+use treadle_core::Set;
+use treadle_core::failure::Failure;
+use treadle_core::ids::{ObjectId, RecordId, Ticket};
+use treadle_core::owner::{Answer, Status, Step, Waited};
+use treadle_core::task::Kind;
+use treadle_core::time::Time;
+
+use super::Context;
+use super::script::Script;
+use super::value::{Ref, Value, spans};
+use crate::ledger::Waiter;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    Get {
+        careful: bool,
+    },
+    Wait {
+        needed: usize,
+    },
+    /// Whether this stream has the item that it was last asked for.
+    Item {
+        stream: RecordId,
+    },
+    /// For each object in turn, as `as_completed` does.
+    Feed,
+    Name {
+        claim: Option<RecordId>,
+    },
+    /// For a task's inputs again, after one failed its checksum.
+    Inputs,
+}
+
+#[derive(Debug)]
+pub struct Blocked {
+    question: Question,
+    ticket: Ticket,
+    pub waiter: Waiter,
+    pub timeout: Option<Time>,
+}
+
+impl Script {
+    pub(super) fn get_some(&mut self, cx: &mut Context) {
+        let most = cx.chance.of([2, 2, 12]);
+        let objects = cx.chance.some(self.objects(cx), most);
+        let timeout = draw_timeout(cx);
+        self.ask(cx, Question::Get { careful: false }, objects, timeout);
+    }
+
+    pub(super) fn wait_for_some(&mut self, cx: &mut Context) {
+        let mut objects = cx.chance.some(self.objects(cx), 6);
+        objects.sort_unstable();
+        objects.dedup();
+        let Some(index) = cx.chance.index(objects.len()) else { return };
+        let question = if cx.chance.one_in(3) { Question::Feed } else { Question::Wait { needed: index + 1 } };
+        let timeout = draw_timeout(cx);
+        self.ask(cx, question, objects, timeout);
+    }
+
+    pub(super) fn read_stream(&mut self, cx: &mut Context) {
+        let Some(stream) = cx.chance.pick(&self.streams) else { return };
+        let item = cx.owner.next_item(stream);
+        self.refs.adopt(Ref::Object(item));
+        self.ask(cx, Question::Item { stream }, vec![item], None);
+    }
+
+    pub(super) fn ask(&mut self, cx: &mut Context, question: Question, objects: Vec<ObjectId>, timeout: Option<Time>) {
+        let needs_all = match question {
+            Question::Wait { needed } => needed == objects.len(),
+            _ => question != Question::Inputs,
+        };
+        self.ask_since(cx, question, Waiter { since: cx.now, objects, needs_all }, timeout);
+    }
+
+    fn ask_since(&mut self, cx: &mut Context, question: Question, waiter: Waiter, timeout: Option<Time>) {
+        cx.note(format_args!("asks {question:?} of {:?}", waiter.objects));
+        let spans = spans(waiter.objects.iter().copied());
+        let step = match question {
+            Question::Get { careful } => cx.owner.get(&spans, careful),
+            Question::Inputs => cx.owner.reread_inputs(self.task().expect("only a task has inputs")),
+            Question::Name { claim } => {
+                cx.owner.resolve_name(cx.chance.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
+            }
+            Question::Feed => {
+                let feed = cx.owner.open_feed();
+                waiter.objects.iter().for_each(|object| cx.owner.follow(feed, object.record, token(*object)));
+                Step::Pending(feed)
+            }
+            Question::Wait { .. } | Question::Item { .. } => match self.wait(cx, question, &waiter) {
+                Some(ticket) => Step::Pending(ticket),
+                None => return,
+            },
+        };
+        match step {
+            Step::Done(answer) => self.take(cx, question, waiter, answer),
+            Step::Pending(ticket) => {
+                self.blocked = Some(Blocked { question, ticket, waiter, timeout });
+                self.set_blocked(cx, true);
+            }
+        }
+    }
+
+    pub(super) fn look_again(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
+        let Some(blocked) = &mut self.blocked else { return };
+        if !woken.remove(&blocked.ticket) {
+            if blocked.timeout.is_some_and(|timeout| timeout <= cx.now) {
+                self.stop_waiting(cx);
+            }
+            return;
+        }
+        let answer = match blocked.question {
+            Question::Feed => return self.read_feed(cx),
+            Question::Wait { .. } | Question::Item { .. } => None,
+            _ => Some(cx.owner.take_answer(blocked.ticket).expect("a ticket is woken when it has its answer")),
+        };
+        let Blocked { question, waiter, timeout, .. } = self.stop_waiting(cx).expect("it was blocked");
+        cx.ledger.active_until(cx.now);
+        match answer {
+            Some(answer) => self.take(cx, question, waiter, answer),
+            None => self.ask_since(cx, question, waiter, timeout),
+        }
+    }
+
+    pub(super) fn stop_waiting(&mut self, cx: &mut Context) -> Option<Blocked> {
+        let blocked = self.blocked.take()?;
+        cx.owner.forget(blocked.ticket);
+        self.set_blocked(cx, false);
+        Some(blocked)
+    }
+
+    fn set_blocked(&self, cx: &mut Context, blocked: bool) {
+        if self.running().is_some_and(|running| running.template.kind == Kind::Function) {
+            cx.owner.set_blocked(blocked);
+        }
+    }
+
+    fn take(&mut self, cx: &mut Context, question: Question, waiter: Waiter, answer: Answer) {
+        cx.note(format_args!("is answered {:?}", answer_in_brief(&answer)));
+        match (question, answer) {
+            (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
+            (Question::Inputs, Answer::Failed(..)) => self.give_up_on_inputs(cx),
+            (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
+            (Question::Name { .. }, Answer::Failed(..)) => {}
+            (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
+                Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
+                None => self.ask_since(cx, Question::Get { careful: true }, waiter, None),
+            },
+            (Question::Get { .. }, Answer::Failed(object, failure)) => {
+                assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
+                cx.ledger.saw_failure(cx.owner.id(), waiter.since, object, &failure);
+            }
+            (question, answer) => panic!("an answer does not fit its question: {question:?} {answer:?}"),
+        }
+    }
+
+    /// Unpickles the pieces of these objects, and returns their stamps, unless a checksum fails.
+    pub(super) fn open(&mut self, cx: &mut Context, objects: &[ObjectId], pieces: &[bytes::Bytes]) -> Option<Vec<u64>> {
+        assert!(objects.len() == pieces.len(), "a reader got the wrong number of pieces: {objects:?}");
+        let values: Vec<Value> = pieces.iter().map(|piece| Value::from_piece(piece)).collect::<Option<_>>()?;
+        let unpickle = |(&object, value): (&ObjectId, Value)| {
+            cx.ledger.saw_value(object, &value);
+            self.refs.unpickle(cx, &value.refs, value.hints);
+            value.stamp
+        };
+        Some(objects.iter().zip(values).map(unpickle).collect())
+    }
+
+    /// A ticket, unless the wait is over.
+    fn wait(&mut self, cx: &mut Context, question: Question, waiter: &Waiter) -> Option<Ticket> {
+        let needed = if let Question::Wait { needed } = question { needed } else { 1 };
+        match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
+            Waited::Pending(ticket) => return Some(ticket),
+            Waited::Enough => {
+                let ready = waiter.objects.iter().filter(|&&object| self.observe(cx, waiter.since, object)).count();
+                assert!(ready >= needed, "wait returned with too few ready: {ready} of {waiter:?}");
+            }
+            Waited::Lost(lost) => {
+                assert!(!lost.is_empty(), "wait reported a loss and named nothing: {waiter:?}");
+                for (span, failure) in lost {
+                    assert!(failure.is_loss(), "wait raised what is not a loss: {failure:?}");
+                    cx.ledger.saw_failure(cx.owner.id(), waiter.since, span.first(), &failure);
+                }
+            }
+        }
+        if let Question::Item { stream } = question {
+            self.close_if_ended(cx, stream, waiter.objects[0]);
+        }
+        None
+    }
+
+    fn close_if_ended(&mut self, cx: &mut Context, stream: RecordId, item: ObjectId) {
+        let status = cx.owner.status(item.record);
+        if matches!(&status, Status::Failed(failure) if **failure == Failure::EndOfStream) {
+            self.refs.release_if(cx, |_, held| held == Ref::Object(item));
+        } else if let Some(running) = self.running_mut() {
+            running.created.push(item.record);
+        }
+        if status != Status::Saved {
+            self.streams.retain(|&open| open != stream);
+            cx.owner.close_stream(stream);
+            cx.owner.release(stream.span(0..1));
+        }
+    }
+
+    fn read_feed(&mut self, cx: &mut Context) {
+        let mut blocked = self.blocked.take().expect("it is reading a feed");
+        for reported in cx.owner.take_tokens(blocked.ticket, usize::MAX) {
+            let place = blocked.waiter.objects.iter().position(|&object| token(object) == reported);
+            let object = blocked.waiter.objects.remove(place.expect("a feed reports each token once"));
+            self.observe(cx, blocked.waiter.since, object);
+        }
+        blocked.waiter.needs_all = true;
+        let finished = blocked.waiter.objects.is_empty();
+        self.blocked = Some(blocked);
+        if finished {
+            self.stop_waiting(cx);
+        }
+    }
+
+    /// Whether the owner says that this object is ready.
+    fn observe(&mut self, cx: &mut Context, asked: Time, object: ObjectId) -> bool {
+        let status = cx.owner.status(object.record);
+        cx.note(format_args!("sees {object:?} {status:?}"));
+        match &status {
+            Status::Pending => return false,
+            Status::Saved => cx.ledger.saw_saved(object),
+            Status::Failed(failure) => cx.ledger.saw_failure(cx.owner.id(), asked, object, failure),
+        }
+        let ready = !matches!(status, Status::Failed(failure) if failure.is_loss());
+        if ready {
+            self.refs.mark_ready(object);
+        }
+        ready
+    }
+}
+
+fn draw_timeout(cx: &mut Context) -> Option<Time> {
+    cx.chance.one_in(5).then(|| cx.now + cx.chance.micros(10..3_000_000))
+}
+
+fn token(object: ObjectId) -> u64 {
+    treadle_core::piece::block_sum(&treadle_core::wire::to_bytes(&object))
+}
+
+fn answer_in_brief(answer: &Answer) -> Option<&Answer> {
+    (!matches!(answer, Answer::Pieces(_))).then_some(answer)
+}

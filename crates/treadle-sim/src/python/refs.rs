@@ -1,0 +1,72 @@
+//! The refs that a thread or an actor has in its variables, each of which is one count with the owner.
+
+use treadle_core::ids::{ObjectId, RecordId};
+use treadle_core::owner::{Hints, Status};
+
+use super::Context;
+use super::value::{Ref, spans_of};
+
+#[derive(Debug)]
+struct Variable {
+    held: Ref,
+    seen_ready: bool,
+    /// The first handle to an actor that others can find by name.
+    sustains_name: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Refs(Vec<Variable>);
+
+impl Refs {
+    /// Takes over a count that the caller has.
+    pub fn adopt(&mut self, held: Ref) {
+        self.0.push(Variable { held, seen_ready: false, sustains_name: false });
+    }
+
+    pub fn adopt_named(&mut self, actor: RecordId) {
+        self.0.push(Variable { held: Ref::Actor(actor), seen_ready: false, sustains_name: true });
+    }
+
+    pub fn unpickle(&mut self, cx: &mut Context, refs: &[Ref], hints: Hints) {
+        if !refs.is_empty() {
+            cx.note(format_args!("acquires {refs:?}"));
+            cx.owner.acquire(&spans_of(refs), hints);
+            refs.iter().for_each(|&held| self.adopt(held));
+        }
+    }
+
+    pub fn all(&self) -> Vec<Ref> {
+        self.0.iter().map(|variable| variable.held).collect()
+    }
+
+    pub fn release_if(&mut self, cx: &mut Context, mut unwanted: impl FnMut(&mut Context, Ref) -> bool) {
+        self.0.retain(|variable| {
+            if !unwanted(cx, variable.held) {
+                return true;
+            }
+            let object = variable.held.object();
+            cx.note(format_args!("releases {object:?}"));
+            if variable.sustains_name {
+                cx.ledger.abandoned(object.record);
+            }
+            cx.owner.release(object.span());
+            false
+        });
+    }
+
+    pub fn release_all(&mut self, cx: &mut Context) {
+        self.release_if(cx, |_, _| true);
+    }
+
+    pub fn mark_ready(&mut self, object: ObjectId) {
+        let same = self.0.iter_mut().filter(|variable| variable.held == Ref::Object(object));
+        same.for_each(|variable| variable.seen_ready = true);
+    }
+
+    pub fn check_still_ready(&self, cx: &Context) {
+        for Variable { held, .. } in self.0.iter().filter(|variable| variable.seen_ready) {
+            let pending = cx.owner.status(held.object().record) == Status::Pending;
+            assert!(!pending, "ready went back to pending: {held:?} in {:?}", cx.owner.id());
+        }
+    }
+}

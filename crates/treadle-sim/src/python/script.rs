@@ -1,0 +1,177 @@
+//! One thread: a number of random steps, any of which may block.
+
+use treadle_core::Set;
+use treadle_core::ids::{ObjectId, RecordId, Ticket};
+use treadle_core::time::Time;
+
+use super::Context;
+use super::reads::{Blocked, Question};
+use super::refs::Refs;
+use super::task::Running;
+use super::value::Ref;
+use crate::ledger::{Cancel, Waiter};
+
+#[derive(Debug)]
+pub enum Role {
+    Driver,
+    Task(Box<Running>),
+}
+
+#[derive(Debug)]
+pub struct Script {
+    pub role: Role,
+    pub(super) refs: Refs,
+    /// The generators that it is reading.
+    pub(super) streams: Vec<RecordId>,
+    pub(super) blocked: Option<Blocked>,
+    pub(super) asleep_until: Option<Time>,
+    steps_left: u32,
+    to_reread: Vec<ObjectId>,
+}
+
+impl Script {
+    pub fn new(role: Role, steps: u32) -> Self {
+        let (refs, streams, to_reread) = Default::default();
+        Self { role, refs, streams, blocked: None, asleep_until: None, steps_left: steps, to_reread }
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
+        self.refs.check_still_ready(cx);
+        if self.running().is_some_and(|running| running.interrupted) {
+            return self.abandon(cx);
+        }
+        self.asleep_until.take_if(|until| *until <= cx.now);
+        self.look_again(cx, woken);
+        for _ in 0..cx.chance.of([1, 1, 3, 20]) {
+            if self.blocked.is_some() || self.asleep_until.is_some() || !self.advance(cx) {
+                break;
+            }
+            cx.ledger.active_until(self.asleep_until.unwrap_or(cx.now));
+            cx.ledger.tally.steps += 1;
+        }
+    }
+
+    /// Does the next thing, if there is one.
+    fn advance(&mut self, cx: &mut Context) -> bool {
+        if self.steps_left > 0 {
+            self.steps_left -= 1;
+            self.step(cx);
+        } else if let Some(object) = self.to_reread.pop() {
+            self.ask(cx, Question::Get { careful: false }, vec![object], None);
+        } else {
+            return self.yield_next_item(cx);
+        }
+        true
+    }
+
+    fn step(&mut self, cx: &mut Context) {
+        let (features, driver) = (cx.features, matches!(self.role, Role::Driver));
+        let may_submit = driver || features.nested_tasks && self.depth() < 3;
+        match cx.chance.within(0..24) {
+            0..=3 if may_submit => self.call_function(cx),
+            4 if may_submit && self.depth() < 2 => self.shuffle(cx),
+            5 if may_submit && features.streams => self.start_stream(cx),
+            6 if may_submit && features.actors && !self.is_in_actor() => self.create_actor(cx),
+            7..=9 if !self.actors().is_empty() => self.call_methods(cx),
+            10 if features.actors && !self.is_in_actor() => self.meddle_with_actors(cx),
+            11 if features.cancels => self.cancel(cx),
+            12 | 13 => self.put(cx),
+            14 | 15 if !self.streams.is_empty() => self.read_stream(cx),
+            16 => self.refs.release_if(cx, |cx, _| cx.chance.one_in(3)),
+            17 if driver => {
+                let nap = cx.chance.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
+                self.asleep_until = Some(cx.now + nap);
+            }
+            18 | 19 => self.wait_for_some(cx),
+            _ if self.objects(cx).is_empty() && may_submit => self.call_function(cx),
+            _ => self.get_some(cx),
+        }
+    }
+
+    fn cancel(&mut self, cx: &mut Context) {
+        let Some(object) = cx.chance.pick(&self.objects(cx)) else { return };
+        let how = Cancel { force: cx.chance.one_in(3), recursive: cx.chance.one_in(2) };
+        if cx.ledger.is_task(object.record) && cx.owner.cancel(object.record, how.force, how.recursive).is_ok() {
+            cx.note(format_args!("cancels {:?} {how:?}", object.record));
+            cx.ledger.cancelled(object.record, how);
+        }
+    }
+
+    /// The refs that it may wait on or pass to what it waits on. An actor keeps to those that cannot be waiting for
+    /// the actor in turn, so that no program deadlocks by its own fault.
+    pub(super) fn usable(&self, cx: &Context) -> Vec<Ref> {
+        let mut refs = self.refs.all();
+        if self.is_in_actor() {
+            let own = |object: ObjectId| self.running().is_some_and(|running| running.created.contains(&object.record));
+            refs.retain(|held| matches!(*held, Ref::Object(object) if own(object) || cx.ledger.is_settled(object)));
+        }
+        refs
+    }
+
+    pub(super) fn objects(&self, cx: &Context) -> Vec<ObjectId> {
+        let object = |held| if let Ref::Object(object) = held { Some(object) } else { None };
+        self.usable(cx).into_iter().filter_map(object).collect()
+    }
+
+    pub(super) fn actors(&self) -> Vec<RecordId> {
+        let actor = |held| if let Ref::Actor(actor) = held { Some(actor) } else { None };
+        self.refs.all().into_iter().filter_map(actor).filter(|_| !self.is_in_actor()).collect()
+    }
+
+    /// Stops where it is, as when an exception unwinds it.
+    pub(super) fn abandon(&mut self, cx: &mut Context) {
+        self.stop_waiting(cx);
+        (self.steps_left, self.asleep_until) = (0, None);
+    }
+
+    pub fn let_go(&mut self, cx: &mut Context) {
+        self.refs.release_all(cx);
+        for stream in self.streams.drain(..) {
+            cx.owner.close_stream(stream);
+            cx.owner.release(stream.span(0..1));
+        }
+    }
+
+    pub fn reread_everything(&mut self) {
+        let object = |held| if let Ref::Object(object) = held { Some(object) } else { None };
+        self.to_reread = self.refs.all().into_iter().filter_map(object).collect();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let more_to_yield = self.running().is_some_and(Running::has_items_left);
+        let resting = self.blocked.is_none() && self.asleep_until.is_none();
+        resting && self.steps_left == 0 && self.to_reread.is_empty() && !more_to_yield
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        match &self.blocked {
+            Some(blocked) => blocked.timeout,
+            None => self.asleep_until.or((!self.is_idle()).then_some(Time(0))),
+        }
+    }
+
+    pub fn waiter(&self) -> Option<&Waiter> {
+        self.blocked.as_ref().map(|blocked| &blocked.waiter)
+    }
+
+    pub fn task(&self) -> Option<RecordId> {
+        self.running().map(|running| running.id)
+    }
+
+    pub(super) fn running(&self) -> Option<&Running> {
+        if let Role::Task(running) = &self.role { Some(running) } else { None }
+    }
+
+    pub(super) fn running_mut(&mut self) -> Option<&mut Running> {
+        if let Role::Task(running) = &mut self.role { Some(running) } else { None }
+    }
+
+    pub(super) fn depth(&self) -> u32 {
+        self.running().map_or(0, |running| running.call.depth)
+    }
+
+    /// Whether an actor may be waiting for this thread: it is a constructor or a method, or descends from one.
+    pub(super) fn is_in_actor(&self) -> bool {
+        self.running().is_some_and(|running| running.call.under_actor)
+    }
+}

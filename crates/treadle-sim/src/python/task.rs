@@ -1,0 +1,194 @@
+//! A worker's side of a task: its inputs, its results and, for an actor, its state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use treadle_core::ids::{ObjectId, RecordId};
+use treadle_core::owner::{Assignment, Ending, Output, Target};
+use treadle_core::segment::Segment;
+use treadle_core::task::{Kind, Returns, Template};
+use treadle_core::time::Time;
+use treadle_core::{piece, wire};
+
+use super::Context;
+use super::reads::Question;
+use super::refs::Refs;
+use super::script::{Role, Script};
+use super::value::{Call, CallEnd, Ref, Value, spans_of};
+
+#[derive(Debug)]
+pub struct Running {
+    pub id: RecordId,
+    pub template: Arc<Template>,
+    pub call: Call,
+    /// The records that this attempt has made.
+    pub created: Vec<RecordId>,
+    pub interrupted: bool,
+    actor: Option<RecordId>,
+    inputs: Vec<ObjectId>,
+    began: Time,
+    /// What it makes is stamped with this. `None` until it has read its inputs.
+    stamp: Option<u64>,
+    yielded: u32,
+}
+
+impl Running {
+    pub fn has_items_left(&self) -> bool {
+        let streams = self.template.returns == Returns::Stream;
+        streams && self.yielded < self.call.items && self.stamp.is_some() && !self.interrupted
+    }
+}
+
+/// An actor's state.
+#[derive(Debug)]
+pub struct Instance {
+    pub concurrency: usize,
+    pub kept: Refs,
+}
+
+impl Script {
+    pub fn for_task(cx: &mut Context, assignment: Assignment) -> Self {
+        let Assignment { task: id, attempt, template, target, arguments, inputs: pieces, .. } = assignment;
+        let call: Call = wire::from_bytes(&arguments).expect("arguments arrive as they were sent");
+        cx.note(format_args!("starts {id:?} {attempt:?} {call:?}"));
+        let actor = match target {
+            Target::Actor(actor) => Some(actor),
+            Target::Function(function) => {
+                assert!(function.code[..] == template.function.0, "a task came with another's function: {id:?}");
+                None
+            }
+        };
+        let job = cx.owner.job().expect("a worker knows its job before its first task").id;
+        cx.ledger.works_for(cx.owner.id(), job.driver);
+        let inputs = cx.ledger.started(id, cx.owner.id());
+        let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
+        let (created, began) = (Vec::new(), cx.now);
+        let running =
+            Running { id, template, call, created, interrupted: false, actor, inputs, began, stamp: None, yielded: 0 };
+        let mut script = Self::new(Role::Task(Box::new(running)), steps);
+        script.refs.unpickle(cx, &refs, hints);
+        script.open_inputs(cx, &pieces);
+        script
+    }
+
+    pub(super) fn open_inputs(&mut self, cx: &mut Context, pieces: &[Bytes]) {
+        let inputs = self.running().expect("only a task has inputs").inputs.clone();
+        let Some(stamps) = self.open(cx, &inputs, pieces) else {
+            return self.ask(cx, Question::Inputs, inputs, None);
+        };
+        let running = self.running_mut().expect("only a task has inputs");
+        let noise = if running.call.deterministic { 0 } else { cx.chance.bits() };
+        running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
+        let until = cx.now + running.call.sleep;
+        cx.ledger.active_until(until);
+        self.asleep_until = Some(until);
+    }
+
+    pub(super) fn give_up_on_inputs(&mut self, cx: &mut Context) {
+        self.abandon(cx);
+    }
+
+    pub fn interrupt(&mut self, task: RecordId) {
+        if let Some(running) = self.running_mut().filter(|running| running.id == task) {
+            running.interrupted = true;
+        }
+    }
+
+    pub(super) fn yield_next_item(&mut self, cx: &mut Context) -> bool {
+        let Some(running) = self.running_mut().filter(|running| running.has_items_left()) else { return false };
+        running.yielded += 1;
+        let (task, item) = (running.id, RecordId { item: running.yielded, ..running.id });
+        self.asleep_until = Some(cx.now + running.call.sleep / 4);
+        let output = self.make_output(cx, item, 1, Vec::new());
+        cx.owner.yield_item(task, output);
+        true
+    }
+
+    pub fn finish_task(mut self, cx: &mut Context, instance: &mut Option<Instance>) {
+        let ending = self.draw_ending(cx, instance);
+        let running = self.running().expect("only a task finishes");
+        let (id, took) = (running.id, cx.now - running.began);
+        if running.template.kind == Kind::Actor && matches!(ending, Ending::Returned(_)) {
+            *instance = Some(Instance { concurrency: cx.chance.of([1, 1, 3]), kept: Refs::default() });
+        }
+        let returned: Vec<RecordId> = match &ending {
+            Ending::Returned(output) => {
+                output.nested.iter().flat_map(|(_, spans)| spans).map(|span| span.record).collect()
+            }
+            _ => Vec::new(),
+        };
+        if let Some(instance) = instance.as_mut().filter(|_| !cx.ledger.letting_go) {
+            instance.kept.release_if(cx, |cx, _| cx.chance.one_in(6));
+            let kept = cx.chance.some(self.refs.all(), 2);
+            instance.kept.unpickle(cx, &kept, Default::default());
+        }
+        self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
+        cx.note(format_args!("finishes {id:?}: {ending:?}"));
+        cx.ledger.active_until(cx.now);
+        cx.owner.finish(id, ending, took);
+        self.let_go(cx);
+    }
+
+    fn draw_ending(&mut self, cx: &mut Context, instance: &Option<Instance>) -> Ending {
+        let running = self.running().expect("only a task finishes");
+        let (id, pieces) = (running.id, running.template.returns.pieces());
+        if running.interrupted {
+            return Ending::Cancelled;
+        } else if running.stamp.is_none() {
+            return Ending::Unreadable;
+        }
+        cx.ledger.stream_ended(id, running.yielded);
+        match (running.call.end, running.actor) {
+            (CallEnd::ExitActor, Some(actor)) => {
+                cx.ledger.dismissed(actor);
+                Ending::ActorExited
+            }
+            (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && cx.chance.one_in(2) => {
+                cx.ledger.raised(id);
+                Ending::Raised { error: wire::to_bytes(&id).into(), retryable: end == CallEnd::Flake }
+            }
+            _ => {
+                let kept = instance.as_ref().map_or(Vec::new(), |instance| safe_to_return(cx, id, instance));
+                self.refs.unpickle(cx, &kept, Default::default());
+                Ending::Returned(self.make_output(cx, id, pieces, kept))
+            }
+        }
+    }
+
+    fn make_output(&self, cx: &mut Context, record: RecordId, count: u32, kept: Vec<Ref>) -> Output {
+        let running = self.running().expect("only a task has results");
+        let stamp = running.stamp.expect("it has read its inputs").wrapping_add(record.item.into());
+        let marker =
+            record.item == 0 && (running.template.kind == Kind::Actor || running.template.returns == Returns::Stream);
+        let (mut data, mut ends, mut nested) = (Vec::new(), Vec::new(), Vec::new());
+        for index in 0..count {
+            let refs = match running.call.deterministic {
+                _ if marker || !cx.features.nested_refs => Vec::new(),
+                true => running.call.refs.iter().copied().filter(|held| self.refs.all().contains(held)).collect(),
+                false => [self.draw_refs(cx), kept.clone()].concat(),
+            };
+            if !refs.is_empty() {
+                nested.push((index, spans_of(&refs)));
+            }
+            let value = Value { stamp, index, refs, hints: Default::default() };
+            cx.ledger.made(record.object(index), &value);
+            data.extend_from_slice(&value.to_piece(if marker {
+                0
+            } else {
+                running.call.result_bytes / count as usize
+            }));
+            ends.push(data.len() as u64);
+        }
+        Output { segment: Segment::new(ends, data.into()), nested }
+    }
+}
+
+/// Some of what an actor keeps, leaving out whatever could be waiting for the caller.
+fn safe_to_return(cx: &mut Context, call: RecordId, instance: &Instance) -> Vec<Ref> {
+    let mut kept = cx.chance.some(instance.kept.all(), 2);
+    kept.retain(|held| {
+        let older = call.owner.is_driver() && cx.ledger.came_before(held.object().record, call);
+        older || matches!(*held, Ref::Object(object) if cx.ledger.is_settled(object))
+    });
+    kept
+}

@@ -1,0 +1,195 @@
+//! The shell around a node: its turns, heartbeats, chores and death.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use treadle_core::Set;
+use treadle_core::ids::{NodeId, OwnerId, Party};
+use treadle_core::member::Member;
+use treadle_core::node::{Chore, ChoreId, Effect, Event, Node};
+use treadle_core::resources::{CPU, Resources};
+use treadle_core::time::{BEAT, Time};
+
+use super::disk::Disk;
+use super::{Happening, Site, World};
+use crate::agenda::Alarm;
+use crate::ledger::End;
+use crate::python::STAGE;
+
+#[derive(Debug)]
+pub struct Daemon {
+    pub node: Node,
+    pub member: Arc<Member>,
+    pub site: Site,
+    pub disk: Disk,
+    pub alarm: Alarm,
+    pub joined: bool,
+    pub draining: bool,
+    inbox: VecDeque<Event>,
+    watched: Vec<NodeId>,
+    forgotten: Set<NodeId>,
+}
+
+impl Daemon {
+    pub fn may_dial(&self, peer: NodeId) -> bool {
+        !self.forgotten.contains(&peer)
+    }
+}
+
+impl World {
+    /// Starts a node, which joins through any other that it can reach.
+    pub(super) fn start_node(&mut self, site: Site) {
+        let now = self.now();
+        let reachable = |daemon: &&Daemon| {
+            self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now) && !daemon.draining
+        };
+        let members: Vec<_> = self.daemons.values().filter(reachable).map(|daemon| daemon.member.clone()).collect();
+        let through = self.chance.pick(&members);
+        if through.is_none() && !self.daemons.is_empty() {
+            return self.agenda.after(BEAT, Happening::StartNode(site));
+        }
+        let member = self.describe_node(site);
+        let id = member.id;
+        self.note(format_args!("{id:?} starts at {site:?} with {}", member.resources));
+        let daemon = Daemon {
+            node: Node::new(member.clone(), self.chance.bits(), now + self.geography.uptime(site)),
+            member: Arc::new(member),
+            site,
+            disk: Disk::default(),
+            alarm: Alarm::default(),
+            joined: through.is_none(),
+            draining: false,
+            inbox: VecDeque::new(),
+            watched: Vec::new(),
+            forgotten: Set::default(),
+        };
+        self.daemons.insert(id, daemon);
+        self.geography.move_in(site, id);
+        self.ledger.born(id.into(), site);
+        self.wake_node(id, now);
+        self.agenda.after(self.chance.millis(1..500), Happening::Heartbeat(id));
+        if let Some(through) = through {
+            self.tell(id, Event::JoinThrough(through));
+        }
+    }
+
+    fn describe_node(&mut self, site: Site) -> Member {
+        // Short enough to read in a trace, different each time, and in no particular order.
+        let random = u64::from(self.chance.within(0..16)) << 8 | self.ledger.nodes_born();
+        let cpus = self.chance.within(0..self.plan.most_cpus) + 1;
+        Member {
+            id: NodeId::new(self.geography.machine(site), random),
+            host: format!("machine{}", self.geography.machine(site)),
+            port: site.0,
+            http_port: 0,
+            pid: 0,
+            resources: Resources::from_amounts([(CPU, cpus.into()), (STAGE, 1000.0)]),
+            store_bytes: self.plan.store_bytes,
+        }
+    }
+
+    pub(super) fn tell(&mut self, node: NodeId, event: Event) {
+        if let Some(daemon) = self.daemons.get_mut(&node) {
+            daemon.inbox.push_back(event);
+            let soon = self.now() + self.reaction_time();
+            self.wake_node(node, soon);
+        }
+    }
+
+    pub(super) fn wake_node(&mut self, node: NodeId, time: Time) {
+        if let Some(time) = self.daemons.get_mut(&node).and_then(|daemon| daemon.alarm.set(time)) {
+            self.agenda.at(time, Happening::NodeTurn(node));
+        }
+    }
+
+    pub(super) fn is_paused(&self, node: NodeId) -> bool {
+        self.daemons[&node].alarm.is_paused(self.now())
+    }
+
+    pub(super) fn node_turn(&mut self, id: NodeId) {
+        let now = self.now();
+        let Some(daemon) = self.daemons.get_mut(&id) else { return };
+        if !daemon.alarm.rings(now) {
+            return;
+        }
+        let local = now + self.geography.uptime(daemon.site);
+        let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(daemon.inbox.len());
+        for event in daemon.inbox.drain(..batch) {
+            self.trace.note(now, format_args!("{id:?} <- {event:?}"));
+            daemon.node.handle(local, event);
+        }
+        let mut effects = Vec::new();
+        let rest = daemon.node.poll(local, &mut effects) - local;
+        let rest = if daemon.inbox.is_empty() { rest } else { Duration::ZERO } + self.reaction_time();
+        self.wake_node(id, now + rest);
+        effects.into_iter().for_each(|effect| self.obey_node(id, effect));
+    }
+
+    fn obey_node(&mut self, id: NodeId, effect: Effect) {
+        if !matches!(effect, Effect::Send { .. }) {
+            self.note(format_args!("{id:?} -> {effect:?}"));
+        }
+        let Some(daemon) = self.daemons.get_mut(&id) else { return };
+        match effect {
+            Effect::Send { link, frame } => self.send(id.into(), link, frame),
+            Effect::Forget(peer) => {
+                daemon.forgotten.insert(peer);
+                self.ledger.check_dead(peer.into());
+                for wire in self.links.wires_from(id.into()).into_iter().filter(|wire| wire.to == peer.into()) {
+                    self.links.disconnect(wire);
+                }
+            }
+            Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
+            Effect::StartWorker(worker) => self.start_worker(worker),
+            Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
+            Effect::Chore { id: chore_id, chore } => {
+                self.agenda.after(self.chance.micros(20..20_000), Happening::DoChore(id, chore_id, chore));
+            }
+            Effect::Delete(file) => daemon.disk.delete(file),
+            Effect::Joined => daemon.joined = true,
+            Effect::Left => self.end_node(id, End::Requested),
+        }
+    }
+
+    pub(super) fn heartbeat(&mut self, id: NodeId) {
+        let now = self.now();
+        let Some(daemon) = self.daemons.get(&id) else { return };
+        self.agenda.after(BEAT, Happening::Heartbeat(id));
+        if daemon.alarm.is_paused(now) {
+            return;
+        }
+        let answers = |peer: &NodeId| {
+            let heard =
+                |peer: &Daemon| !peer.alarm.is_paused(now) && self.geography.connects(now, daemon.site, peer.site);
+            self.daemons.get(peer).is_some_and(heard)
+        };
+        let answered: Vec<NodeId> = daemon.watched.iter().copied().filter(answers).collect();
+        if !answered.is_empty() {
+            let round_trip = self.chance.micros(20..2 * self.plan.slowest_hop_micros);
+            self.agenda.after(round_trip, Happening::Tell(id, Event::Heartbeats(answered)));
+        }
+    }
+
+    pub(super) fn do_chore(&mut self, node: NodeId, id: ChoreId, chore: Chore) {
+        let now = self.now();
+        let Some(Daemon { disk, .. }) = self.daemons.get_mut(&node) else { return };
+        if now < disk.stalled_until && Disk::is_touched_by(&chore) {
+            return self.agenda.at(disk.stalled_until, Happening::DoChore(node, id, chore));
+        }
+        let result = disk.perform(now, chore);
+        self.tell(node, Event::ChoreDone { id, result });
+    }
+
+    /// Its workers die with it. Its drivers do not.
+    pub(super) fn end_node(&mut self, id: NodeId, end: End) {
+        self.note(format_args!("{id:?} ends: {end:?}"));
+        self.daemons.remove(&id);
+        self.ledger.ended(id.into(), end);
+        let at_home = |owner: &OwnerId| owner.home == id && !owner.is_driver();
+        for worker in self.processes.keys().copied().filter(at_home).collect::<Vec<_>>() {
+            self.end_process(worker, end);
+        }
+        self.hang_up(Party::Node(id));
+    }
+}

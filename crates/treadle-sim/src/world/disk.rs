@@ -1,0 +1,68 @@
+//! One node's spill folder, which can fill, stall and rot.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use treadle_core::node::{Chore, ChoreFailed, Extent, FileId};
+use treadle_core::time::Time;
+
+use crate::chance::Chance;
+
+#[derive(Debug, Default)]
+pub struct Disk {
+    files: BTreeMap<FileId, Bytes>,
+    pub full_until: Time,
+    pub stalled_until: Time,
+}
+
+impl Disk {
+    pub fn is_touched_by(chore: &Chore) -> bool {
+        match chore {
+            Chore::Spill { .. } => true,
+            Chore::Load(extents) | Chore::Pack(extents) => {
+                extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
+            }
+        }
+    }
+
+    pub fn perform(&mut self, now: Time, chore: Chore) -> Result<Vec<Option<Bytes>>, ChoreFailed> {
+        match chore {
+            Chore::Spill { .. } if now < self.full_until => Err(ChoreFailed),
+            Chore::Spill { file, data } => {
+                assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
+                Ok(Vec::new())
+            }
+            Chore::Load(extents) => Ok(extents.iter().map(|extent| self.read(extent)).collect()),
+            Chore::Pack(extents) => {
+                let parts: Option<Vec<Bytes>> = extents.iter().map(|extent| self.read(extent)).collect();
+                Ok(vec![Some(parts.ok_or(ChoreFailed)?.concat().into())])
+            }
+        }
+    }
+
+    fn read(&self, extent: &Extent) -> Option<Bytes> {
+        match extent {
+            Extent::Memory(bytes) => Some(bytes.clone()),
+            Extent::Disk { file, range } => Some(self.files.get(file)?.slice(range.start as usize..range.end as usize)),
+        }
+    }
+
+    pub fn delete(&mut self, file: FileId) {
+        self.files.remove(&file);
+    }
+
+    pub fn files(&self) -> usize {
+        self.files.len()
+    }
+
+    /// Damages every file, since most are never read again.
+    pub fn flip_bytes(&mut self, chance: &mut Chance) {
+        for data in self.files.values_mut() {
+            let mut damaged = data.to_vec();
+            if let Some(index) = chance.index(damaged.len()) {
+                damaged[index] = damaged[index].wrapping_add(1);
+            }
+            *data = damaged.into();
+        }
+    }
+}

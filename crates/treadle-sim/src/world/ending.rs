@@ -1,0 +1,138 @@
+//! The phases of a run, each of which must come to an end, and the search for leaks in the last two.
+
+use std::time::Duration;
+
+use treadle_core::member::Standing;
+use treadle_core::owner::Census;
+use treadle_core::time::{FORGET_AFTER, Time};
+
+use super::daemon::Daemon;
+use super::{Happening, World};
+use crate::ledger::HEALING_TIME;
+
+const FORMING_LIMIT: Duration = Duration::from_secs(10);
+/// Long enough for a chain of dead holders' grace periods.
+const CLEARING_LIMIT: Duration = Duration::from_secs(150);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Until every node knows every other.
+    Forming,
+    /// Until the drivers have taken all their steps, and the faults are over.
+    Working,
+    /// Until the drivers have read everything that they still hold.
+    Rereading,
+    /// Every ref has been dropped. Until nothing is kept for any of them.
+    Releasing {
+        since: Time,
+    },
+    /// The drivers have left. Until nothing is kept for their jobs.
+    Leaving {
+        since: Time,
+    },
+    Over,
+}
+
+impl World {
+    pub(super) fn inspect(&mut self) {
+        for (&id, process) in &self.processes {
+            process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));
+        }
+        if let Some(next) = self.next_phase() {
+            self.note(format_args!("PHASE {next:?}"));
+            self.phase = next;
+            self.begin_phase();
+        }
+        self.agenda.after(Duration::from_secs(1), Happening::Inspect);
+    }
+
+    fn next_phase(&mut self) -> Option<Phase> {
+        let now = self.now();
+        let idle = self.processes.iter().all(|(id, process)| !id.is_driver() || process.python.is_idle());
+        match self.phase {
+            Phase::Forming => {
+                assert!(now - Time(0) < FORMING_LIMIT, "the cluster did not form");
+                self.daemons.values().all(|daemon| self.knows_everyone(daemon)).then_some(Phase::Working)
+            }
+            Phase::Working if idle && !self.plan.faults.is_empty() => {
+                self.schedule_fault();
+                None
+            }
+            Phase::Working => (idle && self.ledger.calm_for() > HEALING_TIME).then_some(Phase::Rereading),
+            // Some drivers end with all their refs in hand.
+            Phase::Rereading if idle && self.chance.one_in(4) => Some(Phase::Leaving { since: now }),
+            Phase::Rereading => idle.then_some(Phase::Releasing { since: now }),
+            Phase::Releasing { since } => self.is_clear(since).then_some(Phase::Leaving { since: now }),
+            Phase::Leaving { since } => self.is_clear(since).then_some(Phase::Over),
+            Phase::Over => None,
+        }
+    }
+
+    fn begin_phase(&mut self) {
+        if self.phase == Phase::Working {
+            return (0..self.plan.drivers).for_each(|nth| self.start_driver(nth));
+        }
+        for id in self.processes.keys().copied().collect::<Vec<_>>() {
+            let python = &mut self.processes.get_mut(&id).expect("it was just listed").python;
+            match self.phase {
+                Phase::Rereading if id.is_driver() => python.reread_everything(),
+                Phase::Leaving { .. } if id.is_driver() => python.exit(),
+                _ => {}
+            }
+            self.nudge_owner(id);
+        }
+        self.ledger.letting_go |= matches!(self.phase, Phase::Releasing { .. });
+    }
+
+    fn knows_everyone(&self, daemon: &Daemon) -> bool {
+        let roster = daemon.node.roster();
+        let alive = |id| roster.iter().any(|listing| listing.member.id == id && listing.standing == Standing::Alive);
+        daemon.joined && self.daemons.iter().all(|(&id, other)| other.draining || alive(id))
+    }
+
+    fn is_clear(&self, since: Time) -> bool {
+        let Some(leak) = self.find_leak() else { return true };
+        let limit = CLEARING_LIMIT + if self.some_death_is_unproved() { FORGET_AFTER } else { Duration::ZERO };
+        assert!(self.now() - since.max(self.ledger.last_activity) < limit, "{leak}, in {:?}", self.phase);
+        false
+    }
+
+    /// What is kept for a silent party is kept for an hour, by design.
+    fn some_death_is_unproved(&self) -> bool {
+        let vacant = |site| self.geography.tenant(site).is_some_and(|node| !self.daemons.contains_key(&node));
+        !self.plan.loopback && self.geography.sites().any(vacant) || self.ledger.a_driver_died_unseen()
+    }
+
+    fn find_leak(&self) -> Option<String> {
+        let jobs_are_over = matches!(self.phase, Phase::Leaving { .. });
+        let in_a_process = self.processes.iter().find_map(|(id, process)| {
+            let census @ Census { owned_records, borrowed_records, tables, loans, tickets, backlog_bytes, .. } =
+                process.owner.census();
+            if jobs_are_over {
+                return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
+            }
+            let kept = owned_records + borrowed_records + tables + loans + tickets + backlog_bytes;
+            (kept > 0).then(|| format!("an owner leaked: {id:?} {census:?}"))
+        });
+        in_a_process.or_else(|| self.daemons.values().find_map(|daemon| self.find_leak_in(daemon, jobs_are_over)))
+    }
+
+    fn find_leak_in(&self, daemon: &Daemon, jobs_are_over: bool) -> Option<String> {
+        let (id, report) = (daemon.member.id, daemon.node.report());
+        let leaks = [
+            ("tasks", report.tasks_queued + report.tasks_running > 0),
+            ("resources", report.available != daemon.member.resources),
+            ("copies", report.stored_parts > 0),
+            ("bytes", report.memory_bytes + report.spilled_bytes > 0),
+            ("files", daemon.disk.files() > 0),
+            ("subscriptions", report.subscriptions > 0),
+            ("jobs", jobs_are_over && !report.jobs.is_empty()),
+        ];
+        match leaks.into_iter().find(|&(_, leaked)| leaked) {
+            Some((what, _)) => Some(format!("a node leaked {what}: {id:?}")),
+            None if daemon.draining && jobs_are_over => Some(format!("a draining node never left: {id:?}")),
+            None if !self.knows_everyone(daemon) => Some(format!("a roster did not heal: {id:?}")),
+            None => None,
+        }
+    }
+}

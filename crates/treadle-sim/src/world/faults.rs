@@ -1,0 +1,237 @@
+//! Things going wrong, at moments when something is going on.
+
+use std::time::Duration;
+
+use treadle_core::ids::{NodeId, OwnerId, Party};
+use treadle_core::node::Event;
+use treadle_core::time::Time;
+
+use super::{Happening, Site, Sites, World};
+use crate::ledger::{End, Harm, HarmKind, REPAIR_TIME};
+use crate::plan::{Fault, Weather};
+
+const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
+/// Two pauses with less than this between them may be heard as one.
+const BREATHER: Duration = Duration::from_secs(3);
+
+impl World {
+    /// Called when a program takes a step, so that faults land in the middle of exchanges.
+    pub(super) fn tempt_fate(&mut self) {
+        let allowed = self.next_fault_from.is_some_and(|from| from <= self.now());
+        if allowed && !self.plan.faults.is_empty() && self.chance.one_in(self.plan.steps) {
+            self.schedule_fault();
+        }
+    }
+
+    pub(super) fn schedule_fault(&mut self) {
+        if let Some(from) = self.next_fault_from.take() {
+            let delay = self.chance.micros(10..200_000);
+            self.agenda.at(from.max(self.now()) + delay, Happening::Strike);
+        }
+    }
+
+    pub(super) fn strike(&mut self) {
+        let fault = self.plan.faults.pop().expect("a strike is scheduled only while faults remain");
+        let nodes: Vec<NodeId> = self.daemons.keys().copied().collect();
+        let node = self.chance.pick(&nodes).expect("the last node is never ended");
+        self.note(format_args!("FAULT {fault:?} near {node:?}"));
+        let lasts = self.inflict(fault, node);
+        self.ledger.disturbed(self.now() + lasts);
+        let gap = match self.plan.weather {
+            Weather::Storm => Duration::ZERO,
+            Weather::Spaced => lasts + REPAIR_TIME + BREATHER,
+            _ => lasts + BREATHER,
+        };
+        self.next_fault_from = Some(self.now() + gap);
+    }
+
+    /// Returns how long the fault lasts.
+    fn inflict(&mut self, fault: Fault, node: NodeId) -> Duration {
+        let site = self.daemons[&node].site;
+        let others_remain = self.daemons.iter().any(|(&id, other)| id != node && other.joined && !other.draining);
+        match fault {
+            Fault::ShortPause => {
+                let lasts = self.chance.millis(500..20_000).min(HARMLESS_PAUSE);
+                return self.pause_something(node, lasts);
+            }
+            Fault::LongPause => {
+                let lasts = HARMLESS_PAUSE + self.chance.millis(1_000..110_000);
+                return self.pause_something(node, lasts);
+            }
+            Fault::PauseEveryone => return self.pause_everyone(),
+            Fault::CutOff => {
+                let sites: Vec<Site> = self.geography.sites().collect();
+                let site = self.chance.pick(&sites).unwrap_or(site);
+                return self.cut(site.into(), !Sites::from(site), false);
+            }
+            Fault::Partition => {
+                let one: Sites = self.geography.sites().filter(|_| self.chance.one_in(2)).collect();
+                let rest = self.geography.sites().filter(|&site| !one.contains(site) && !self.chance.one_in(3));
+                let other = rest.collect();
+                return self.cut(one, other, true);
+            }
+            Fault::FlipByte | Fault::FillDisk | Fault::StallDisk => return self.damage_disk(fault, node),
+            Fault::KillNode if others_remain => return self.kill_node(node),
+            Fault::PowerOff => return self.power_off(self.geography.machine(site)),
+            Fault::Drain if others_remain => self.drain(node),
+            Fault::KillNode | Fault::Drain | Fault::Join => {
+                let site = self.geography.add_site();
+                self.start_node(site);
+            }
+            Fault::ResetLinks => self.reset_links(node),
+            Fault::MemoryPressure => self.tell(node, Event::MemoryPressure),
+            Fault::KillWorker | Fault::KillDriver => self.kill_process(fault == Fault::KillDriver),
+        }
+        Duration::ZERO
+    }
+
+    fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
+        let spared = |daemon: &&super::Daemon| !sites.contains(daemon.site) && daemon.joined && !daemon.draining;
+        let beyond_promise = widespread || self.daemons.values().find(spared).is_none();
+        self.ledger.harmed(Harm { kind, sites, from: self.now(), until: self.now() + lasts, beyond_promise });
+    }
+
+    fn reset_links(&mut self, node: NodeId) {
+        for wire in self.links.wires_from(node.into()) {
+            let over_tcp = self.site_of(wire.to) != self.site_of(wire.from);
+            if over_tcp && !self.chance.one_in(3) {
+                self.break_link(wire, true);
+            }
+        }
+    }
+
+    fn drain(&mut self, node: NodeId) {
+        let daemon = self.daemons.get_mut(&node).expect("it was just picked");
+        daemon.draining = true;
+        let site = daemon.site;
+        self.record_harm(HarmKind::Drain, site.into(), Duration::ZERO, false);
+        self.tell(node, Event::Drain);
+    }
+
+    fn kill_process(&mut self, driver: bool) {
+        let candidates: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver() == driver).collect();
+        if let Some(victim) = self.chance.pick(&candidates) {
+            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
+            self.end_process(victim, End::Fault);
+        }
+    }
+
+    fn kill_node(&mut self, node: NodeId) -> Duration {
+        let site = self.daemons[&node].site;
+        self.record_harm(HarmKind::Death, site.into(), Duration::ZERO, false);
+        self.end_node(node, End::Fault);
+        // A death that is never proved takes a simulated hour to clear up after, so most are.
+        if self.chance.one_in(if self.plan.loopback { 2 } else { 20 }) {
+            return Duration::ZERO;
+        }
+        let down_for = self.chance.millis(10..60_000);
+        self.agenda.after(down_for, Happening::StartNode(site));
+        down_for
+    }
+
+    /// Everything on one machine dies, and nobody is told until it is back.
+    fn power_off(&mut self, machine: u32) -> Duration {
+        let sites: Sites = self.geography.sites().filter(|&site| self.geography.machine(site) == machine).collect();
+        if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.draining || !daemon.joined) {
+            return Duration::ZERO;
+        }
+        let down_for = self.chance.millis(5_000..120_000);
+        self.record_harm(HarmKind::Death, sites, down_for, false);
+        self.geography.cut(sites, !sites, self.now() + down_for);
+        self.geography.cut(!sites, sites, self.now() + down_for);
+        for party in self.parties_at(sites) {
+            match party {
+                Party::Node(node) => {
+                    self.agenda.after(down_for, Happening::StartNode(self.site_of(party)));
+                    self.end_node(node, End::Fault);
+                }
+                Party::Owner(owner) if owner.is_driver() => self.end_process(owner, End::Fault),
+                Party::Owner(_) => {}
+            }
+        }
+        down_for
+    }
+
+    /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
+    fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
+        let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
+        let parties = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
+            (0, Some(driver)) => vec![driver.into()],
+            (1, _) => vec![node.into()],
+            _ => self.parties_at(self.daemons[&node].site.into()),
+        };
+        if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
+            self.record_harm(HarmKind::Silence, self.site_of(parties[0]).into(), lasts, false);
+        }
+        self.pause(parties, self.now() + lasts);
+        lasts
+    }
+
+    fn pause_everyone(&mut self) -> Duration {
+        let (everywhere, lasts) = (!Sites::default(), self.chance.millis(500..20_000).min(HARMLESS_PAUSE));
+        if self.plan.weather == Weather::Storm {
+            self.record_harm(HarmKind::Silence, everywhere, lasts, true);
+        }
+        self.pause(self.parties_at(everywhere), self.now() + lasts);
+        lasts
+    }
+
+    fn pause(&mut self, parties: Vec<Party>, until: Time) {
+        self.note(format_args!("paused until {until:?}: {parties:?}"));
+        for party in parties {
+            self.ledger.paused(party, until);
+            match party {
+                Party::Node(node) => {
+                    self.daemons.get_mut(&node).expect("it was just listed").alarm.pause(until);
+                    self.wake_node(node, until);
+                }
+                Party::Owner(owner) => {
+                    self.processes.get_mut(&owner).expect("it was just listed").alarm.pause(until);
+                    self.nudge_owner(owner);
+                }
+            }
+        }
+    }
+
+    /// Cuts in either direction or both.
+    fn cut(&mut self, one: Sites, other: Sites, widespread: bool) -> Duration {
+        let lasts = self.chance.millis(1_000..120_000);
+        let (outward, inward) = self.chance.of([(true, true), (true, true), (true, false), (false, true)]);
+        self.note(format_args!("cut for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
+        for (wanted, from, to) in [(outward, one, other), (inward, other, one)] {
+            if wanted {
+                self.geography.cut(from, to, self.now() + lasts);
+            }
+        }
+        self.record_harm(HarmKind::Silence, if widespread { !Sites::default() } else { one }, lasts, widespread);
+        lasts
+    }
+
+    fn damage_disk(&mut self, fault: Fault, node: NodeId) -> Duration {
+        let (now, lasts) = (self.now(), self.chance.millis(1_000..60_000));
+        let daemon = self.daemons.get_mut(&node).expect("it was just picked");
+        let (site, disk) = (daemon.site, &mut daemon.disk);
+        let kind = match fault {
+            Fault::FillDisk => {
+                disk.full_until = now + lasts;
+                HarmKind::FullDisk
+            }
+            Fault::StallDisk => {
+                disk.stalled_until = now + lasts;
+                HarmKind::StalledDisk
+            }
+            _ => {
+                disk.flip_bytes(&mut self.chance);
+                HarmKind::Rot
+            }
+        };
+        self.record_harm(kind, site.into(), lasts, false);
+        lasts
+    }
+
+    fn parties_at(&self, sites: Sites) -> Vec<Party> {
+        let nodes = self.daemons.keys().map(|&node| Party::from(node));
+        let owners = self.processes.keys().map(|&owner| Party::from(owner));
+        nodes.chain(owners).filter(|&party| sites.contains(self.site_of(party))).collect()
+    }
+}

@@ -1,0 +1,196 @@
+//! Links as TCP gives them: in order, each at its own pace, stalled by a cut, and dropping what they hold when they
+//! break.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use treadle_core::frame::{Frame, Lane};
+use treadle_core::ids::{NodeId, OwnerId, Party};
+use treadle_core::node::Event;
+use treadle_core::time::Time;
+use treadle_core::wire;
+
+use super::{Happening, Site, World};
+
+/// A link that can deliver nothing for this long breaks.
+const LINK_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One direction of one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Wire {
+    pub from: Party,
+    pub to: Party,
+    pub lane: Lane,
+}
+
+impl Wire {
+    pub fn main(from: impl Into<Party>, to: impl Into<Party>) -> Self {
+        Self { from: from.into(), to: to.into(), lane: Lane::Main }
+    }
+
+    fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
+}
+
+#[derive(Debug)]
+pub enum Cargo {
+    Frame(Frame),
+    /// The sender has gone, and this is the last that the other end hears of it.
+    Hangup,
+}
+
+#[derive(Debug, Default)]
+pub struct Links {
+    /// What is under way on each open wire, and when it is due.
+    open: BTreeMap<Wire, VecDeque<(Time, Cargo)>>,
+    /// What waits for each wire that is being dialled.
+    dialling: BTreeMap<Wire, Vec<Frame>>,
+}
+
+impl Links {
+    pub fn connect(&mut self, wire: Wire) {
+        self.open.entry(wire).or_default();
+        self.open.entry(wire.reversed()).or_default();
+    }
+
+    pub fn disconnect(&mut self, wire: Wire) -> bool {
+        self.open.remove(&wire.reversed());
+        self.open.remove(&wire).is_some()
+    }
+
+    pub fn wires_from(&self, party: Party) -> Vec<Wire> {
+        self.open.keys().copied().filter(|wire| wire.from == party).collect()
+    }
+}
+
+impl World {
+    pub(super) fn send(&mut self, from: Party, to: Party, frame: Frame) {
+        let between_nodes = matches!((from, to), (Party::Node(_), Party::Node(_)));
+        let wire = Wire { from, to, lane: if between_nodes { frame.lane() } else { Lane::Main } };
+        assert_ne!(from, to, "a node sent a frame to itself: {frame:?}");
+        if self.links.open.contains_key(&wire) {
+            let frame = if self.chance.one_in(8) { through_the_codec(&frame) } else { frame };
+            self.load(wire, Cargo::Frame(frame));
+        } else if between_nodes {
+            self.start_dialling(wire).push(frame);
+        }
+    }
+
+    /// Closes a party's links behind whatever it has sent.
+    pub(super) fn hang_up(&mut self, party: Party) {
+        for wire in self.links.wires_from(party) {
+            self.load(wire, Cargo::Hangup);
+        }
+    }
+
+    fn load(&mut self, wire: Wire, cargo: Cargo) {
+        let due = self.now() + self.travel_time(wire);
+        let queue = self.links.open.get_mut(&wire).expect("the wire is open");
+        if queue.is_empty() {
+            self.agenda.at(due, Happening::Arrive(wire));
+        }
+        queue.push_back((due, cargo));
+    }
+
+    fn travel_time(&mut self, wire: Wire) -> Duration {
+        let local = self.site_of(wire.from) == self.site_of(wire.to);
+        let slowest = if local { 100 } else { self.plan.slowest_hop_micros };
+        let hiccup = if self.chance.one_in(100) { self.chance.millis(1..100) } else { Duration::ZERO };
+        self.chance.micros(10..slowest) + hiccup
+    }
+
+    pub(super) fn arrive(&mut self, wire: Wire) {
+        let now = self.now();
+        let clear = self.geography.carries(now, self.site_of(wire.from), self.site_of(wire.to));
+        let Some(queue) = self.links.open.get_mut(&wire) else { return };
+        // An entry on the agenda may be left over from an earlier link between the same two parties.
+        let Some(&(due, _)) = queue.front().filter(|(due, _)| *due <= now) else { return };
+        if !clear && now - due > LINK_TIMEOUT {
+            return self.break_link(wire, false);
+        } else if !clear {
+            return self.agenda.after(self.chance.millis(200..1_000), Happening::Arrive(wire));
+        }
+        let (_, cargo) = queue.pop_front().expect("it was just seen");
+        if let Some(&(due, _)) = queue.front() {
+            self.agenda.at(due, Happening::Arrive(wire));
+        }
+        match (cargo, wire.to) {
+            (Cargo::Frame(frame), Party::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
+            (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, frame),
+            (Cargo::Hangup, _) => self.break_link(wire, true),
+        }
+    }
+
+    pub(super) fn break_link(&mut self, wire: Wire, closed: bool) {
+        if !self.links.disconnect(wire) {
+            return;
+        }
+        self.note(format_args!("link breaks: {wire:?}"));
+        match (wire.from, wire.to) {
+            (Party::Node(one), Party::Node(other)) => {
+                // Each end dials again at once, which is what turns a death into news.
+                self.start_dialling(Wire::main(one, other));
+                self.start_dialling(Wire::main(other, one));
+            }
+            (Party::Owner(owner), Party::Node(node)) | (Party::Node(node), Party::Owner(owner)) => {
+                self.owner_link_ended(owner, node, closed);
+            }
+            (Party::Owner(_), Party::Owner(_)) => unreachable!("owners have no links to each other"),
+        }
+    }
+
+    pub(super) fn owner_link_ended(&mut self, owner: OwnerId, node: NodeId, closed: bool) {
+        if owner.is_driver() {
+            self.tell(node, Event::Detached { owner, closed });
+            self.driver_lost_link(owner, node);
+        } else {
+            self.tell(node, Event::Exited { owner, reason: "exited".to_owned() });
+        }
+    }
+
+    fn start_dialling(&mut self, wire: Wire) -> &mut Vec<Frame> {
+        if !self.links.dialling.contains_key(&wire) {
+            let handshake = self.travel_time(wire) * 4;
+            self.agenda.after(handshake, Happening::Dial(wire));
+        }
+        self.links.dialling.entry(wire).or_default()
+    }
+
+    pub(super) fn dial(&mut self, wire: Wire) {
+        let (Party::Node(caller), Party::Node(wanted)) = (wire.from, wire.to) else { unreachable!("only nodes dial") };
+        let waiting = self.links.dialling.remove(&wire).unwrap_or_default();
+        let (here, there) = (self.site_of(wire.from), self.site_of(wire.to));
+        if !self.daemons.get(&caller).is_some_and(|daemon| daemon.may_dial(wanted)) {
+            return;
+        }
+        let answerer = self.geography.tenant(there).filter(|tenant| self.daemons.contains_key(tenant));
+        let stalled = self.is_paused(caller) || answerer.is_some_and(|answerer| self.is_paused(answerer));
+        match answerer {
+            _ if stalled || !self.geography.connects(self.now(), here, there) => {
+                let kept = if self.chance.one_in(4) { Vec::new() } else { waiting };
+                self.links.dialling.insert(wire, kept);
+                self.agenda.after(self.chance.millis(200..1_000), Happening::Dial(wire));
+            }
+            None if !self.plan.loopback => self.tell(caller, Event::Refused(wanted)),
+            Some(answerer) if answerer == wanted => {
+                self.links.connect(wire);
+                self.tell(caller, Event::Met(self.daemons[&wanted].member.clone()));
+                self.tell(wanted, Event::Met(self.daemons[&caller].member.clone()));
+                waiting.into_iter().for_each(|frame| self.send(wire.from, wire.to, frame));
+            }
+            _ => self.tell(caller, Event::ProvedDead(wanted)),
+        }
+    }
+
+    pub(super) fn site_of(&self, party: Party) -> Site {
+        self.ledger.site_of(party)
+    }
+}
+
+fn through_the_codec(frame: &Frame) -> Frame {
+    let encoded = wire::encode(frame);
+    let attachments = encoded.attachments.iter().map(|slices| Bytes::from(slices.concat())).collect();
+    wire::decode(&encoded.head, attachments).expect("a frame decodes as it was encoded")
+}

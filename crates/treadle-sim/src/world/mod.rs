@@ -1,0 +1,144 @@
+//! Everything around the state machines, and the loop that drives it.
+
+mod daemon;
+mod disk;
+mod ending;
+mod faults;
+mod geography;
+mod links;
+mod process;
+
+use std::collections::BTreeMap;
+use std::fmt::Arguments;
+use std::time::Duration;
+
+use treadle_core::ids::{NodeId, OwnerId};
+use treadle_core::node::{Chore, ChoreId, Event};
+use treadle_core::time::Time;
+
+use self::daemon::Daemon;
+use self::ending::Phase;
+use self::geography::Geography;
+pub use self::geography::{Site, Sites};
+use self::links::{Links, Wire};
+use self::process::Process;
+use crate::agenda::Agenda;
+use crate::chance::Chance;
+use crate::ledger::{Ledger, Tally};
+use crate::plan::{Plan, Weather};
+use crate::trace::Trace;
+
+/// Far more than any seed needs: a run that gets here is going round in circles.
+const MOST_HAPPENINGS: u32 = 3_000_000;
+
+#[derive(Debug)]
+enum Happening {
+    NodeTurn(NodeId),
+    OwnerTurn(OwnerId),
+    /// The first frame on this wire reaches the other end, if nothing is in its way.
+    Arrive(Wire),
+    Dial(Wire),
+    Heartbeat(NodeId),
+    Tell(NodeId, Event),
+    DoChore(NodeId, ChoreId, Chore),
+    Fork(OwnerId),
+    Kill(OwnerId),
+    Detach {
+        owner: OwnerId,
+        node: NodeId,
+        closed: bool,
+    },
+    StartNode(Site),
+    Strike,
+    /// Looks for waiters that are overdue, and for the end of the present phase.
+    Inspect,
+}
+
+#[derive(Debug)]
+pub struct World {
+    plan: Plan,
+    chance: Chance,
+    agenda: Agenda<Happening>,
+    trace: Trace,
+    ledger: Ledger,
+    phase: Phase,
+    geography: Geography,
+    links: Links,
+    daemons: BTreeMap<NodeId, Daemon>,
+    processes: BTreeMap<OwnerId, Process>,
+    /// When the next fault may strike; never, while one is on the agenda.
+    next_fault_from: Option<Time>,
+}
+
+impl World {
+    pub fn new(seed: u64, trace: Trace) -> Self {
+        let mut chance = Chance::new(seed);
+        let plan = Plan::draw(Weather::of(seed), &mut chance);
+        Self {
+            geography: Geography::new(plan.machines, &mut chance),
+            plan,
+            chance,
+            agenda: Agenda::new(),
+            trace,
+            ledger: Ledger::default(),
+            phase: Phase::Forming,
+            links: Links::default(),
+            daemons: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            next_fault_from: Some(Time(0)),
+        }
+    }
+
+    pub fn run(&mut self) -> Tally {
+        self.trace.note(Time(0), format_args!("{:?}", self.plan));
+        for _ in 0..self.plan.nodes {
+            let site = self.geography.add_site();
+            self.start_node(site);
+        }
+        self.agenda.after(Duration::ZERO, Happening::Inspect);
+        for _ in 0..MOST_HAPPENINGS {
+            let happening = self.agenda.advance().expect("there is always a next inspection");
+            self.ledger.now = self.now();
+            self.dispatch(happening);
+            if self.phase == Phase::Over {
+                return self.ledger.tally;
+            }
+        }
+        panic!("livelock: {MOST_HAPPENINGS} happenings by {:?}, in {:?}", self.now(), self.phase);
+    }
+
+    pub fn into_trace(self) -> String {
+        self.trace.into_text()
+    }
+
+    fn dispatch(&mut self, happening: Happening) {
+        match happening {
+            Happening::NodeTurn(node) => self.node_turn(node),
+            Happening::OwnerTurn(owner) => self.owner_turn(owner),
+            Happening::Arrive(wire) => self.arrive(wire),
+            Happening::Dial(wire) => self.dial(wire),
+            Happening::Heartbeat(node) => self.heartbeat(node),
+            Happening::Tell(node, event) => self.tell(node, event),
+            Happening::DoChore(node, id, chore) => self.do_chore(node, id, chore),
+            Happening::Fork(worker) => self.fork(worker),
+            Happening::Kill(worker) => self.kill_on_request(worker),
+            Happening::Detach { owner, node, closed } => self.detach(owner, node, closed),
+            Happening::StartNode(site) => self.start_node(site),
+            Happening::Strike => self.strike(),
+            Happening::Inspect => self.inspect(),
+        }
+    }
+
+    fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    fn note(&mut self, what: Arguments) {
+        self.trace.note(self.agenda.now(), what);
+    }
+
+    /// How long a process takes to notice that it has something to do.
+    fn reaction_time(&mut self) -> Duration {
+        self.chance.micros(5..200)
+    }
+}

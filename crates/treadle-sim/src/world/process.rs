@@ -1,0 +1,191 @@
+//! The shell around an owner: a driver or a worker, with Python on one side and a link on the other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use treadle_core::frame::Frame;
+use treadle_core::ids::{JobId, NodeId, OwnerId};
+use treadle_core::member::Member;
+use treadle_core::node::Event;
+use treadle_core::owner::{Effect, Owner};
+use treadle_core::task::Job;
+use treadle_core::time::Time;
+
+use super::links::Wire;
+use super::{Happening, Site, World};
+use crate::agenda::Alarm;
+use crate::ledger::End;
+use crate::python::{Context, Interpreter};
+
+#[derive(Debug)]
+pub struct Process {
+    pub owner: Owner,
+    pub python: Interpreter,
+    pub site: Site,
+    pub alarm: Alarm,
+    inbox: VecDeque<Frame>,
+    moves: u32,
+}
+
+impl World {
+    pub(super) fn start_driver(&mut self, nth: u32) {
+        let members: Vec<_> = self.daemons.values().map(|daemon| daemon.member.clone()).collect();
+        let member = self.chance.pick(&members).expect("the cluster has formed");
+        let id = OwnerId::driver(member.id, nth);
+        let remote = !self.plan.loopback && self.chance.one_in(4);
+        let site = if remote { self.geography.add_site() } else { self.daemons[&member.id].site };
+        let job = Job { id: JobId { driver: id }, setup: Default::default() };
+        let owner = Owner::driver(job, member, self.chance.bits(), self.now() + self.geography.uptime(site));
+        let python = Interpreter::driver(self.chance.of([1, 1, 2, 3]), self.plan.steps);
+        self.ledger.born(id.into(), site);
+        self.ledger.works_for(id, id);
+        self.start_process(owner, python, site);
+    }
+
+    pub(super) fn start_worker(&mut self, worker: OwnerId) {
+        self.ledger.born(worker.into(), self.daemons[&worker.home].site);
+        self.agenda.after(self.chance.millis(1..200), Happening::Fork(worker));
+    }
+
+    pub(super) fn fork(&mut self, worker: OwnerId) {
+        let Some(daemon) = self.daemons.get(&worker.home) else { return };
+        if self.ledger.is_alive(worker.into()) {
+            let (site, local) = (daemon.site, self.now() + self.geography.uptime(daemon.site));
+            let owner = Owner::worker(worker, daemon.member.clone(), self.chance.bits(), local);
+            self.start_process(owner, Interpreter::default(), site);
+        }
+    }
+
+    fn start_process(&mut self, owner: Owner, python: Interpreter, site: Site) {
+        let id = owner.id();
+        let process = Process { owner, python, site, alarm: Alarm::default(), inbox: VecDeque::new(), moves: 0 };
+        self.processes.insert(id, process);
+        self.links.connect(Wire::main(id, id.home));
+        self.tell(id.home, Event::Attached { owner: id, moves: 0 });
+        self.nudge_owner(id);
+    }
+
+    pub(super) fn deliver(&mut self, owner: OwnerId, frame: Frame) {
+        if let Some(process) = self.processes.get_mut(&owner) {
+            process.inbox.push_back(frame);
+            self.nudge_owner(owner);
+        }
+    }
+
+    pub(super) fn nudge_owner(&mut self, owner: OwnerId) {
+        let soon = self.now() + self.reaction_time();
+        self.wake_owner(owner, soon);
+    }
+
+    fn wake_owner(&mut self, owner: OwnerId, time: Time) {
+        if let Some(time) = self.processes.get_mut(&owner).and_then(|process| process.alarm.set(time)) {
+            self.agenda.at(time, Happening::OwnerTurn(owner));
+        }
+    }
+
+    pub(super) fn owner_turn(&mut self, id: OwnerId) {
+        let now = self.now();
+        let Some(process) = self.processes.get_mut(&id) else { return };
+        if !process.alarm.rings(now) {
+            return;
+        }
+        let Process { owner, python, inbox, .. } = process;
+        let local = now + self.geography.uptime(process.site);
+        let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(inbox.len());
+        for frame in inbox.drain(..batch) {
+            self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
+            owner.handle(local, frame);
+        }
+        let steps_before = self.ledger.tally.steps;
+        let (ledger, chance, trace) = (&mut self.ledger, &mut self.chance, &mut self.trace);
+        python.run(&mut Context { owner, ledger, chance, trace, features: self.plan.features, now, local });
+
+        let mut effects = Vec::new();
+        let next_poll = owner.poll(local, &mut effects).map(|time| now + (time - local));
+        let busy = !inbox.is_empty() || effects.iter().any(|effect| !matches!(effect, Effect::Send(_)));
+        let next = [next_poll, python.next_due(), busy.then_some(now)].into_iter().flatten().min();
+        let exits = python.has_left() && next_poll.is_none_or(|time| time > now);
+        effects.into_iter().for_each(|effect| self.obey_owner(id, effect));
+        if exits {
+            self.end_process(id, End::Requested);
+        } else if let Some(next) = next {
+            let next = next.max(now) + self.reaction_time();
+            self.wake_owner(id, next);
+        }
+        if self.ledger.tally.steps > steps_before {
+            self.tempt_fate();
+        }
+    }
+
+    fn obey_owner(&mut self, id: OwnerId, effect: Effect) {
+        if !matches!(effect, Effect::Send(_)) {
+            self.note(format_args!("{id:?} -> {effect:?}"));
+        }
+        let Process { owner, python, .. } = self.processes.get_mut(&id).expect("it is taking its turn");
+        match effect {
+            Effect::Send(frame) => {
+                let node = owner.node().id;
+                self.send(id.into(), node.into(), frame);
+            }
+            Effect::Wake(ticket) => python.wake(ticket),
+            Effect::TaskArrived => python.task_arrived(),
+            Effect::Interrupt(task) => python.interrupt(task),
+            Effect::Warn(_) => {}
+            Effect::Reattach(candidates) => self.reattach(id, candidates),
+            Effect::Exit => python.exit(),
+        }
+    }
+
+    fn reattach(&mut self, id: OwnerId, candidates: Vec<Arc<Member>>) {
+        let (now, site) = (self.now(), self.processes[&id].site);
+        let answers = |member: &Arc<Member>| {
+            let daemon = self.daemons.get(&member.id);
+            daemon.is_some_and(|daemon| !daemon.alarm.is_paused(now) && self.geography.connects(now, site, daemon.site))
+        };
+        let Some(member) = candidates.into_iter().find(answers) else { return };
+        let process = self.processes.get_mut(&id).expect("it is taking its turn");
+        let (old, new) = (process.owner.node().id, member.id);
+        process.inbox.clear();
+        process.moves += 1;
+        process.owner.reattached(now + self.geography.uptime(site), member);
+        let attached = Event::Attached { owner: id, moves: process.moves };
+        if self.links.disconnect(Wire::main(id, old)) && old != new {
+            let closed = self.geography.carries(now, site, self.site_of(old.into()));
+            let noticed = if closed { self.chance.micros(10..10_000) } else { Duration::from_secs(20) };
+            self.agenda.after(noticed, Happening::Detach { owner: id, node: old, closed });
+        }
+        self.links.connect(Wire::main(id, new));
+        self.tell(new, attached);
+    }
+
+    /// A node notices that a driver which moved away has gone, unless it has come back since.
+    pub(super) fn detach(&mut self, owner: OwnerId, node: NodeId, closed: bool) {
+        if self.processes.get(&owner).is_none_or(|process| process.owner.node().id != node) {
+            self.tell(node, Event::Detached { owner, closed });
+        }
+    }
+
+    pub(super) fn driver_lost_link(&mut self, driver: OwnerId, node: NodeId) {
+        if let Some(process) = self.processes.get_mut(&driver).filter(|process| process.owner.node().id == node) {
+            process.owner.link_broke();
+            self.nudge_owner(driver);
+        }
+    }
+
+    pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
+        if self.processes.contains_key(&worker) {
+            self.end_process(worker, End::Requested);
+        } else if self.ledger.is_alive(worker.into()) {
+            self.ledger.ended(worker.into(), End::Requested);
+            self.tell(worker.home, Event::Exited { owner: worker, reason: "killed as it started".to_owned() });
+        }
+    }
+
+    pub(super) fn end_process(&mut self, id: OwnerId, end: End) {
+        self.note(format_args!("{id:?} ends: {end:?}"));
+        let process = self.processes.remove(&id).expect("only what lives can end");
+        self.ledger.process_ended(id, end, process.python.tasks());
+        self.hang_up(id.into());
+    }
+}

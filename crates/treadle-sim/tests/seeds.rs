@@ -1,0 +1,31 @@
+//! The seeds that every change must pass. `treadle-sim replay SEED` shows what happens under one.
+
+use rayon::prelude::*;
+
+fn assert_all_pass(seeds: impl IntoParallelIterator<Item = u64>) {
+    let failure = |seed| treadle_sim::run(seed, false).verdict.err().map(|why| format!("seed {seed}: {why}"));
+    let failures: Vec<String> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    assert_all_pass(0..700_u64);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
+    assert_all_pass(seeds.collect::<Vec<u64>>());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..14_u64).into_par_iter().for_each(|seed| {
+        let first = treadle_sim::run(seed, true);
+        let second = std::thread::spawn(move || treadle_sim::run(seed, true)).join().expect("a run catches its panics");
+        assert!(first == second, "seed {seed} went two different ways");
+        assert!(first.verdict == treadle_sim::run(seed, false).verdict, "tracing changed how seed {seed} went");
+    });
+}
