@@ -40,8 +40,11 @@ impl Ledger {
         let actor = self.actors.entry(id).or_default();
         let latest = actor.instances.last();
         assert!(latest == Some(&worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
-        let earlier = actor.latest_calls.insert(call.owner, task.rank);
-        assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
+        // A call that is retried because it raised has had its turn, and goes behind those already sent.
+        if task.raises == 0 {
+            let earlier = actor.latest_calls.insert(call.owner, task.rank);
+            assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
+        }
     }
 
     pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
