@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::sources::{Picks, Sources};
-pub use self::work::{Batch, Body, Call, Ended, Execution, Fate, Order, Product, Whereabouts};
+pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Order, Product, Whereabouts};
 use crate::failure::Loss;
 use crate::ids::{Attempt, FunctionId, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Ticket, Version};
 use crate::member::Listing;
@@ -62,7 +62,7 @@ pub enum OwnerToNode {
     Cancel {
         version: Version,
         force: bool,
-        recursive: bool,
+        children: Children,
     },
     StopActor {
         actor: RecordId,
@@ -189,7 +189,7 @@ pub enum NodeToOwner {
     },
     Interrupt {
         version: Version,
-        recursive: bool,
+        children: Children,
     },
     /// This result could not be stored, so the refs inside it need not be kept.
     Discarded(Version),
@@ -299,7 +299,7 @@ pub enum OwnerToOwner {
     Cancel {
         record: RecordId,
         force: bool,
-        recursive: bool,
+        children: Children,
     },
 
     /// Answered by `Actor`, now and whenever that changes.

@@ -55,6 +55,15 @@ pub struct Order {
     pub inputs: Option<(TableId, Picks)>,
 }
 
+/// What becomes of the tasks that a cancelled task has submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Children {
+    Spared,
+    /// Cancelled if nobody holds their results once it has stopped. No user asked for this, so no user may see it.
+    Unwanted,
+    Cancelled,
+}
+
 /// From a node to a worker: run this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Execution {

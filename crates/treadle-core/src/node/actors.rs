@@ -8,7 +8,7 @@ use super::Node;
 use super::tasks::Inputs;
 use crate::Map;
 use crate::ids::{Attempt, OwnerId, RecordId, Version};
-use crate::message::{Call, Fate, NodeToOwner};
+use crate::message::{Call, Children, Fate, NodeToOwner};
 use crate::time::{LEASE, Time};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
@@ -131,7 +131,7 @@ impl Node {
                 self.kill_worker(worker);
             }
             Some(worker) => self.dismiss_actor(worker, None),
-            None => self.on_cancel(Version { record: id, attempt: epoch }, true, true),
+            None => self.on_cancel(Version { record: id, attempt: epoch }, true, Children::Unwanted),
         }
     }
 

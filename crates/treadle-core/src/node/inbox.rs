@@ -24,7 +24,7 @@ impl Node {
             ForgetTable(id) => self.client(owner).forget_table(id),
             Run { batch, orders } => self.on_run(owner, batch, orders),
             Recall { demand, most } => self.on_recall(owner, demand, most),
-            Cancel { version, force, recursive } => self.on_cancel(version, force, recursive),
+            Cancel { version, force, children } => self.on_cancel(version, force, children),
             StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),
             Lease { asked } => self.on_lease(owner, asked),
 

@@ -11,7 +11,7 @@ use super::queues::{JobQueues, Rank};
 use crate::Map;
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, ObjectId, OwnerId, RecordId, TableId, Version};
-use crate::message::{Batch, Ended, Fate, NodeToOwner, Order, Picks, RequestId, Sources};
+use crate::message::{Batch, Children, Ended, Fate, NodeToOwner, Order, Picks, RequestId, Sources};
 use crate::task::{Function, Job};
 use crate::time::Time;
 use crate::wire::{self, Blob};
@@ -204,12 +204,12 @@ impl Node {
         }
     }
 
-    pub(super) fn on_cancel(&mut self, version: Version, force: bool, recursive: bool) {
+    pub(super) fn on_cancel(&mut self, version: Version, force: bool, children: Children) {
         let cancelled = Failure::Cancelled { task: version.record };
         match self.tasks.get(&version).map(|task| task.stage) {
             None => {}
             Some(Stage::Sent(worker)) if force => self.kill_worker_for(worker, version, cancelled),
-            Some(Stage::Sent(worker)) => self.tell_owner(worker, NodeToOwner::Interrupt { version, recursive }),
+            Some(Stage::Sent(worker)) => self.tell_owner(worker, NodeToOwner::Interrupt { version, children }),
             Some(_) => self.end_task(version, Fate::failed(cancelled)),
         }
     }
@@ -251,7 +251,7 @@ impl Node {
         if self.clients.remove(&owner).is_some() {
             let orphans = self.tasks.iter().filter(|(id, task)| id.record.owner == owner && task.batch.call.is_none());
             for version in orphans.map(|(version, _)| *version).collect::<Vec<_>>() {
-                self.on_cancel(version, false, true);
+                self.on_cancel(version, false, Children::Unwanted);
             }
         }
     }

@@ -13,7 +13,7 @@ use super::{Owner, Target};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, RecordId, Version};
 use crate::member::Health;
-use crate::message::{Body, Ended, Fate, OwnerToNode, OwnerToOwner, Product};
+use crate::message::{Body, Children, Ended, Fate, OwnerToNode, OwnerToOwner, Product};
 use crate::task::Kind;
 
 const SHUN_FOR: Duration = Duration::from_secs(1);
@@ -203,7 +203,7 @@ impl Owner {
                 );
             }
             Kind::Function | Kind::Method => {
-                self.tell_node(node, OwnerToNode::Cancel { version, force: false, recursive: true });
+                self.tell_node(node, OwnerToNode::Cancel { version, force: false, children: Children::Unwanted });
             }
         }
     }

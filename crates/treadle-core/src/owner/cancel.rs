@@ -5,14 +5,28 @@ use std::sync::Arc;
 use super::{CannotForce, Owner};
 use crate::failure::Failure;
 use crate::ids::{RecordId, Version};
-use crate::message::{OwnerToNode, OwnerToOwner};
-use crate::task::Kind;
+use crate::message::{Children, OwnerToNode, OwnerToOwner};
+use crate::task::{Kind, Returns};
 
 impl Owner {
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
+        self.stop(record, force, if recursive { Children::Cancelled } else { Children::Spared })
+    }
+
+    /// The latest first, since stopping a task lets go of its inputs.
+    pub(super) fn stop_if_unwanted(&mut self, tasks: &[RecordId]) {
+        for &id in tasks.iter().rev() {
+            let unheld = self.records.get(&id).is_some_and(|record| record.refs.is_empty());
+            if unheld && self.task(id).is_some_and(|task| task.template.returns != Returns::Stream) {
+                _ = self.stop(id, false, Children::Unwanted);
+            }
+        }
+    }
+
+    pub(super) fn stop(&mut self, record: RecordId, force: bool, children: Children) -> Result<(), CannotForce> {
         let id = record.task();
         if !self.owns(id) {
-            self.tell_owner(id.owner, OwnerToOwner::Cancel { record: id, force, recursive });
+            self.tell_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
             return Ok(());
         }
         let Some(task) = self.task(id).filter(|_| self.records[&id].is_pending()) else { return Ok(()) };
@@ -26,7 +40,7 @@ impl Owner {
         };
         for flight in flights {
             let version = Version { record: id, attempt: flight.attempt };
-            self.tell_node(flight.node, OwnerToNode::Cancel { version, force, recursive });
+            self.tell_node(flight.node, OwnerToNode::Cancel { version, force, children });
         }
         self.review(id);
         Ok(())

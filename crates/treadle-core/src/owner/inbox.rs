@@ -57,7 +57,7 @@ impl Owner {
             Define(function) => self.work.define(function),
             ForgetFunctions => self.work.forget_functions(),
             Execute { batch, executions } => self.on_execute(batch, executions),
-            Interrupt { version, recursive } => self.on_interrupt(version, recursive),
+            Interrupt { version, children } => self.on_interrupt(version, children),
             Discarded(version) => self.end_result_loan(version),
             LeaseUntil(until) => self.on_lease(until),
             Retire { now } => self.on_retire(now),
@@ -77,7 +77,7 @@ impl Owner {
             Locate(object) => self.on_locate(from, object.record),
             Located { record, outcome } => self.on_located(record, outcome),
             Lost { record, cause } => self.on_lost(record, cause),
-            Cancel { record, force, recursive } => _ = self.cancel(record, force, recursive),
+            Cancel { record, force, children } => _ = self.stop(record, force, children),
 
             FollowActor(actor) => self.on_follow_actor(from, actor),
             Actor { actor, whereabouts } => self.callers.update(actor, whereabouts),

@@ -10,7 +10,7 @@ use super::{Answer, Assignment, Effect, Ending, Output, Owner, Step, Target};
 use crate::Map;
 use crate::failure::{Failure, Loss};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
-use crate::message::{Batch, Body, Ended, Execution, Fate, OwnerToNode, Product};
+use crate::message::{Batch, Body, Children, Ended, Execution, Fate, OwnerToNode, Product};
 use crate::task::{Function, Kind};
 use crate::time::Time;
 use crate::wire::Blobs;
@@ -36,6 +36,8 @@ struct Running {
     attempt: Attempt,
     depth: u16,
     children: Vec<RecordId>,
+    /// Its owner has no more use for this attempt.
+    abandoned: bool,
     items: u32,
     unreadable: Option<ObjectId>,
 }
@@ -92,7 +94,10 @@ impl Owner {
             (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
         })?;
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
-        running.insert(task, Running { attempt, depth, children: Vec::new(), items: 0, unreadable: None });
+        running.insert(
+            task,
+            Running { attempt, depth, children: Vec::new(), abandoned: false, items: 0, unreadable: None },
+        );
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         Some(Assignment { task, attempt, template, target, arguments: arguments.0, inputs: inputs.0, gpus, restarted })
@@ -149,6 +154,9 @@ impl Owner {
                 }
             },
         };
+        if running.abandoned {
+            self.stop_if_unwanted(&running.children);
+        }
         let borrower = self.has_unconfirmed_holds().then_some(self.id);
         self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), borrower }));
         if exited {
@@ -193,15 +201,16 @@ impl Owner {
         }
     }
 
-    pub(super) fn on_interrupt(&mut self, version: Version, recursive: bool) {
+    pub(super) fn on_interrupt(&mut self, version: Version, children: Children) {
         let task = version.record;
         if let Some(position) = self.work.queue.iter().position(|(.., queued)| queued.version == version) {
             self.work.queue.remove(position);
             self.tell_own_node(OwnerToNode::Ended(Ended::new(version, Fate::failed(Failure::Cancelled { task }))));
-        } else if let Some(running) = self.work.running.get(&task).filter(|it| it.attempt == version.attempt) {
+        } else if let Some(running) = self.work.running.get_mut(&task).filter(|it| it.attempt == version.attempt) {
             self.effects.push(Effect::Interrupt(task));
-            for child in if recursive { running.children.clone() } else { Vec::new() } {
-                _ = self.cancel(child, false, true);
+            running.abandoned |= children == Children::Unwanted;
+            for child in if children == Children::Cancelled { running.children.clone() } else { Vec::new() } {
+                _ = self.stop(child, false, children);
             }
         }
     }
