@@ -126,7 +126,7 @@ impl Owner {
     fn on_rerun_ended(&mut self, version: Version, product: Product) {
         let id = version.record;
         let same = product.digest == self.task_mut(id).digest;
-        if same && self.recovery.is_troubled(id) {
+        if same && (self.recovery.is_troubled(id) || self.records[&id].lacks_wanted_pieces()) {
             let state = self.take_product(version, product);
             self.set_state(id, state);
             self.records[&id].rare().trimmed = Default::default();

@@ -251,6 +251,9 @@ impl Owner {
                 _ => {}
             }
             nested.iter().for_each(|(_, spans)| self.release_all(spans));
+            if self.recovery.is_troubled(id) {
+                self.recovery.examine_soon(id);
+            }
         }
     }
 }

@@ -87,6 +87,10 @@ impl Record {
         if let State::Stored(seal) = &self.state { Some(seal) } else { None }
     }
 
+    pub fn lacks_wanted_pieces(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| self.refs.overlaps(gone)))
+    }
+
     /// The piece, if it is in this process.
     pub fn piece(&self, index: u32) -> Option<&Bytes> {
         match &self.state {

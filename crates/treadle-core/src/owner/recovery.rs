@@ -44,6 +44,10 @@ impl Recovery {
         if self.troubles.is_empty() { None } else { self.troubles.get(&id)?.loss }
     }
 
+    fn is_overdue(&self, now: Time, id: RecordId) -> bool {
+        self.troubles.get(&id).is_some_and(|trouble| now - trouble.since >= RECOVERY_LIMIT)
+    }
+
     pub fn forget(&mut self, id: RecordId) {
         if !self.troubles.is_empty() {
             self.troubles.remove(&id);
@@ -112,14 +116,17 @@ impl Owner {
     pub(super) fn examine(&mut self, id: RecordId) {
         let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty()) else { return };
         let Some(health) = self.health_of_copies(record) else { return };
-        if health == Health::Fine {
+        // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun fails, and
+        // the pieces that were kept are as readable as ever.
+        let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !self.recovery.is_overdue(self.now, id);
+        if health == Health::Fine && !remaking {
             self.end_trouble(id);
             return self.repair(id);
         }
         let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));
-        let since = self.recovery.trouble(self.now, id).since;
+        self.recovery.trouble(self.now, id);
         let loss = if has_task {
-            (self.now - since >= RECOVERY_LIMIT).then_some(Loss::RerunTooSlow)
+            self.recovery.is_overdue(self.now, id).then_some(Loss::RerunTooSlow)
         } else {
             (health >= Health::GivenUp).then_some(Loss::NoCopy)
         };
@@ -139,9 +146,6 @@ impl Owner {
             State::Freed => return Some(Health::Dead),
             _ => return None,
         };
-        if record.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| record.refs.overlaps(gone))) {
-            return Some(Health::Dead);
-        }
         let wanted = (0..seal.stripes()).filter(|&stripe| record.refs.overlaps(seal.indices_of(stripe)));
         let best =
             |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
