@@ -16,7 +16,9 @@ use crate::member::Health;
 use crate::message::{Body, Children, Ended, Fate, OwnerToNode, OwnerToOwner, Product};
 use crate::task::Kind;
 
+/// How long a node is passed over after it could not read an input, and after it had no room for a result.
 const SHUN_FOR: Duration = Duration::from_secs(1);
+const SHUN_FULL_FOR: Duration = Duration::from_secs(3);
 
 impl Owner {
     pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower }: Ended) {
@@ -46,6 +48,10 @@ impl Owner {
                 self.conclude(id, true);
             }
             (Fate::Made(product), _) => self.on_rerun_ended(version, product),
+            (Fate::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
+                self.shun(id, node, SHUN_FULL_FOR);
+                self.retry_or_fail(id, failure, retryable);
+            }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
             (Fate::InputMissing(object), _) => self.on_input_missing(id, node, object),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
@@ -166,7 +172,7 @@ impl Owner {
     fn on_input_missing(&mut self, id: RecordId, node: NodeId, object: ObjectId) {
         let now = self.now;
         let task = self.task_mut(id);
-        let (template, target) = (task.template.clone(), task.target.clone());
+        let target = task.target.clone();
         let needs = task.needs.as_mut().expect("it missed an input");
         let (table, missing_for) =
             (needs.table().expect("it missed an input"), now - *needs.first_miss.get_or_insert(now));
@@ -178,10 +184,15 @@ impl Owner {
         }
         self.doubt(object);
         if !self.owns(object.record) || !self.recovery.is_troubled(object.record) {
-            self.shapes.update_seat(&template, node, |seat| seat.shunned_until = Some(now + SHUN_FOR));
+            self.shun(id, node, SHUN_FOR);
         }
         self.tables.reconsider(table);
         self.try_again(id);
+    }
+
+    fn shun(&mut self, id: RecordId, node: NodeId, duration: Duration) {
+        let (template, until) = (self.task_mut(id).template.clone(), self.now + duration);
+        self.shapes.update_seat(&template, node, |seat| seat.shunned_until = Some(until));
     }
 
     /// Stops every attempt that is still out. What each was given is kept a while, in case it passed a ref on.
