@@ -133,6 +133,10 @@ impl Segment {
         Segment { contents, data: Blob(slice(&self.data, place)) }
     }
 
+    pub fn is_intact(&self) -> bool {
+        self.contents.iter().all(|(_, place)| piece::open(&slice(&self.data, place)).is_some())
+    }
+
     /// Equal for two attempts only if they made the same bytes.
     pub fn digest(&self) -> u64 {
         let checksum = |(_, place): (u32, Range<u64>)| {

@@ -5,6 +5,7 @@ use std::mem;
 use bytes::Bytes;
 
 use super::gather::Slot;
+use super::store::Part;
 use super::upkeep::{Pending, disk_patience};
 use super::{Chore, Extent, FileId, Node};
 use crate::ids::{Attempt, NodeId, ObjectId, Party, Version};
@@ -120,14 +121,18 @@ impl Node {
         if let Some(piece) = piece.filter(|piece| !want.careful || piece::open(piece).is_some()) {
             return self.settle(&want, Some(piece));
         }
-        self.counters.corrupt_copies += 1;
-        let spoiled = self.store.parts_of(want.version).iter().find(|part| part.contents.find(want.index).is_some());
-        if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
-            self.store.remove_where(want.version, |part| part.stamp == stamp);
-            self.tell_owner(want.version.record.owner, NodeToOwner::CopyLost { version: want.version, indices });
-        }
+        self.drop_spoiled_copy(want.version, |part| part.contents.find(want.index).is_some());
         want.next = Next::Holders;
         self.pursue(want);
+    }
+
+    pub(super) fn drop_spoiled_copy(&mut self, version: Version, is_spoiled: impl Fn(&Part) -> bool) {
+        self.counters.corrupt_copies += 1;
+        let spoiled = self.store.parts_of(version).iter().find(|part| is_spoiled(part));
+        if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
+            self.store.remove_where(version, |part| part.stamp == stamp);
+            self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices });
+        }
     }
 
     pub(super) fn report_missing(&mut self, version: Version, index: u32) {

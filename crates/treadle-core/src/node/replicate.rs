@@ -83,7 +83,16 @@ impl Node {
         }
     }
 
-    pub(super) fn start_repair(&mut self, Repair { id, version, indices, holders }: Repair, segment: Option<Segment>) {
+    /// A copy that has rotted on disk must not be passed on, least of all to replace a good one.
+    pub(super) fn on_loaded_for_repair(&mut self, repair: Repair, segment: Option<Segment>) {
+        if segment.as_ref().is_some_and(|segment| !segment.is_intact()) {
+            self.drop_spoiled_copy(repair.version, |part| part.indices.contains(&repair.indices.start));
+            return self.start_repair(repair, None);
+        }
+        self.start_repair(repair, segment);
+    }
+
+    fn start_repair(&mut self, Repair { id, version, indices, holders }: Repair, segment: Option<Segment>) {
         let Some(segment) = segment else {
             return self.tell_owner(version.record.owner, NodeToOwner::Copied { id, holder: None });
         };

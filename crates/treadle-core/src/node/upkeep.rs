@@ -173,7 +173,7 @@ impl Node {
             }
             Pending::Errand(id) => self.on_loaded(id, result.unwrap_or_default()),
             Pending::Repair(repair, contents) => {
-                self.start_repair(*repair, only(result).map(|data| Segment { contents, data: data.into() }));
+                self.on_loaded_for_repair(*repair, only(result).map(|data| Segment { contents, data: data.into() }));
             }
         }
     }
