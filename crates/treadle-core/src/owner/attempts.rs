@@ -50,7 +50,8 @@ impl Owner {
             (Fate::Made(product), _) => self.on_rerun_ended(version, product),
             (Fate::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
                 self.shun(id, node, SHUN_FULL_FOR);
-                self.retry_or_fail(id, failure, retryable);
+                // The call has run, and its actor's later calls may have too.
+                self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
             (Fate::InputMissing(object), _) => self.on_input_missing(id, node, object),
