@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
+impl Time {
+    pub fn earlier_by(self, duration: Duration) -> Time {
+        Time(self.0.saturating_sub(duration.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Time;
 

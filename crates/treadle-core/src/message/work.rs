@@ -107,7 +107,10 @@ pub enum Fate {
         retryable: bool,
     },
     /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
-    InputMissing(ObjectId),
+    InputMissing {
+        object: ObjectId,
+        sought_for: Duration,
+    },
     /// Handed back untouched.
     Unstarted,
     /// The actor is not here any more. Its owner will say what became of it.

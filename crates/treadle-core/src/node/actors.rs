@@ -101,13 +101,15 @@ impl Node {
         }
         let mut dropped = VecDeque::new();
         if let Some((_, task)) = next
-            && let (Inputs::Missing(_), Some(call)) = (&task.inputs, task.batch.call)
+            && let (Inputs::Missing(..), Some(call)) = (&task.inputs, task.batch.call)
         {
             queue.first_valid_round = call.round + 1;
             dropped = mem::take(&mut queue.calls);
         }
         match next.map(|(version, task)| (version, &task.inputs)) {
-            Some((version, &Inputs::Missing(object))) => self.end_task(version, Fate::InputMissing(object)),
+            Some((version, &Inputs::Missing(object, sought_for))) => {
+                self.end_task(version, Fate::InputMissing { object, sought_for })
+            }
             Some((version, _)) => self.fetch_inputs(version),
             None => {}
         }

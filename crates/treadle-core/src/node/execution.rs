@@ -91,7 +91,7 @@ impl Node {
             (_, Kind::Actor) => self.dismiss_actor(id, None),
             (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),
             // Later calls may have run by now, so this one cannot be tried again in its turn.
-            (&Fate::InputMissing(object), Kind::Method) => {
+            (&Fate::InputMissing { object, .. }, Kind::Method) => {
                 ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
             }
         }

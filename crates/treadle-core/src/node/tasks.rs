@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -76,10 +77,11 @@ pub(super) struct Task {
 #[derive(Debug)]
 pub(super) enum Inputs {
     NotAskedFor,
-    Coming,
+    /// Since then.
+    Coming(Time),
     Here(Vec<Bytes>),
     /// Only an actor's call waits in this state, for its turn to be handed back.
-    Missing(ObjectId),
+    Missing(ObjectId, Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,23 +179,24 @@ impl Node {
             && let (Some((table, picks)), Inputs::NotAskedFor) = (&task.table, &task.inputs)
         {
             let (table, picks) = (table.clone(), picks.clone());
-            task.inputs = Inputs::Coming;
+            task.inputs = Inputs::Coming(self.now);
             self.gather(Purpose::Task(version), &table.sources, &picks, false);
         }
     }
 
     pub(super) fn on_inputs(&mut self, version: Version, result: Result<Vec<Bytes>, ObjectId>) {
         let Some(task) = self.tasks.get_mut(&version) else { return };
+        let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
         match (result, task.batch.call) {
             (result, Some(call)) => {
-                task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
+                task.inputs = result.map_or_else(|object| Inputs::Missing(object, sought_for), Inputs::Here);
                 self.actors.stir(call.actor, version.record.owner);
             }
             (Ok(pieces), None) => {
                 task.inputs = Inputs::Here(pieces);
                 self.workers.stir(task.worker());
             }
-            (Err(object), None) => self.end_task(version, Fate::InputMissing(object)),
+            (Err(object), None) => self.end_task(version, Fate::InputMissing { object, sought_for }),
         }
     }
 
@@ -224,7 +227,7 @@ impl Node {
     pub(super) fn remove_task(&mut self, version: Version) -> Option<Task> {
         let task = self.tasks.remove(&version)?;
         self.dispatch.prefetched_bytes -= task.prefetched_bytes;
-        if matches!(task.inputs, Inputs::Coming) {
+        if matches!(task.inputs, Inputs::Coming(_)) {
             self.gathering.abandon(Purpose::Task(version));
         }
         match (task.worker(), task.batch.call) {

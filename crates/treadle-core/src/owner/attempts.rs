@@ -54,7 +54,7 @@ impl Owner {
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
-            (Fate::InputMissing(object), _) => self.on_input_missing(id, node, object),
+            (Fate::InputMissing { object, sought_for }, _) => self.on_input_missing(id, node, object, sought_for),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
             (Fate::Unstarted, _) => {
@@ -170,13 +170,15 @@ impl Owner {
         self.review(id);
     }
 
-    fn on_input_missing(&mut self, id: RecordId, node: NodeId, object: ObjectId) {
+    fn on_input_missing(&mut self, id: RecordId, node: NodeId, object: ObjectId, sought_for: Duration) {
         let now = self.now;
         let task = self.task_mut(id);
         let target = task.target.clone();
         let needs = task.needs.as_mut().expect("it missed an input");
-        let (table, missing_for) =
-            (needs.table().expect("it missed an input"), now - *needs.first_miss.get_or_insert(now));
+        let (table, missing_for) = (
+            needs.table().expect("it missed an input"),
+            now - *needs.first_miss.get_or_insert(now.earlier_by(sought_for)),
+        );
         if let Target::Actor(actor) = target {
             self.take_back_calls_after(actor, id.serial);
         }

@@ -25,6 +25,7 @@ pub(super) struct Get {
     /// The watchers that have not fired.
     pub missing: usize,
     stage: Stage,
+    /// When the first read that missed began. A stalled disk takes a long time to miss.
     first_miss: Option<Time>,
 }
 
@@ -35,6 +36,7 @@ enum Stage {
     Reading {
         id: RequestId,
         pieces: Vec<Bytes>,
+        since: Time,
     },
     /// A read missed. It is tried again at the next tick.
     Resting,
@@ -105,7 +107,7 @@ impl Owner {
     }
 
     fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
-        let id = self.new_request();
+        let (id, since) = (self.new_request(), self.now);
         let get = self.open_get(ticket).expect("it was just surveyed");
         match survey {
             Survey::Answer(answer) => self.answer(ticket, answer),
@@ -114,7 +116,7 @@ impl Owner {
                 spans.into_iter().for_each(|span| self.watch(span.record, Watcher::Ticket(ticket, 1)));
             }
             Survey::Elsewhere(pieces, objects) => {
-                get.stage = Stage::Reading { id, pieces };
+                get.stage = Stage::Reading { id, pieces, since };
                 let (careful, picks) = (get.careful, Picks::of(objects.iter().map(|object| object.index)));
                 let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
                 self.tickets.reads.insert(id, ticket);
@@ -133,7 +135,7 @@ impl Owner {
             Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
             _ => return,
         };
-        let Stage::Reading { id: asked, mut pieces } = std::mem::replace(&mut get.stage, Stage::Resting) else {
+        let Stage::Reading { id: asked, mut pieces, since } = std::mem::replace(&mut get.stage, Stage::Resting) else {
             return;
         };
         debug_assert_eq!(asked, id);
@@ -142,7 +144,7 @@ impl Owner {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
                 self.answer(ticket, Answer::Pieces(pieces));
             }
-            Err(object) if self.now - *get.first_miss.get_or_insert(self.now) >= UNREACHABLE_AFTER => {
+            Err(object) if self.now - *get.first_miss.get_or_insert(since) >= UNREACHABLE_AFTER => {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
             Err(object) => self.doubt(object),

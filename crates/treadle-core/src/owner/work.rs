@@ -147,7 +147,7 @@ impl Owner {
             Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
             Ending::Unreadable => match running.unreadable {
-                Some(object) => Fate::InputMissing(object),
+                Some(object) => Fate::InputMissing { object, sought_for: took },
                 None => {
                     let reason = "an input kept failing its checksum".to_owned();
                     Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }
