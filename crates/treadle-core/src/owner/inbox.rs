@@ -10,10 +10,13 @@ impl Owner {
     /// Takes a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
         self.now = self.clock.advance(now);
+        let mut answer = matches!(frame, Frame::Verdicts(_));
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
-                for message in self.post.receive(self.now, packet).messages {
+                let delivery = self.post.receive(self.now, packet);
+                answer = delivery.round_trip;
+                for message in delivery.messages {
                     self.on_message(from, message);
                 }
             }
@@ -21,7 +24,7 @@ impl Owner {
             Frame::Verdicts(verdicts) => self.on_verdicts(verdicts),
             Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
-        self.on_sign_of_life();
+        self.on_sign_of_life(answer);
     }
 
     fn on_message(&mut self, from: Party, message: Message) {

@@ -14,6 +14,8 @@ use crate::time::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
 
 /// How many nodes a driver is offered to move to at a time.
 const CANDIDATES: usize = 4;
+/// An answer may be behind other frames, so they vouch for the node. But only for this long: it may not be hearing us.
+const FRAMES_VOUCH_FOR: Duration = Duration::from_secs(6);
 const ASK_TO_MOVE_EVERY: Duration = Duration::from_secs(1);
 /// A holder's death is announced, and delays nobody, so holders are asked after only on every so many pulses.
 const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
@@ -24,6 +26,7 @@ pub(super) struct Link {
     pub health: Health,
     broken: bool,
     unanswered_since: Option<Time>,
+    heard_at: Time,
     pulsed_at: Option<Time>,
     pulses: u64,
     asked_to_move_at: Option<Time>,
@@ -31,8 +34,22 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(node: Arc<Member>) -> Self {
-        let (unanswered_since, pulsed_at, asked_to_move_at) = Default::default();
-        Self { node, health: Health::Fine, broken: false, unanswered_since, pulsed_at, pulses: 0, asked_to_move_at }
+        let (unanswered_since, heard_at, pulsed_at, asked_to_move_at) = Default::default();
+        Self {
+            node,
+            health: Health::Fine,
+            broken: false,
+            unanswered_since,
+            heard_at,
+            pulsed_at,
+            pulses: 0,
+            asked_to_move_at,
+        }
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        let unanswered = self.unanswered_since.map(|since| now - since).unwrap_or_default();
+        unanswered.min(now - self.heard_at).max(unanswered.saturating_sub(FRAMES_VOUCH_FOR))
     }
 }
 
@@ -70,8 +87,11 @@ impl Owner {
         }
     }
 
-    pub(super) fn on_sign_of_life(&mut self) {
-        if !self.link.broken && self.link.unanswered_since.take().is_some() {
+    /// `answer` if the frame shows that the node hears us too.
+    pub(super) fn on_sign_of_life(&mut self, answer: bool) {
+        if !self.link.broken && self.link.unanswered_since.is_some() {
+            self.link.heard_at = self.now;
+            self.link.unanswered_since.take_if(|_| answer);
             self.judge_link();
         }
     }
@@ -85,7 +105,7 @@ impl Owner {
     }
 
     fn judge_link(&mut self) {
-        let health = match self.link.unanswered_since.map(|since| self.now - since).unwrap_or_default() {
+        let health = match self.link.silence(self.now) {
             silence if silence >= GIVE_UP_AFTER => Health::GivenUp,
             silence if silence >= SUSPECT_AFTER || self.link.broken => Health::Suspect,
             _ => Health::Fine,
