@@ -85,14 +85,12 @@ impl Owner {
         let mut leavers = Vec::new();
         for stripe in 0..seal.stripes() {
             let holders = seal.holders(stripe);
-            let good =
-                holders.iter().filter(|&&node| self.health(node) < Health::GivenUp && !draining(self, node)).count();
+            let good = |node: &NodeId| self.health(*node) < Health::GivenUp && !draining(self, *node);
+            let good: Holders = holders.iter().copied().filter(good).collect();
             let wanted = self.records[&id].refs.overlaps(seal.indices_of(stripe));
-            let has_spare_node =
-                || self.view.listings.keys().any(|node| !holders.contains(node) && self.is_usable(*node));
-            if wanted && good < copies && has_spare_node() {
+            if wanted && self.could_be_safer(&holders, &good, copies) {
                 self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
-            } else if (good > 0 || !wanted) && holders.iter().any(|&node| draining(self, node)) {
+            } else if (!good.is_empty() || !wanted) && holders.iter().any(|&node| draining(self, node)) {
                 let (leaving, staying): (Holders, Holders) =
                     holders.into_iter().partition(|&node| draining(self, node));
                 self.set_holders(id, stripe, staying);
@@ -104,6 +102,16 @@ impl Owner {
             if !self.records[&id].seal().is_some_and(|seal| seal.is_held_by(node)) {
                 self.tell_node(node, OwnerToNode::Drop(seal.version(id)));
             }
+        }
+    }
+
+    /// Whether there are too few good copies, or they would fail together, and some other node could put that right.
+    fn could_be_safer(&self, holders: &Holders, good: &Holders, copies: usize) -> bool {
+        let mut spare = self.view.listings.keys().filter(|node| !holders.contains(node) && self.is_usable(**node));
+        let is_apart = |node: &NodeId| node.machine() != good[0].machine();
+        match good.len() {
+            count if count < copies => spare.next().is_some(),
+            _ => copies > 1 && self.view.spans_machines && !good.iter().any(is_apart) && spare.any(is_apart),
         }
     }
 

@@ -15,6 +15,7 @@ pub(super) struct View {
     pub listings: Map<NodeId, Listing>,
     pub following: bool,
     pub has_roster: bool,
+    pub spans_machines: bool,
     /// Only those that are not fine.
     verdicts: Map<Party, Health>,
     /// The node that a driver has just left stays suspect until its new node has had time to judge.
@@ -26,8 +27,8 @@ pub(super) struct View {
 impl View {
     pub fn new(member: Arc<Member>) -> Self {
         let listings = Map::from_iter([(member.id, Listing { member, edition: 0, standing: Standing::Alive })]);
-        let (following, has_roster, verdicts, left, nodes_changed, owners_changed) = Default::default();
-        Self { listings, following, has_roster, verdicts, left, nodes_changed, owners_changed }
+        let (following, has_roster, spans_machines, verdicts, left, nodes_changed, owners_changed) = Default::default();
+        Self { listings, following, has_roster, spans_machines, verdicts, left, nodes_changed, owners_changed }
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
@@ -90,6 +91,7 @@ impl Owner {
             let (node, dead) = (listing.member.id, listing.standing == Standing::Dead);
             if self.view.listings.get(&node).is_none_or(|known| listing.supersedes(known)) {
                 self.view.listings.insert(node, listing);
+                self.view.spans_machines |= node.machine() != self.id.home.machine();
                 if dead {
                     self.on_death(node.into());
                 }
