@@ -105,6 +105,7 @@ def init(
             setup = Setup.of_this_process(dict((runtime_env or {}).get("env_vars") or {}), namespace)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup.encode())
+            _native.roster()  # Until it has this, a driver whose node dies knows of no other to move to.
         elif not ignore_reinit_error:
             raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         return Context()
