@@ -42,5 +42,8 @@ pub fn run(seed: u64, traced: bool) -> Run {
         let formatted = panic.downcast_ref::<String>().map(String::as_str);
         formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic with no message").to_owned()
     });
+    if verdict.is_err() {
+        world.note_every_state();
+    }
     Run { seed, weather: Weather::of(seed), verdict, trace: world.into_trace() }
 }

@@ -27,9 +27,7 @@ impl Ledger {
     }
 
     pub(super) fn instance_started(&mut self, id: RecordId, worker: OwnerId) {
-        let restarts = self.tasks[&id].template.retries;
         let actor = self.actors.entry(id).or_default();
-        assert!(actor.instances.len() as u64 <= restarts.into(), "an actor was restarted too often: {id:?}");
         actor.instances.push(worker);
         actor.latest_calls.clear();
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use treadle_core::ids::{ObjectId, OwnerId};
 use treadle_core::time::Time;
 
-use super::{HarmKind, Ledger};
+use super::Ledger;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -43,12 +43,9 @@ impl Ledger {
 
     /// Tasks may wait for a fault to end if they have nowhere to run until then, or if their job is cut off.
     fn work_may_be_held_up(&self, reader: OwnerId) -> bool {
-        let lately = Time(self.now.0.saturating_sub(PATIENCE.as_micros() as u64));
+        let lately = self.now.earlier_by(PATIENCE);
         let driver = self.lives[&reader.into()].driver.unwrap_or(reader);
-        let disk = |kind| matches!(kind, HarmKind::FullDisk | HarmKind::StalledDisk);
         let mut recent = self.harms.iter().filter(|harm| lately <= harm.until);
-        self.was_silenced(reader, lately)
-            || self.was_silenced(driver, lately)
-            || recent.any(|harm| harm.beyond_promise || disk(harm.kind))
+        self.was_silenced(reader, lately) || self.was_silenced(driver, lately) || recent.any(|harm| harm.beyond_promise)
     }
 }

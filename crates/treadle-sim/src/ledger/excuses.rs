@@ -2,17 +2,17 @@
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{ObjectId, OwnerId, RecordId};
-use treadle_core::task::Strategy;
+use treadle_core::task::{Kind, Returns, Strategy};
 use treadle_core::time::Time;
 use treadle_core::wire;
 
 use super::tasks::Task;
-use super::{End, HarmKind, Ledger};
+use super::{End, Ledger};
 
 impl Ledger {
     pub(super) fn check_excused(&self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Failure) {
-        // A failure may be a task's outcome, recorded long ago, unless the object is known to have been ready.
-        let asked = if self.is_ready(object) { asked } else { Time(0) };
+        // A failure may be a task's outcome, recorded long ago, unless the object is known to have been saved.
+        let asked = if self.was_ever_saved(object) { asked } else { Time(0) };
         let case = Case { ledger: self, reader, asked, ancestry: self.ancestry(object) };
         let kind = match failure {
             Failure::Lost { cause, .. } => format!("{cause:?}"),
@@ -48,10 +48,7 @@ impl Case<'_> {
                 self.retries_ran_out() || self.someone_was_silenced()
             }
             Failure::Unschedulable { .. } => self.tasks().any(|(_, task)| self.lost_its_node(task)),
-            Failure::NoRoom { node } => {
-                let site = ledger.site_of((*node).into());
-                ledger.harms.iter().any(|harm| harm.kind == HarmKind::FullDisk && harm.sites.contains(site))
-            }
+            Failure::NoRoom { .. } => ledger.a_disk_failed() && (self.retries_ran_out() || self.could_not_move()),
             Failure::ActorDied { actor, .. } => self.depends_on(*actor) && self.may_have_died(*actor),
             Failure::ActorUnavailable { actor, .. } => {
                 self.depends_on(*actor) && (self.may_have_died(*actor) || ledger.setbacks() > 0)
@@ -63,6 +60,7 @@ impl Case<'_> {
     fn excuses_loss(&self, object: ObjectId, cause: Loss) -> bool {
         let (ledger, owner) = (self.ledger, object.record.owner);
         match cause {
+            _ if ledger.was_revived(object) => true,
             Loss::OwnerDied => self.died_with_cause(owner),
             Loss::OwnerSilent => self.died_with_cause(owner) || self.someone_was_silenced(),
             Loss::NoCopy | Loss::RerunTooSlow | Loss::Unreachable => {
@@ -105,6 +103,18 @@ impl Case<'_> {
         setbacks > 0 && self.tasks().any(|(_, task)| setbacks.saturating_add(task.raises) > task.template.retries)
     }
 
+    /// Whether some value had to be stored where it was made.
+    fn could_not_move(&self) -> bool {
+        let tied = |task: &Task| {
+            let template = &task.template;
+            template.kind == Kind::Method
+                || template.returns == Returns::Stream
+                || matches!(template.strategy, Strategy::OnNode { .. })
+        };
+        self.ancestry.iter().any(|object| self.ledger.puts.contains_key(object))
+            || self.tasks().any(|(_, task)| tied(task))
+    }
+
     fn lost_its_node(&self, task: &Task) -> bool {
         let Strategy::OnNode { node, soft: false } = task.template.strategy else { return false };
         let site = self.ledger.site_of(node.into());
@@ -114,6 +124,7 @@ impl Case<'_> {
     fn may_have_died(&self, id: RecordId) -> bool {
         let ledger = self.ledger;
         if ledger.actors.get(&id).is_some_and(|actor| actor.dismissed || actor.abandoned)
+            || ledger.was_revived(id.object(0))
             || self.died_with_cause(id.owner)
             || self.someone_was_silenced()
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use treadle_core::ids::{OwnerId, Party};
 use treadle_core::time::Time;
 
-use super::{End, Ledger};
+use super::{End, Ledger, Life};
 use crate::world::Sites;
 
 /// After a cut heals, all that was saved can be read again within this.
@@ -23,8 +23,8 @@ pub enum HarmKind {
     Silence,
     Drain,
     Rot,
-    FullDisk,
-    StalledDisk,
+    /// Full or stalled.
+    UselessDisk,
 }
 
 #[derive(Debug)]
@@ -47,8 +47,13 @@ impl Harm {
         !matches!(self.kind, HarmKind::Crash | HarmKind::Drain)
     }
 
+    /// Rot is found only by a reader, so there is no saying when it is repaired.
+    fn is_repaired_by(&self, time: Time) -> bool {
+        self.kind != HarmKind::Rot && self.until + REPAIR_TIME <= time
+    }
+
     fn is_close_to(&self, other: &Harm) -> bool {
-        !std::ptr::eq(self, other) && self.from < other.until + REPAIR_TIME && other.from < self.until + REPAIR_TIME
+        !std::ptr::eq(self, other) && !other.is_repaired_by(self.from) && !self.is_repaired_by(other.from)
     }
 }
 
@@ -68,27 +73,24 @@ impl Ledger {
         self.now - self.calm_from
     }
 
-    /// Whether a driver has died with no node there to see it, or with that node's own end hard on its heels.
-    pub fn a_driver_died_unseen(&self) -> bool {
-        let died = |(party, life): (&Party, &super::Life)| {
-            let killed = life.ended.is_some_and(|(_, end)| end == End::Fault);
-            let remote = |driver: &OwnerId| life.site != self.site_of(driver.home.into());
-            matches!(party, Party::Owner(driver) if driver.is_driver() && killed && (remote(driver) || self.any_outage()))
+    /// Whether a driver may have ended with no node there to see it, or with that node's own end hard on its heels.
+    pub fn a_driver_ended_unseen(&self) -> bool {
+        let outage = |harm: &Harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Drain);
+        let was_killed = |(party, life): (&Party, &Life)| {
+            matches!(party, Party::Owner(owner) if owner.is_driver())
+                && life.ended.is_some_and(|(_, end)| end == End::Fault)
         };
-        self.lives.iter().any(died)
+        let drained = self.harms.iter().any(|harm| harm.kind == HarmKind::Drain);
+        drained || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
     }
 
-    pub(super) fn any_outage(&self) -> bool {
-        self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Drain))
+    pub(super) fn a_disk_failed(&self) -> bool {
+        self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk)
     }
 
     /// How many attempts at one task the faults can have cost.
     pub(super) fn setbacks(&self) -> u32 {
-        let cost = |harm: &Harm| match harm.kind {
-            _ if harm.beyond_promise => u32::MAX,
-            HarmKind::Drain => 0,
-            _ => 1,
-        };
+        let cost = |harm: &Harm| if harm.beyond_promise { u32::MAX } else { 1 };
         self.harms.iter().map(cost).fold(0, u32::saturating_add)
     }
 

@@ -10,9 +10,9 @@ mod tasks;
 
 use std::ops::AddAssign;
 
-use treadle_core::Map;
 use treadle_core::ids::{ObjectId, OwnerId, Party, RecordId};
 use treadle_core::time::Time;
+use treadle_core::{Map, Set};
 
 use self::actors::Actor;
 pub use self::deadlines::Waiter;
@@ -36,6 +36,7 @@ pub struct Ledger {
     puts: Map<ObjectId, bool>,
     /// Under a put's own id, or the id of the first object of a task's record.
     made: Map<ObjectId, Made>,
+    revived: Set<ObjectId>,
     actors: Map<RecordId, Actor>,
     harms: Vec<Harm>,
     last_fault: Time,
@@ -99,9 +100,11 @@ impl Ledger {
         self.life_mut(party).ended = Some((self.now, end));
     }
 
-    pub fn process_ended(&mut self, owner: OwnerId, end: End, running: impl Iterator<Item = RecordId>) {
-        let doomed = self.hosts_an_actor(owner) || { running }.any(|task| self.may_be_killed(task));
-        self.ended(owner.into(), if end == End::Requested && doomed { End::Sacrificed } else { end });
+    pub fn process_ended(&mut self, owner: OwnerId, end: End) {
+        self.ended(
+            owner.into(),
+            if end == End::Requested && self.hosts_an_actor(owner) { End::Sacrificed } else { end },
+        );
     }
 
     pub fn active_until(&mut self, time: Time) {

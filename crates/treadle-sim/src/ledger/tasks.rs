@@ -45,11 +45,8 @@ impl Ledger {
     }
 
     /// Returns the objects that the task should have been given.
-    pub fn started(&mut self, id: RecordId, worker: OwnerId) -> Vec<ObjectId> {
-        self.tally.tasks_started += 1;
-        let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
-        task.starts += 1;
-        assert!(task.starts == 1 || task.template.retries > 0, "a task with no retries ran twice: {id:?}");
+    pub fn taken_up(&mut self, id: RecordId, worker: OwnerId) -> Vec<ObjectId> {
+        let Some(task) = self.tasks.get(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         let inputs = task.inputs.clone();
         match task.template.kind {
             Kind::Function => {}
@@ -57,6 +54,30 @@ impl Ledger {
             Kind::Method => self.method_started(id, worker),
         }
         inputs
+    }
+
+    /// Its inputs were sound, and the user's code begins.
+    pub fn started(&mut self, id: RecordId) {
+        self.tally.tasks_started += 1;
+        let task = self.task_mut(id);
+        task.starts += 1;
+        // Backups and reruns use up no retries, but only a function that has some gets either.
+        let unlimited = task.template.kind == Kind::Function && task.template.retries > 0;
+        assert!(unlimited || task.starts <= 1 + task.template.retries, "a task ran more often than it may: {id:?}");
+    }
+
+    /// Whether the task has finished before. The refs that it was given may have been freed since.
+    pub fn is_rerun(&self, id: RecordId) -> bool {
+        self.made.contains_key(&id.object(0)) && !self.harms.is_empty()
+    }
+
+    /// A rerun has taken up these refs, and may pass them on.
+    pub fn revived(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.revived.extend(objects);
+    }
+
+    pub fn was_revived(&self, object: ObjectId) -> bool {
+        self.revived.contains(&object)
     }
 
     pub fn raised(&mut self, id: RecordId) {
@@ -88,8 +109,11 @@ impl Ledger {
         self.tasks[&id].cancel.into_iter().chain(inherited)
     }
 
-    pub(super) fn may_be_killed(&self, id: RecordId) -> bool {
-        self.tasks[&id].template.timeout.is_some() || self.cancels_of(id).any(|cancel| cancel.force)
+    /// A kill can land just before its task starts or just after it ends, so there is no asking what was running.
+    pub fn some_task_may_be_killed(&self) -> bool {
+        self.tasks
+            .values()
+            .any(|task| task.template.timeout.is_some() || task.cancel.is_some_and(|cancel| cancel.force))
     }
 
     /// The object and all that it was computed from, actors included.

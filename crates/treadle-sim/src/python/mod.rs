@@ -55,8 +55,11 @@ pub struct Interpreter {
 }
 
 impl Interpreter {
-    pub fn driver(threads: u32, steps: u32) -> Self {
-        Self { threads: (0..threads).map(|_| Script::new(Role::Driver, steps)).collect(), ..Self::default() }
+    pub fn driver(threads: u32, steps: u32, from: Time) -> Self {
+        Self {
+            threads: (0..threads).map(|_| Script::new(Role::Driver, steps, Some(from))).collect(),
+            ..Self::default()
+        }
     }
 
     pub fn run(&mut self, cx: &mut Context) {
@@ -133,10 +136,6 @@ impl Interpreter {
 
     pub fn is_idle(&self) -> bool {
         self.threads.iter().all(Script::is_idle)
-    }
-
-    pub fn tasks(&self) -> impl Iterator<Item = RecordId> {
-        self.threads.iter().filter_map(Script::task)
     }
 
     pub fn waiters(&self) -> impl Iterator<Item = &Waiter> {

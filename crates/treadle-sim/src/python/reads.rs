@@ -97,7 +97,7 @@ impl Script {
             Step::Done(answer) => self.take(cx, question, waiter, answer),
             Step::Pending(ticket) => {
                 self.blocked = Some(Blocked { question, ticket, waiter, timeout });
-                self.set_blocked(cx, true);
+                self.set_blocked(cx, question, true);
             }
         }
     }
@@ -126,12 +126,13 @@ impl Script {
     pub(super) fn stop_waiting(&mut self, cx: &mut Context) -> Option<Blocked> {
         let blocked = self.blocked.take()?;
         cx.owner.forget(blocked.ticket);
-        self.set_blocked(cx, false);
+        self.set_blocked(cx, blocked.question, false);
         Some(blocked)
     }
 
-    fn set_blocked(&self, cx: &mut Context, blocked: bool) {
-        if self.running().is_some_and(|running| running.template.kind == Kind::Function) {
+    fn set_blocked(&self, cx: &mut Context, question: Question, blocked: bool) {
+        if question != Question::Inputs && self.running().is_some_and(|running| running.template.kind == Kind::Function)
+        {
             cx.owner.set_blocked(blocked);
         }
     }
@@ -140,7 +141,7 @@ impl Script {
         cx.note(format_args!("is answered {:?}", answer_in_brief(&answer)));
         match (question, answer) {
             (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
-            (Question::Inputs, Answer::Failed(..)) => self.give_up_on_inputs(cx),
+            (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
             (Question::Name { .. }, Answer::Failed(..)) => {}
             (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
@@ -161,6 +162,9 @@ impl Script {
         let values: Vec<Value> = pieces.iter().map(|piece| Value::from_piece(piece)).collect::<Option<_>>()?;
         let unpickle = |(&object, value): (&ObjectId, Value)| {
             cx.ledger.saw_value(object, &value);
+            if cx.ledger.was_revived(object) {
+                cx.ledger.revived(value.refs.iter().map(|held| held.object()));
+            }
             self.refs.unpickle(cx, &value.refs, value.hints);
             value.stamp
         };

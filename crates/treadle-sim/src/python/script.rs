@@ -30,9 +30,9 @@ pub struct Script {
 }
 
 impl Script {
-    pub fn new(role: Role, steps: u32) -> Self {
+    pub fn new(role: Role, steps: u32, asleep_until: Option<Time>) -> Self {
         let (refs, streams, to_reread) = Default::default();
-        Self { role, refs, streams, blocked: None, asleep_until: None, steps_left: steps, to_reread }
+        Self { role, refs, streams, blocked: None, asleep_until, steps_left: steps, to_reread }
     }
 
     pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {

@@ -60,32 +60,36 @@ impl Script {
         };
         let job = cx.owner.job().expect("a worker knows its job before its first task").id;
         cx.ledger.works_for(cx.owner.id(), job.driver);
-        let inputs = cx.ledger.started(id, cx.owner.id());
+        let inputs = cx.ledger.taken_up(id, cx.owner.id());
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
         let (created, began) = (Vec::new(), cx.now);
         let running =
             Running { id, template, call, created, interrupted: false, actor, inputs, began, stamp: None, yielded: 0 };
-        let mut script = Self::new(Role::Task(Box::new(running)), steps);
+        let mut script = Self::new(Role::Task(Box::new(running)), steps, None);
+        if cx.ledger.is_rerun(id) {
+            cx.ledger.revived(refs.iter().map(|held| held.object()).chain(script.inputs()));
+        }
         script.refs.unpickle(cx, &refs, hints);
         script.open_inputs(cx, &pieces);
         script
     }
 
+    fn inputs(&self) -> Vec<ObjectId> {
+        self.running().expect("only a task has inputs").inputs.clone()
+    }
+
     pub(super) fn open_inputs(&mut self, cx: &mut Context, pieces: &[Bytes]) {
-        let inputs = self.running().expect("only a task has inputs").inputs.clone();
+        let inputs = self.inputs();
         let Some(stamps) = self.open(cx, &inputs, pieces) else {
             return self.ask(cx, Question::Inputs, inputs, None);
         };
         let running = self.running_mut().expect("only a task has inputs");
+        cx.ledger.started(running.id);
         let noise = if running.call.deterministic { 0 } else { cx.chance.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         let until = cx.now + running.call.sleep;
         cx.ledger.active_until(until);
         self.asleep_until = Some(until);
-    }
-
-    pub(super) fn give_up_on_inputs(&mut self, cx: &mut Context) {
-        self.abandon(cx);
     }
 
     pub fn interrupt(&mut self, task: RecordId) {

@@ -17,6 +17,9 @@ use crate::agenda::Alarm;
 use crate::ledger::End;
 use crate::python::STAGE;
 
+/// How long a drain promises to wait for workers that are still needed.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+
 #[derive(Debug)]
 pub struct Daemon {
     pub node: Node,
@@ -25,13 +28,17 @@ pub struct Daemon {
     pub disk: Disk,
     pub alarm: Alarm,
     pub joined: bool,
-    pub draining: bool,
+    pub draining_since: Option<Time>,
     inbox: VecDeque<Event>,
     watched: Vec<NodeId>,
     forgotten: Set<NodeId>,
 }
 
 impl Daemon {
+    pub fn is_draining(&self) -> bool {
+        self.draining_since.is_some()
+    }
+
     pub fn may_dial(&self, peer: NodeId) -> bool {
         !self.forgotten.contains(&peer)
     }
@@ -42,7 +49,7 @@ impl World {
     pub(super) fn start_node(&mut self, site: Site) {
         let now = self.now();
         let reachable = |daemon: &&Daemon| {
-            self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now) && !daemon.draining
+            self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now) && !daemon.is_draining()
         };
         let members: Vec<_> = self.daemons.values().filter(reachable).map(|daemon| daemon.member.clone()).collect();
         let through = self.chance.pick(&members);
@@ -59,7 +66,7 @@ impl World {
             disk: Disk::default(),
             alarm: Alarm::default(),
             joined: through.is_none(),
-            draining: false,
+            draining_since: None,
             inbox: VecDeque::new(),
             watched: Vec::new(),
             forgotten: Set::default(),
@@ -148,7 +155,10 @@ impl World {
             }
             Effect::Delete(file) => daemon.disk.delete(file),
             Effect::Joined => daemon.joined = true,
-            Effect::Left => self.end_node(id, End::Requested),
+            Effect::Left => {
+                let waited = self.agenda.now() - daemon.draining_since.expect("a node leaves only when it is drained");
+                self.end_node(id, if waited >= DRAIN_PATIENCE { End::Sacrificed } else { End::Requested });
+            }
         }
     }
 

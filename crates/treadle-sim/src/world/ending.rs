@@ -87,7 +87,7 @@ impl World {
     fn knows_everyone(&self, daemon: &Daemon) -> bool {
         let roster = daemon.node.roster();
         let alive = |id| roster.iter().any(|listing| listing.member.id == id && listing.standing == Standing::Alive);
-        daemon.joined && self.daemons.iter().all(|(&id, other)| other.draining || alive(id))
+        daemon.joined && self.daemons.iter().all(|(&id, other)| other.is_draining() || alive(id))
     }
 
     fn is_clear(&self, since: Time) -> bool {
@@ -100,7 +100,7 @@ impl World {
     /// What is kept for a silent party is kept for an hour, by design.
     fn some_death_is_unproved(&self) -> bool {
         let vacant = |site| self.geography.tenant(site).is_some_and(|node| !self.daemons.contains_key(&node));
-        !self.plan.loopback && self.geography.sites().any(vacant) || self.ledger.a_driver_died_unseen()
+        !self.plan.loopback && self.geography.sites().any(vacant) || self.ledger.a_driver_ended_unseen()
     }
 
     fn find_leak(&self) -> Option<String> {
@@ -130,7 +130,7 @@ impl World {
         ];
         match leaks.into_iter().find(|&(_, leaked)| leaked) {
             Some((what, _)) => Some(format!("a node leaked {what}: {id:?}")),
-            None if daemon.draining && jobs_are_over => Some(format!("a draining node never left: {id:?}")),
+            None if daemon.is_draining() && jobs_are_over => Some(format!("a draining node never left: {id:?}")),
             None if !self.knows_everyone(daemon) => Some(format!("a roster did not heal: {id:?}")),
             None => None,
         }

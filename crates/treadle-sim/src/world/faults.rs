@@ -48,7 +48,7 @@ impl World {
     /// Returns how long the fault lasts.
     fn inflict(&mut self, fault: Fault, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
-        let others_remain = self.daemons.iter().any(|(&id, other)| id != node && other.joined && !other.draining);
+        let others_remain = self.daemons.iter().any(|(&id, other)| id != node && other.joined && !other.is_draining());
         match fault {
             Fault::ShortPause => {
                 let lasts = self.chance.millis(500..20_000).min(HARMLESS_PAUSE);
@@ -86,7 +86,7 @@ impl World {
     }
 
     fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
-        let spared = |daemon: &&super::Daemon| !sites.contains(daemon.site) && daemon.joined && !daemon.draining;
+        let spared = |daemon: &&super::Daemon| !sites.contains(daemon.site) && daemon.joined && !daemon.is_draining();
         let beyond_promise = widespread || self.daemons.values().find(spared).is_none();
         self.ledger.harmed(Harm { kind, sites, from: self.now(), until: self.now() + lasts, beyond_promise });
     }
@@ -102,7 +102,7 @@ impl World {
 
     fn drain(&mut self, node: NodeId) {
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
-        daemon.draining = true;
+        daemon.draining_since.get_or_insert(self.agenda.now());
         let site = daemon.site;
         self.record_harm(HarmKind::Drain, site.into(), Duration::ZERO, false);
         self.tell(node, Event::Drain);
@@ -132,7 +132,7 @@ impl World {
     /// Everything on one machine dies, and nobody is told until it is back.
     fn power_off(&mut self, machine: u32) -> Duration {
         let sites: Sites = self.geography.sites().filter(|&site| self.geography.machine(site) == machine).collect();
-        if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.draining || !daemon.joined) {
+        if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.is_draining() || !daemon.joined) {
             return Duration::ZERO;
         }
         let down_for = self.chance.millis(5_000..120_000);
@@ -214,18 +214,21 @@ impl World {
         let kind = match fault {
             Fault::FillDisk => {
                 disk.full_until = now + lasts;
-                HarmKind::FullDisk
+                HarmKind::UselessDisk
             }
             Fault::StallDisk => {
                 disk.stalled_until = now + lasts;
-                HarmKind::StalledDisk
+                HarmKind::UselessDisk
             }
             _ => {
                 disk.flip_bytes(&mut self.chance);
                 HarmKind::Rot
             }
         };
-        self.record_harm(kind, site.into(), lasts, false);
+        // Two copies need two other nodes.
+        let too_few_others =
+            kind == HarmKind::UselessDisk && self.daemons.values().filter(|it| !it.is_draining()).count() < 3;
+        self.record_harm(kind, site.into(), lasts, too_few_others);
         lasts
     }
 

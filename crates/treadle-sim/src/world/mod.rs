@@ -107,6 +107,12 @@ impl World {
         panic!("livelock: {MOST_HAPPENINGS} happenings by {:?}, in {:?}", self.now(), self.phase);
     }
 
+    pub fn note_every_state(&mut self) {
+        let now = self.now();
+        self.daemons.iter().for_each(|(id, it)| self.trace.note(now, format_args!("{id:?} STATE {:?}", it.node)));
+        self.processes.iter().for_each(|(id, it)| self.trace.note(now, format_args!("{id:?} STATE {:?}", it.owner)));
+    }
+
     pub fn into_trace(self) -> String {
         self.trace.into_text()
     }

@@ -18,6 +18,9 @@ use crate::agenda::Alarm;
 use crate::ledger::End;
 use crate::python::{Context, Interpreter};
 
+/// `init` returns once the driver has the roster.
+const INIT_TAKES: Duration = Duration::from_millis(700);
+
 #[derive(Debug)]
 pub struct Process {
     pub owner: Owner,
@@ -37,7 +40,7 @@ impl World {
         let site = if remote { self.geography.add_site() } else { self.daemons[&member.id].site };
         let job = Job { id: JobId { driver: id }, setup: Default::default() };
         let owner = Owner::driver(job, member, self.chance.bits(), self.now() + self.geography.uptime(site));
-        let python = Interpreter::driver(self.chance.of([1, 1, 2, 3]), self.plan.steps);
+        let python = Interpreter::driver(self.chance.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);
         self.ledger.born(id.into(), site);
         self.ledger.works_for(id, id);
         self.start_process(owner, python, site);
@@ -139,11 +142,13 @@ impl World {
 
     fn reattach(&mut self, id: OwnerId, candidates: Vec<Arc<Member>>) {
         let (now, site) = (self.now(), self.processes[&id].site);
-        let answers = |member: &Arc<Member>| {
-            let daemon = self.daemons.get(&member.id);
-            daemon.is_some_and(|daemon| !daemon.alarm.is_paused(now) && self.geography.connects(now, site, daemon.site))
+        // A driver dials addresses, and takes whichever node answers.
+        let answerer = |member: Arc<Member>| {
+            let daemon = self.daemons.get(&self.geography.tenant(self.site_of(member.id.into()))?)?;
+            let answers = !daemon.alarm.is_paused(now) && self.geography.connects(now, site, daemon.site);
+            answers.then(|| daemon.member.clone())
         };
-        let Some(member) = candidates.into_iter().find(answers) else { return };
+        let Some(member) = candidates.into_iter().find_map(answerer) else { return };
         let process = self.processes.get_mut(&id).expect("it is taking its turn");
         let (old, new) = (process.owner.node().id, member.id);
         process.inbox.clear();
@@ -175,7 +180,10 @@ impl World {
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            self.end_process(worker, End::Requested);
+            self.end_process(
+                worker,
+                if self.ledger.some_task_may_be_killed() { End::Sacrificed } else { End::Requested },
+            );
         } else if self.ledger.is_alive(worker.into()) {
             self.ledger.ended(worker.into(), End::Requested);
             self.tell(worker.home, Event::Exited { owner: worker, reason: "killed as it started".to_owned() });
@@ -184,8 +192,8 @@ impl World {
 
     pub(super) fn end_process(&mut self, id: OwnerId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
-        let process = self.processes.remove(&id).expect("only what lives can end");
-        self.ledger.process_ended(id, end, process.python.tasks());
+        self.processes.remove(&id).expect("only what lives can end");
+        self.ledger.process_ended(id, end);
         self.hang_up(id.into());
     }
 }
