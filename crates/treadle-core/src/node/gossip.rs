@@ -1,6 +1,7 @@
 //! How the roster spreads. Each node picks a few neighbours at random and passes on to them whatever it learns, so an
 //! idle node's traffic does not grow with the cluster, and the node that others join through is nothing special.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub(super) struct Gossip {
     cursors: Map<Party, u64>,
     /// All cursors were at this change, when last we looked.
     told_up_to: Option<u64>,
+    /// Local followers do not wait for the gap, so that a process is never behind its own node.
+    followers_told_up_to: u64,
     quiet_until: Time,
 }
 
@@ -160,11 +163,21 @@ impl Node {
         if self.gossip.told_up_to == Some(last_change) {
             return None;
         }
+        let followers_told_up_to = mem::replace(&mut self.gossip.followers_told_up_to, last_change);
         if self.now < self.gossip.quiet_until {
+            if followers_told_up_to < last_change {
+                self.bring_up_to_date(|listener| matches!(listener, Party::Owner(_)));
+            }
             return Some(self.gossip.quiet_until);
         }
         (self.gossip.told_up_to, self.gossip.quiet_until) = (Some(last_change), self.now + RUMOUR_GAP);
-        let behind = self.gossip.cursors.iter().filter(|(_, cursor)| **cursor < last_change);
+        self.bring_up_to_date(|_| true);
+        None
+    }
+
+    fn bring_up_to_date(&mut self, whom: impl Fn(Party) -> bool) {
+        let last_change = self.roster.last_change();
+        let behind = self.gossip.cursors.iter().filter(|(listener, cursor)| **cursor < last_change && whom(**listener));
         for (listener, cursor) in behind.map(|(listener, cursor)| (*listener, *cursor)).collect::<Vec<_>>() {
             self.gossip.cursors.insert(listener, last_change);
             match listener {
@@ -180,6 +193,5 @@ impl Node {
                 }
             }
         }
-        None
     }
 }
