@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::discovery::Home;
+use crate::discovery::{DiscoveryError, Home};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received};
 use crate::handshake::{self, Hello, UNBOUND, Welcome};
@@ -32,14 +32,27 @@ pub struct Connection {
 }
 
 /// Connects to the node at `HOST:PORT` or "auto": through its Unix socket if it is this user's on this machine, or else
-/// over TLS. [`Home::locate`] says which key is used.
-pub fn connect(address: &str, key_file: Option<&Path>, hello: Hello, timeout: Duration) -> Result<Connection> {
-    let target = Home::open()?.locate(address, key_file)?;
+/// over TLS. [`Home::locate`] says which key is used, and it is returned too.
+pub fn connect(
+    address: &str,
+    key_file: Option<&Path>,
+    hello: Hello,
+    timeout: Duration,
+) -> Result<(Connection, ClusterKey)> {
+    let target = match Home::open()?.locate(address, key_file) {
+        // Whether it is the key or the address that is wrong depends on whether a node answers there.
+        Err(no_key @ DiscoveryError::NoKey(_)) => {
+            let refusal = connect_tls(address, &ClusterKey::generate(), hello, timeout).err();
+            return Err(if matches!(refusal, Some(Error::WrongKey)) { Error::MissingKey } else { no_key.into() });
+        }
+        located => located?,
+    };
     let key = ClusterKey::load(&target.key_file)?;
-    match target.socket {
-        Some(socket) => connect_unix(&socket, &key, hello, timeout),
-        None => connect_tls(&target.address, &key, hello, timeout),
-    }
+    let connection = match target.socket {
+        Some(socket) => connect_unix(&socket, &key, hello, timeout)?,
+        None => connect_tls(&target.address, &key, hello, timeout)?,
+    };
+    Ok((connection, key))
 }
 
 /// Connects to the node at `HOST:PORT`, through a thread that does the encrypting.

@@ -17,6 +17,8 @@ pub enum Error {
     Discovery(#[from] DiscoveryError),
     #[error("cannot use the key file {path}: {cause}")]
     KeyFile { path: PathBuf, cause: io::Error },
+    #[error("that node needs its cluster's key. Copy the key file to this machine, and set TREADLE_KEY_FILE to it")]
+    MissingKey,
     #[error("the other side has a different cluster key. Use the key file that the cluster was started with")]
     WrongKey,
     #[error("the other side speaks protocol {theirs}, not {PROTOCOL_VERSION}. Install the same Treadle everywhere")]

@@ -27,7 +27,8 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     pub fn connect(&self, address: &str) -> Result<Admin, Error> {
-        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, PATIENCE);
+        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, PATIENCE)
+            .map(|(connection, _)| connection);
         Admin::new(address, connection, PATIENCE)
     }
 

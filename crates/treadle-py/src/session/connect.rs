@@ -11,7 +11,6 @@ use pyo3::types::PyDict;
 use treadle_core::ids::{JobId, OwnerId};
 use treadle_core::owner::Owner;
 use treadle_core::task::Job;
-use treadle_net::discovery::Home;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
 use super::link::Link;
@@ -45,15 +44,8 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Session>> {
 
 #[pyfunction]
 pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, setup: Vec<u8>) -> PyResult<()> {
-    let dial = || {
-        let target = Home::open()?.locate(address, key_file.as_deref())?;
-        let (key, hello) = (ClusterKey::load(&target.key_file)?, Hello::Driver { returning: None });
-        let connection = match target.socket {
-            Some(socket) => treadle_net::connect_unix(&socket, &key, hello, CONNECT_TIMEOUT)?,
-            None => treadle_net::connect_tls(&target.address, &key, hello, CONNECT_TIMEOUT)?,
-        };
-        Ok((connection, key))
-    };
+    let dial =
+        || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
     let (connection, key) = py.detach(dial).map_err(|error| explain(address, &error))?;
     let driver = connection.welcome.owner.ok_or_else(|| explain(address, &Error::NotTreadle))?;
     let job = Job { id: JobId { driver }, setup: setup.into() };
@@ -80,9 +72,11 @@ fn seed() -> u64 {
 
 fn explain(address: &str, error: &Error) -> PyErr {
     let problem = match error {
-        Error::KeyFile { .. } | Error::WrongKey | Error::WrongVersion { .. } | Error::WrongUser { .. } => {
-            Problem::Refused
-        }
+        Error::KeyFile { .. }
+        | Error::MissingKey
+        | Error::WrongKey
+        | Error::WrongVersion { .. }
+        | Error::WrongUser { .. } => Problem::Refused,
         _ => Problem::Unreachable,
     };
     problem.error(format_args!("Cannot connect to {address}: {error}."))
