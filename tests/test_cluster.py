@@ -39,7 +39,7 @@ def test_a_task_that_no_node_can_run_waits_for_one(cluster):
     refs = [on("a", where).remote(), where.options(num_cpus=2).remote(), keeper.add.remote(None)]
     assert stays_pending(*refs)
     assert treadle.get(echo.remote("not held up")) == "not held up"
-    added = cluster.add_node(num_cpus=2, resources={"a": 2})
+    added = cluster.add_node(num_cpus=3, resources={"a": 2})  # An actor that names a resource also holds a CPU.
     assert treadle.get(refs) == [added.node_id, added.node_id, 1]
 
 
