@@ -12,10 +12,18 @@ use treadle_net::memory::Buffer;
 use super::DETACH_FROM_BYTES;
 use super::encode::Encoded;
 
+/// A frozen [`Buffer`] takes a second allocation, which would outweigh the arguments of most tasks.
+const BARE_UNDER_BYTES: usize = 512;
+
 /// The values' pieces, back to back.
 pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
     match values.iter().map(piece_bytes).sum() {
         0 => Ok(Bytes::new()),
+        total @ ..BARE_UNDER_BYTES => {
+            let mut bytes = vec![0; total];
+            write_each(values, &mut bytes);
+            Ok(bytes.into())
+        }
         total @ ..DETACH_FROM_BYTES => Ok(write_all(values, total)?),
         total => Ok(py.detach(|| write_all(values, total))?),
     }
@@ -40,13 +48,16 @@ fn write_all(values: &[Encoded], total: usize) -> io::Result<Bytes> {
     if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {
         buffer.prepare(0..total);
     }
-    let mut rest = &mut buffer[..];
+    write_each(values, &mut buffer);
+    Ok(buffer.freeze())
+}
+
+fn write_each(values: &[Encoded], mut rest: &mut [u8]) {
     for value in values {
         let piece;
         (piece, rest) = mem::take(&mut rest).split_at_mut(piece_bytes(value));
         write(value, piece);
     }
-    Ok(buffer.freeze())
 }
 
 /// Sums each block right after copying it, while it is in the cache.
