@@ -109,12 +109,13 @@ def idle() -> dict:
 
 
 def pending(count: int = 1_000_000) -> dict:
-    """A million pending tasks cost their owner at most 400 bytes each, refs included, beyond their arguments."""
+    """A million tasks that wait for an input cost their owner at most 400 bytes each, their refs included."""
 
     with Cluster(initialize_head=True, connect=True) as cluster:
-        one = treadle.remote(resources={"late": 1})(lambda: 1)
+        gate = treadle.remote(resources={"late": 1})(lambda: 1).remote()
+        identity = treadle.remote(lambda value: value)
         before = own_bytes(os.getpid())
-        refs = [one.remote() for _ in range(count)]
+        refs = [identity.remote(gate) for _ in range(count)]
         time.sleep(2)
         each = round((own_bytes(os.getpid()) - before) / count)
         cluster.add_node(num_cpus=8, resources={"late": 8})

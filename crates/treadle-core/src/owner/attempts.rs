@@ -174,7 +174,7 @@ impl Owner {
         let now = self.now;
         let task = self.task_mut(id);
         let target = task.target.clone();
-        let needs = task.needs.as_mut().expect("it missed an input");
+        let needs = Arc::make_mut(task.needs.as_mut().expect("it missed an input"));
         let (table, missing_for) = (
             needs.table().expect("it missed an input"),
             now - *needs.first_miss.get_or_insert(now.earlier_by(sought_for)),

@@ -2,9 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
-
-use bytes::Bytes;
+use std::sync::{Arc, Weak};
 
 use super::lifetime::lost;
 use super::record::State;
@@ -30,14 +28,15 @@ pub(super) struct Tasks {
     pub active: usize,
     pub backlog_bytes: usize,
     lineage_bytes: usize,
+    last_needs: Weak<Needs>,
 }
 
 #[derive(Debug)]
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub target: Target,
-    pub arguments: Bytes,
-    pub needs: Option<Box<Needs>>,
+    pub arguments: Box<[u8]>,
+    pub needs: Option<Arc<Needs>>,
     /// Of the result that was acknowledged. A rerun must match it.
     pub digest: u64,
     pub attempts: u32,
@@ -48,7 +47,8 @@ pub(super) struct Task {
     pub bounces: u8,
 }
 
-#[derive(Debug)]
+/// Shared by a run of tasks that need the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Needs {
     pub inputs: Option<(TableId, Picks)>,
     pub nested: Vec<Span>,
@@ -105,6 +105,12 @@ impl Tasks {
     pub fn review_all(&mut self, serials: &[u64]) {
         self.to_review.extend(serials);
     }
+
+    fn share(&mut self, needs: Needs) -> Arc<Needs> {
+        let shared = self.last_needs.upgrade().filter(|last| **last == needs).unwrap_or_else(|| Arc::new(needs));
+        self.last_needs = Arc::downgrade(&shared);
+        shared
+    }
 }
 
 impl Owner {
@@ -132,8 +138,8 @@ impl Owner {
             let table = self.mention_table(inputs.iter().map(|input| input.record).collect());
             (table, Picks::of(inputs.iter().map(|input| input.index)))
         });
-        let needs =
-            (inputs.is_some() || !nested.is_empty()).then(|| Box::new(Needs { inputs, nested, first_miss: None }));
+        let needs = (inputs.is_some() || !nested.is_empty())
+            .then(|| self.tasks.share(Needs { inputs, nested, first_miss: None }));
         if template.returns == Returns::Stream {
             self.streams.insert(id.serial, Default::default());
         }
@@ -148,7 +154,7 @@ impl Owner {
         let task = Task {
             template,
             target,
-            arguments,
+            arguments: Vec::from(arguments).into(),
             needs,
             digest,
             attempts,
@@ -174,13 +180,12 @@ impl Owner {
     fn activate(&mut self, id: RecordId) {
         let task = self.task_mut(id);
         task.stage = Stage::Waiting;
-        let (weight, needs) = (task.weight(), task.needs.take());
+        let (weight, needs) = (task.weight(), task.needs.clone());
         self.tasks.active += 1;
         self.tasks.backlog_bytes += weight;
         if let Some(needs) = needs {
             self.hold(&needs.nested);
             needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
-            self.task_mut(id).needs = Some(needs);
         }
         self.review(id);
     }
@@ -188,7 +193,7 @@ impl Owner {
     /// Runs a finished task again. Inputs that were freed since are made again in their turn.
     pub(super) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
-        task.needs.iter_mut().for_each(|needs| needs.first_miss = None);
+        task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).first_miss = None);
         let (weight, inputs) = (task.weight(), task.needs.as_ref().and_then(|needs| needs.inputs.clone()));
         self.tasks.lineage_bytes -= weight;
         let mut spans = Vec::new();
@@ -222,10 +227,9 @@ impl Owner {
     }
 
     fn release_needs(&mut self, id: RecordId) {
-        if let Some(needs) = self.task_mut(id).needs.take() {
+        if let Some(needs) = self.task_mut(id).needs.clone() {
             self.release_all(&needs.nested);
             needs.table().into_iter().for_each(|table| self.stop_using_table(table));
-            self.task_mut(id).needs = Some(needs);
         }
     }
 

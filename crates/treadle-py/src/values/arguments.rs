@@ -1,5 +1,5 @@
 //! A call's arguments, as a row of pieces. A ref that is a whole argument leaves only a gap, and neighbouring gaps
-//! are one piece, so a call with 2,000 refs has 32 bytes of arguments.
+//! are one piece. The last gap goes without saying, so a call with only refs has no bytes of arguments.
 
 use std::{iter, mem};
 
@@ -40,7 +40,6 @@ impl Arguments {
             arguments.append(Encoded::simple(Tag::Keyword, Part::Str(name.extract()?)));
             arguments.add(session, &value)?;
         }
-        arguments.close_gap();
         Ok(arguments)
     }
 
@@ -66,14 +65,10 @@ impl Arguments {
     }
 
     fn append(&mut self, encoded: Encoded) {
-        self.close_gap();
-        self.row.push(encoded);
-    }
-
-    fn close_gap(&mut self) {
         if self.gap > 0 {
             self.row.push(Encoded::simple(Tag::Inputs, Part::Word(mem::take(&mut self.gap).to_le_bytes())));
         }
+        self.row.push(encoded);
     }
 
     pub fn to_bytes(&self, py: Python<'_>) -> PyResult<Bytes> {
@@ -111,6 +106,9 @@ pub fn decode<'py>(py: Python<'py>, session: &Session, row: &[Checked], inputs: 
             }
             _ => args.push(piece.decode(py, session)?),
         }
+    }
+    for input in inputs {
+        args.push(input.decode(py, session)?);
     }
     // Keyword arguments come last, so the names belong to the last values.
     let kwargs = (!names.is_empty()).then(|| PyDict::new(py));
