@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Effect, Node};
-use crate::member::{Health, Standing};
+use crate::member::Standing;
 use crate::time::Time;
 
 /// How long a drain waits for tasks, actors and workers that own objects. It waits for copies without limit.
@@ -35,7 +35,8 @@ impl Node {
     pub(super) fn tend_drain(&mut self) {
         let Leaving::DrainingSince(since) = self.leaving else { return };
         self.retire_idle_workers();
-        let nowhere_to_go = self.roster.others().all(|node| self.health(node.into()) >= Health::GivenUp);
+        // A silent node may be behind a cut that heals, and our copies may be the only ones.
+        let nowhere_to_go = self.roster.others().next().is_none();
         let work_done = self.workers.count() == 0 && self.sealing.is_empty() || self.now - since > PATIENCE;
         if nowhere_to_go || (work_done && self.store.parts() == 0) {
             self.leave();

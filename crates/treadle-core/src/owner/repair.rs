@@ -90,7 +90,9 @@ impl Owner {
             let wanted = self.records[&id].refs.overlaps(seal.indices_of(stripe));
             if wanted && self.could_be_safer(&holders, &good, copies) {
                 self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
-            } else if (!good.is_empty() || !wanted) && holders.iter().any(|&node| draining(self, node)) {
+            } else if (!wanted || good.iter().any(|&node| self.health(node) == Health::Fine))
+                && holders.iter().any(|&node| draining(self, node))
+            {
                 let (leaving, staying): (Holders, Holders) =
                     holders.into_iter().partition(|&node| draining(self, node));
                 self.set_holders(id, stripe, staying);
