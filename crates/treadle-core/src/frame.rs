@@ -18,6 +18,8 @@ pub enum Frame {
     Pulse { watching: Vec<Party> },
     /// The answer to a pulse. Those not listed are fine.
     Verdicts(Vec<(Party, Health)>),
+    /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
+    Alert(Vec<(Party, Health)>),
     /// From a driver to its node: the job is over.
     Goodbye,
 }

@@ -19,16 +19,16 @@ impl Node {
                 self.liveness.watch(self.now, party);
             }
         }
-        self.send_verdicts(owner, verdicts);
+        self.send_to_guest(owner, Frame::Verdicts(verdicts));
     }
 
     fn verdicts(&self) -> Vec<(Party, Health)> {
         self.liveness.unwell().collect()
     }
 
-    fn send_verdicts(&mut self, owner: OwnerId, verdicts: Vec<(Party, Health)>) {
+    fn send_to_guest(&mut self, owner: OwnerId, frame: Frame) {
         if self.links.is_attached(owner) {
-            self.send_towards(owner.into(), Frame::Verdicts(verdicts));
+            self.send_towards(owner.into(), frame);
         }
     }
 
@@ -77,7 +77,7 @@ impl Node {
         }
         self.route_around_the_unwell();
         for follower in self.gossip.followers().collect::<Vec<_>>() {
-            self.send_verdicts(follower, self.verdicts());
+            self.send_to_guest(follower, Frame::Alert(self.verdicts()));
         }
     }
 

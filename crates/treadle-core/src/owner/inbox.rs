@@ -21,7 +21,7 @@ impl Owner {
                 }
             }
             Frame::Gone { owner, .. } => self.on_death(owner.into()),
-            Frame::Verdicts(verdicts) => self.on_verdicts(verdicts),
+            Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.on_verdicts(verdicts),
             Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.on_sign_of_life(answer);
