@@ -23,6 +23,11 @@ const SHUN_FULL_FOR: Duration = Duration::from_secs(3);
 impl Owner {
     pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower }: Ended) {
         let id = version.record;
+        if self.is_stranded(version, &fate) {
+            self.discard(version, fate);
+            self.abandon(Version { record: id.task(), ..version });
+            return self.try_again(id.task());
+        }
         if id.item > 0 {
             return self.on_item(version, fate);
         }
@@ -63,6 +68,15 @@ impl Owner {
                 self.try_again(id);
             }
         }
+    }
+
+    /// A node that is cut off one way can still report a result, of which it has the only copy. A backup is better.
+    fn is_stranded(&self, version: Version, fate: &Fate) -> bool {
+        let Fate::Made(Product { body: Body::Stored(seal), .. }) = fate else { return false };
+        let mut flights = self.launches.flights.get(&version.record.serial).into_iter().flatten();
+        let out_of_reach = |stripe| seal.holders(stripe).iter().all(|&node| self.health(node) != Health::Fine);
+        flights.any(|flight| flight.attempt == version.attempt && flight.backed_up)
+            && (0..seal.stripes()).any(out_of_reach)
     }
 
     /// Takes an attempt off the books, if it is on them.
