@@ -7,6 +7,7 @@ use super::Owner;
 use super::record::{Record, State};
 use crate::Map;
 use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Version};
+use crate::member::Health;
 use crate::message::{Fate, OwnerToNode, RequestId};
 use crate::segment::Segment;
 use crate::wire::Blobs;
@@ -86,6 +87,9 @@ impl Owner {
         let (version, segment) = (Version { record, attempt: storing.attempt }, Segment::single(storing.piece.clone()));
         self.tell_own_node(OwnerToNode::Put { version, segment, second_copy: storing.second_copy });
         self.puts.storing.insert(record, storing);
+        if self.link.health == Health::GivenUp {
+            self.keep_unstored_puts();
+        }
     }
 
     /// After a move: the old node may never answer.
