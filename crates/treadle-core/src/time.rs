@@ -41,6 +41,8 @@ pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// Silence after which a peer counts as dead, and what was kept for it is deleted.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// How long reads may go on missing an object that its owner can reach, before the reader is told.
+pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
 /// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
 /// How long a dead process's holds last, so that whoever it passed a ref to can register.

@@ -13,7 +13,7 @@ use crate::member::Health;
 use crate::message::{LIST_LIMIT, Manner, NodeToNode, NodeToOwner, Referral, RequestId};
 use crate::outcome::Outcome;
 use crate::seal::Holders;
-use crate::time::{GIVE_UP_AFTER, Time};
+use crate::time::{Time, UNREACHABLE_AFTER};
 use crate::wire::{Blobs, SHARE_FROM_BYTES};
 use crate::{Map, piece};
 
@@ -192,7 +192,7 @@ impl Node {
             }
         }
         let has_other_holder = |want: &Want| want.holders.iter().any(|&node| node != self.me.id);
-        let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { GIVE_UP_AFTER };
+        let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { UNREACHABLE_AFTER };
         let deadline = Some(self.now + disk_patience(bytes) + last_resort);
         self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline });
         self.start_chore(Chore::Load(extents), Pending::Errand(id));

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::get::UNREACHABLE_AFTER;
 use super::launch::Flight;
 use super::lifetime::lost;
 use super::record::State;
@@ -15,6 +14,7 @@ use crate::ids::{NodeId, ObjectId, RecordId, Version};
 use crate::member::Health;
 use crate::message::{Body, Children, Ended, Fate, OwnerToNode, OwnerToOwner, Product};
 use crate::task::Kind;
+use crate::time::UNREACHABLE_AFTER;
 
 /// How long a node is passed over after it could not read an input, and after it had no room for a result.
 const SHUN_FOR: Duration = Duration::from_secs(1);

@@ -1,7 +1,5 @@
 //! `get`: wait until all can be read, take what is in this process, and have our node gather the rest.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
 use super::lifetime::lost;
@@ -12,11 +10,8 @@ use super::{Answer, Owner, Step};
 use crate::failure::Loss;
 use crate::ids::{ObjectId, Span, Ticket};
 use crate::message::{OwnerToNode, Picks, RequestId, Sources};
-use crate::time::Time;
+use crate::time::{Time, UNREACHABLE_AFTER};
 use crate::wire::Blobs;
-
-/// How long reads may go on missing an object that its owner can reach, before the reader is told.
-pub(super) const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
 
 #[derive(Debug)]
 pub(super) struct Get {
