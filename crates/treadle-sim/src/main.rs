@@ -70,7 +70,7 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     }
     for (headline, alike) in &failures {
         println!("{} x {headline}", alike.len());
-        for (seed, why) in alike.iter().take(5) {
+        for (seed, why) in alike.iter().take(8) {
             println!("    seed {seed} ({:?}){:.240}", Weather::of(*seed), &why[headline.len()..]);
         }
     }

@@ -45,7 +45,7 @@ impl Ledger {
     fn work_may_be_held_up(&self, reader: OwnerId) -> bool {
         let lately = self.now.earlier_by(PATIENCE);
         let driver = self.lives[&reader.into()].driver.unwrap_or(reader);
-        let mut recent = self.harms.iter().filter(|harm| lately <= harm.until);
-        self.was_silenced(reader, lately) || self.was_silenced(driver, lately) || recent.any(|harm| harm.beyond_promise)
+        let nowhere_to_run = self.harms.iter().any(|harm| harm.beyond_promise) && lately <= self.calm_from;
+        nowhere_to_run || self.was_silenced(reader, lately) || self.was_silenced(driver, lately)
     }
 }

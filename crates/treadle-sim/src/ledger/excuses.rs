@@ -48,7 +48,10 @@ impl Case<'_> {
                 self.retries_ran_out() || self.someone_was_silenced()
             }
             Failure::Unschedulable { .. } => self.tasks().any(|(_, task)| self.lost_its_node(task)),
-            Failure::NoRoom { .. } => ledger.a_disk_failed() && (self.retries_ran_out() || self.could_not_move()),
+            Failure::NoRoom { .. } => {
+                ledger.a_disk_failed()
+                    && (self.retries_ran_out() || self.could_not_move() || ledger.both_copies_at_risk(Time(0)))
+            }
             Failure::ActorDied { actor, .. } => self.depends_on(*actor) && self.may_have_died(*actor),
             Failure::ActorUnavailable { actor, .. } => {
                 self.depends_on(*actor) && (self.may_have_died(*actor) || ledger.setbacks() > 0)

@@ -6,7 +6,7 @@ use treadle_core::ids::{OwnerId, Party};
 use treadle_core::time::Time;
 
 use super::{End, Ledger, Life};
-use crate::world::Sites;
+use crate::world::{Site, Sites};
 
 /// After a cut heals, all that was saved can be read again within this.
 pub const HEALING_TIME: Duration = Duration::from_secs(5);
@@ -67,6 +67,10 @@ impl Ledger {
         self.tally.faults += 1;
         self.last_fault = self.now;
         self.calm_from = self.calm_from.max(until);
+    }
+
+    pub fn is_being_harmed(&self, site: Site) -> bool {
+        self.harms.iter().any(|harm| harm.sites.contains(site) && self.now < harm.until)
     }
 
     pub fn calm_for(&self) -> Duration {

@@ -36,7 +36,7 @@ pub struct Ledger {
     puts: Map<ObjectId, bool>,
     /// Under a put's own id, or the id of the first object of a task's record.
     made: Map<ObjectId, Made>,
-    revived: Set<ObjectId>,
+    revived: Set<RecordId>,
     actors: Map<RecordId, Actor>,
     harms: Vec<Harm>,
     last_fault: Time,

@@ -68,16 +68,16 @@ impl Ledger {
 
     /// Whether the task has finished before. The refs that it was given may have been freed since.
     pub fn is_rerun(&self, id: RecordId) -> bool {
-        self.made.contains_key(&id.object(0)) && !self.harms.is_empty()
+        self.made.contains_key(&id.object(0))
     }
 
     /// A rerun has taken up these refs, and may pass them on.
     pub fn revived(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
-        self.revived.extend(objects);
+        self.revived.extend(objects.into_iter().map(|object| object.record));
     }
 
     pub fn was_revived(&self, object: ObjectId) -> bool {
-        self.revived.contains(&object)
+        self.revived.contains(&object.record)
     }
 
     pub fn raised(&mut self, id: RecordId) {

@@ -47,10 +47,12 @@ impl Script {
         template.demand = Resources::from_amounts([(STAGE, 1.0)]);
         template.strategy = cx.chance.of([Strategy::Default, Strategy::Spread]);
         let template = Arc::new(template);
-        // Any task can find an actor by name, even one that the constructor would be waiting for.
+        // Any task can find an actor by name, even one whose result the constructor would be waiting for or holding.
         let mut inputs = cx.chance.some(self.objects(cx), 1);
         inputs.retain(|&input| !named || cx.ledger.is_settled(input));
-        let submission = self.draw_submission(cx, &template, function_for(&template), inputs.clone());
+        let mut refs = self.draw_refs(cx);
+        refs.retain(|held| !named || cx.ledger.is_settled(held.object()));
+        let submission = self.draw_submission(cx, &template, function_for(&template), inputs.clone(), refs);
         cx.note(format_args!("creates actor {actor:?} on {inputs:?}, named {named}: {template:?}"));
         cx.owner.create_actor(actor, submission, named);
         cx.ledger.submitted(actor, template, inputs, None, self.task());

@@ -56,7 +56,8 @@ impl Script {
         inputs: Vec<ObjectId>,
     ) -> RecordId {
         let actor = if let Target::Actor(actor) = target { Some(actor) } else { None };
-        let submission = self.draw_submission(cx, template, target, inputs.clone());
+        let refs = self.draw_refs(cx);
+        let submission = self.draw_submission(cx, template, target, inputs.clone(), refs);
         let task = cx.owner.submit(submission).expect("no program here can fill a backlog");
         cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         cx.ledger.submitted(task, template.clone(), inputs, actor, self.task());
@@ -74,8 +75,9 @@ impl Script {
         template: &Arc<Template>,
         target: Target,
         inputs: Vec<ObjectId>,
+        refs: Vec<Ref>,
     ) -> Submission {
-        let (features, refs) = (cx.features, self.draw_refs(cx));
+        let features = cx.features;
         let nested = spans_of(&refs);
         let busy = features.nested_tasks || features.nested_refs;
         let longest_micros = if features.long_tasks && cx.chance.one_in(4) { 20_000_000 } else { 100_000 };

@@ -19,6 +19,7 @@ use crate::python::STAGE;
 
 /// How long a drain promises to wait for workers that are still needed.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -27,6 +28,7 @@ pub struct Daemon {
     pub site: Site,
     pub disk: Disk,
     pub alarm: Alarm,
+    pub started_at: Time,
     pub joined: bool,
     pub draining_since: Option<Time>,
     inbox: VecDeque<Event>,
@@ -48,11 +50,7 @@ impl World {
     /// Starts a node, which joins through any other that it can reach.
     pub(super) fn start_node(&mut self, site: Site) {
         let now = self.now();
-        let reachable = |daemon: &&Daemon| {
-            self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now) && !daemon.is_draining()
-        };
-        let members: Vec<_> = self.daemons.values().filter(reachable).map(|daemon| daemon.member.clone()).collect();
-        let through = self.chance.pick(&members);
+        let through = self.pick_node_to_join(site);
         if through.is_none() && !self.daemons.is_empty() {
             return self.agenda.after(BEAT, Happening::StartNode(site));
         }
@@ -65,6 +63,7 @@ impl World {
             site,
             disk: Disk::default(),
             alarm: Alarm::default(),
+            started_at: now,
             joined: through.is_none(),
             draining_since: None,
             inbox: VecDeque::new(),
@@ -78,7 +77,23 @@ impl World {
         self.agenda.after(self.chance.millis(1..500), Happening::Heartbeat(id));
         if let Some(through) = through {
             self.tell(id, Event::JoinThrough(through));
+            self.agenda.after(JOIN_AGAIN_AFTER, Happening::JoinAgain(id));
         }
+    }
+
+    /// The node that it was joining through may have died first.
+    pub(super) fn join_again(&mut self, id: NodeId) {
+        if let Some(site) = self.daemons.get(&id).filter(|daemon| !daemon.joined).map(|daemon| daemon.site) {
+            self.pick_node_to_join(site).into_iter().for_each(|through| self.tell(id, Event::JoinThrough(through)));
+            self.agenda.after(JOIN_AGAIN_AFTER, Happening::JoinAgain(id));
+        }
+    }
+
+    fn pick_node_to_join(&mut self, site: Site) -> Option<Arc<Member>> {
+        let now = self.now();
+        let answers = |daemon: &Daemon| self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now);
+        let members = self.daemons.values().filter(|daemon| daemon.joined && !daemon.is_draining() && answers(daemon));
+        self.chance.pick(&members.map(|daemon| daemon.member.clone()).collect::<Vec<_>>())
     }
 
     fn describe_node(&mut self, site: Site) -> Member {

@@ -6,6 +6,7 @@ use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::node::Event;
 use treadle_core::time::Time;
 
+use super::daemon::Daemon;
 use super::{Happening, Site, Sites, World};
 use crate::ledger::{End, Harm, HarmKind, REPAIR_TIME};
 use crate::plan::{Fault, Weather};
@@ -86,7 +87,11 @@ impl World {
     }
 
     fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
-        let spared = |daemon: &&super::Daemon| !sites.contains(daemon.site) && daemon.joined && !daemon.is_draining();
+        let now = self.now();
+        // A node that has only just joined has not been given copies yet.
+        let settled_in = |daemon: &Daemon| daemon.started_at == Time(0) || now - daemon.started_at >= REPAIR_TIME;
+        let unharmed = |daemon: &Daemon| !sites.contains(daemon.site) && !self.ledger.is_being_harmed(daemon.site);
+        let spared = |daemon: &&Daemon| unharmed(daemon) && settled_in(daemon) && !daemon.is_draining();
         let beyond_promise = widespread || self.daemons.values().find(spared).is_none();
         self.ledger.harmed(Harm { kind, sites, from: self.now(), until: self.now() + lasts, beyond_promise });
     }

@@ -49,6 +49,7 @@ enum Happening {
         closed: bool,
     },
     StartNode(Site),
+    JoinAgain(NodeId),
     Strike,
     /// Looks for waiters that are overdue, and for the end of the present phase.
     Inspect,
@@ -130,6 +131,7 @@ impl World {
             Happening::Kill(worker) => self.kill_on_request(worker),
             Happening::Detach { owner, node, closed } => self.detach(owner, node, closed),
             Happening::StartNode(site) => self.start_node(site),
+            Happening::JoinAgain(node) => self.join_again(node),
             Happening::Strike => self.strike(),
             Happening::Inspect => self.inspect(),
         }
