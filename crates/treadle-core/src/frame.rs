@@ -17,12 +17,14 @@ pub enum Frame {
     /// From an owner to its node, once a beat while it depends on anyone: how are these?
     Pulse { watching: Vec<Party> },
     /// The answer to a pulse. Those not listed are fine.
-    Verdicts(Vec<(Party, Health)>),
+    Verdicts(Verdicts),
     /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
-    Alert(Vec<(Party, Health)>),
+    Alert(Verdicts),
     /// From a driver to its node: the job is over.
     Goodbye,
 }
+
+pub type Verdicts = Vec<(Party, Health)>;
 
 impl Frame {
     pub fn lane(&self) -> Lane {

@@ -23,6 +23,8 @@ struct Guest {
     moves: u32,
     attached: bool,
     closed_at: Option<Time>,
+    /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
+    worried: bool,
     /// Everyone it has exchanged packets with. They are told when it dies.
     contacts: Set<Party>,
 }
@@ -30,6 +32,14 @@ struct Guest {
 impl Links {
     pub fn is_attached(&self, owner: OwnerId) -> bool {
         self.guests.get(&owner).is_some_and(|guest| guest.attached)
+    }
+
+    pub fn set_worried(&mut self, owner: OwnerId, worried: bool) {
+        self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.worried = worried);
+    }
+
+    pub fn worried(&self) -> impl Iterator<Item = OwnerId> {
+        self.guests.iter().filter(|(_, guest)| guest.worried).map(|(id, _)| *id)
     }
 
     /// A driver has turned up at another node.

@@ -1,7 +1,8 @@
 //! What a node does about silence and death, and how its processes learn of them.
 
 use super::{Effect, Node};
-use crate::frame::Frame;
+use crate::Set;
+use crate::frame::{Frame, Verdicts};
 use crate::ids::{JobId, OwnerId, Party};
 use crate::member::{Health, Standing};
 
@@ -19,16 +20,17 @@ impl Node {
                 self.liveness.watch(self.now, party);
             }
         }
-        self.send_to_guest(owner, Frame::Verdicts(verdicts));
+        self.send_verdicts(owner, verdicts, Frame::Verdicts);
     }
 
-    fn verdicts(&self) -> Vec<(Party, Health)> {
+    fn verdicts(&self) -> Verdicts {
         self.liveness.unwell().collect()
     }
 
-    fn send_to_guest(&mut self, owner: OwnerId, frame: Frame) {
+    fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
+        self.links.set_worried(owner, !verdicts.is_empty());
         if self.links.is_attached(owner) {
-            self.send_towards(owner.into(), frame);
+            self.send_towards(owner.into(), frame(verdicts));
         }
     }
 
@@ -76,8 +78,8 @@ impl Node {
             }
         }
         self.route_around_the_unwell();
-        for follower in self.gossip.followers().collect::<Vec<_>>() {
-            self.send_to_guest(follower, Frame::Alert(self.verdicts()));
+        for owner in self.gossip.followers().chain(self.links.worried()).collect::<Set<_>>() {
+            self.send_verdicts(owner, self.verdicts(), Frame::Alert);
         }
     }
 
