@@ -133,7 +133,9 @@ impl Node {
 
     pub(super) fn on_attached(&mut self, owner: OwnerId, moves: u32) {
         if self.post.is_dead(owner.into()) {
-            return;
+            return self
+                .effects
+                .push(Effect::Send { link: owner.into(), frame: Frame::Gone { owner, to: owner.into() } });
         }
         let guest = self.links.guests.entry(owner).or_default();
         (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);

@@ -20,6 +20,7 @@ impl Owner {
                     self.on_message(from, message);
                 }
             }
+            Frame::Gone { owner, .. } if owner == self.id => self.on_taken_for_dead(),
             Frame::Gone { owner, .. } => self.on_death(owner.into()),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.on_verdicts(verdicts),
             Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),

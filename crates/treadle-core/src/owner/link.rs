@@ -25,6 +25,8 @@ pub(super) struct Link {
     node: Arc<Member>,
     pub health: Health,
     broken: bool,
+    /// The cluster has ended this driver's job, so no node will have it.
+    disowned: bool,
     unanswered_since: Option<Time>,
     heard_at: Time,
     pulsed_at: Option<Time>,
@@ -39,6 +41,7 @@ impl Link {
             node,
             health: Health::Fine,
             broken: false,
+            disowned: false,
             unanswered_since,
             heard_at,
             pulsed_at,
@@ -87,6 +90,15 @@ impl Owner {
         }
     }
 
+    pub(super) fn on_taken_for_dead(&mut self) {
+        if !mem::replace(&mut self.link.disowned, true) {
+            let warning = "This driver was out of touch for so long that the cluster ended its job. Call shutdown() and \
+                           init() to start another.";
+            self.effects.push(Effect::Warn(warning.to_owned()));
+            self.judge_link();
+        }
+    }
+
     /// `answer` if the frame shows that the node hears us too.
     pub(super) fn on_sign_of_life(&mut self, answer: bool) {
         if !self.link.broken && self.link.unanswered_since.is_some() {
@@ -106,7 +118,7 @@ impl Owner {
 
     fn judge_link(&mut self) {
         let health = match self.link.silence(self.now) {
-            silence if silence >= GIVE_UP_AFTER => Health::GivenUp,
+            silence if silence >= GIVE_UP_AFTER || self.link.disowned => Health::GivenUp,
             silence if silence >= SUSPECT_AFTER || self.link.broken => Health::Suspect,
             _ => Health::Fine,
         };
@@ -114,7 +126,7 @@ impl Owner {
             self.view.note_change_in_everyone();
         }
         let may_ask = self.link.asked_to_move_at.is_none_or(|at| self.now - at >= ASK_TO_MOVE_EVERY);
-        if health != Health::Fine && self.id.is_driver() && may_ask {
+        if health != Health::Fine && self.id.is_driver() && may_ask && !self.link.disowned {
             self.link.asked_to_move_at = Some(self.now);
             let candidates = self.nodes_to_move_to();
             self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
