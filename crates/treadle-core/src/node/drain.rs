@@ -28,7 +28,6 @@ impl Node {
             self.leaving = Leaving::DrainingSince(self.now);
             self.publish_own(Standing::Draining, self.roster.own().edition);
             self.hand_back_queued_tasks();
-            self.tend_drain();
         }
     }
 
