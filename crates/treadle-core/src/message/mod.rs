@@ -220,7 +220,7 @@ pub enum NodeToNode {
     },
     Pushed {
         id: RequestId,
-        kept: bool,
+        reception: Reception,
     },
     Fetch {
         id: RequestId,
@@ -237,6 +237,15 @@ pub enum NodeToNode {
         id: RequestId,
         to: NodeId,
     },
+}
+
+/// What became of a copy that was pushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reception {
+    Kept,
+    NoRoom,
+    /// The node is leaving, or the copy's owner is dead.
+    Declined,
 }
 
 /// How a fetch is to be served.

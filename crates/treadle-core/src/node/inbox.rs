@@ -56,7 +56,7 @@ impl Node {
             Rumours(rumours) => rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node))),
 
             Push { id, version, indices, segment } => self.on_push(node, id, version, indices, segment),
-            Pushed { id, kept } => self.on_pushed(id, kept),
+            Pushed { id, reception } => self.on_pushed(id, reception),
             Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
             Referral { id, to } => self.on_referral(id, to),

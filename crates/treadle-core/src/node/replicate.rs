@@ -8,7 +8,7 @@ use super::{Chore, Extent, Node};
 use crate::Map;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
-use crate::message::{NodeToNode, NodeToOwner, RequestId};
+use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
 use crate::seal::Holders;
 use crate::segment::Segment;
 use crate::time::{SUSPECT_AFTER, Time};
@@ -134,13 +134,13 @@ impl Node {
         }
     }
 
-    pub(super) fn on_pushed(&mut self, id: RequestId, kept: bool) {
+    pub(super) fn on_pushed(&mut self, id: RequestId, reception: Reception) {
         let Some((mut push, Some(node))) = self.pushes.open.remove(&id) else { return };
-        if kept {
+        if reception == Reception::Kept {
             return self.finish_push(push, Some(node));
         }
         push.except.push(node);
-        push.refusals += usize::from(self.roster.standing(node) == Standing::Alive);
+        push.refusals += usize::from(reception == Reception::NoRoom);
         self.redirect(push);
     }
 
@@ -167,7 +167,7 @@ impl Node {
 
     pub(super) fn on_push(&mut self, from: NodeId, id: RequestId, version: Version, indices: Range<u32>, cut: Segment) {
         if self.is_leaving() || self.post.is_dead(version.record.owner.into()) {
-            self.tell_node(from, NodeToNode::Pushed { id, kept: false });
+            self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
         } else {
             self.deposit(version, indices, cut, Depositor::Peer(from, id));
         }

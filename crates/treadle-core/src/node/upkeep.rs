@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::store::{Place, Stamp};
 use super::{Chore, ChoreFailed, ChoreId, Effect, FileId, Node};
 use crate::ids::{NodeId, OwnerId, Version};
-use crate::message::{LIST_LIMIT, NodeToNode, NodeToOwner, RequestId};
+use crate::message::{LIST_LIMIT, NodeToNode, NodeToOwner, Reception, RequestId};
 use crate::segment::{Contents, Segment};
 use crate::time::Time;
 use crate::{BUDGET, Map};
@@ -87,7 +87,10 @@ impl Node {
             let kept = self.store.part(version, stamp).is_some();
             match depositor {
                 Depositor::Ourselves => self.on_first_copy(version, kept),
-                Depositor::Peer(node, id) => self.tell_node(node, NodeToNode::Pushed { id, kept }),
+                Depositor::Peer(node, id) => {
+                    let reception = if kept { Reception::Kept } else { Reception::NoRoom };
+                    self.tell_node(node, NodeToNode::Pushed { id, reception });
+                }
             }
         }
         self.effects.extend(self.store.take_dead_files().into_iter().map(Effect::Delete));
