@@ -22,7 +22,7 @@ impl Ledger {
     pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
         let resumed = self.lives[&reader.into()].paused_until;
         let since = waiter.since.max(self.last_fault).max(resumed);
-        if self.now - since <= PATIENCE || self.is_orphan(reader) {
+        if self.now - since <= PATIENCE || self.is_orphan(reader) && !reader.is_driver() {
             return;
         }
         let lost = |object: &ObjectId| !self.is_ready(*object) && self.now - self.owner_lost_at(*object) > PATIENCE;

@@ -115,6 +115,15 @@ impl Ledger {
         assert!(!self.is_alive(party), "a living party was taken for dead: {party:?}");
     }
 
+    /// A driver that is alive has been told that its job was ended. That takes a reset link and a long silence together.
+    pub fn disowned(&mut self, driver: OwnerId) {
+        assert!(
+            self.was_silenced(driver, Time(0)) && self.tally.faults > 1,
+            "a living driver was taken for dead: {driver:?}"
+        );
+        self.ended(driver.into(), End::Fault);
+    }
+
     pub fn is_alive(&self, party: Party) -> bool {
         self.lives[&party].ended.is_none()
     }

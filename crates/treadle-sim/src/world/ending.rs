@@ -112,7 +112,7 @@ impl World {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
             let kept = owned_records + borrowed_records + tables + loans + tickets + backlog_bytes;
-            (kept > 0).then(|| format!("an owner leaked: {id:?} {census:?}"))
+            (kept > 0 && self.ledger.is_alive((*id).into())).then(|| format!("an owner leaked: {id:?} {census:?}"))
         });
         in_a_process.or_else(|| self.daemons.values().find_map(|daemon| self.find_leak_in(daemon, jobs_are_over)))
     }

@@ -118,7 +118,7 @@ impl World {
         }
         match (cargo, wire.to) {
             (Cargo::Frame(frame), Party::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
-            (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, frame),
+            (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, wire.from, frame),
             (Cargo::Hangup, _) => self.break_link(wire, true),
         }
     }

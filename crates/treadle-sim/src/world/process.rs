@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use treadle_core::frame::Frame;
-use treadle_core::ids::{JobId, NodeId, OwnerId};
+use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
 use treadle_core::member::Member;
 use treadle_core::node::Event;
 use treadle_core::owner::{Effect, Owner};
@@ -69,8 +69,11 @@ impl World {
         self.nudge_owner(id);
     }
 
-    pub(super) fn deliver(&mut self, owner: OwnerId, frame: Frame) {
-        if let Some(process) = self.processes.get_mut(&owner) {
+    pub(super) fn deliver(&mut self, owner: OwnerId, from: Party, frame: Frame) {
+        if let Some(process) = self.processes.get_mut(&owner).filter(|process| from == process.owner.node().id.into()) {
+            if matches!(frame, Frame::Gone { owner: gone, .. } if gone == owner) {
+                self.ledger.disowned(owner);
+            }
             process.inbox.push_back(frame);
             self.nudge_owner(owner);
         }
@@ -150,25 +153,15 @@ impl World {
         };
         let Some(member) = candidates.into_iter().find_map(answerer) else { return };
         let process = self.processes.get_mut(&id).expect("it is taking its turn");
-        let (old, new) = (process.owner.node().id, member.id);
+        let new = member.id;
         process.inbox.clear();
         process.moves += 1;
         process.owner.reattached(now + self.geography.uptime(site), member);
         let attached = Event::Attached { owner: id, moves: process.moves };
-        if self.links.disconnect(Wire::main(id, old)) && old != new {
-            let closed = self.geography.carries(now, site, self.site_of(old.into()));
-            let noticed = if closed { self.chance.micros(10..10_000) } else { Duration::from_secs(20) };
-            self.agenda.after(noticed, Happening::Detach { owner: id, node: old, closed });
-        }
+        // The link that it leaves stays open and unread, since a closed one would say that it had ended.
+        self.links.disconnect(Wire::main(id, new));
         self.links.connect(Wire::main(id, new));
         self.tell(new, attached);
-    }
-
-    /// A node notices that a driver which moved away has gone, unless it has come back since.
-    pub(super) fn detach(&mut self, owner: OwnerId, node: NodeId, closed: bool) {
-        if self.processes.get(&owner).is_none_or(|process| process.owner.node().id != node) {
-            self.tell(node, Event::Detached { owner, closed });
-        }
     }
 
     pub(super) fn driver_lost_link(&mut self, driver: OwnerId, node: NodeId) {
