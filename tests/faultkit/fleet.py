@@ -1,6 +1,7 @@
 """A cluster whose nodes can be killed, frozen, cut off and restarted."""
 
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -47,6 +48,11 @@ class Member(_daemon.Node):
             with contextlib.suppress(psutil.NoSuchProcess):
                 self._frozen.pop().resume()
 
+    def drain(self) -> None:
+        """Returns once it has left."""
+        _daemon.run("drain", self.address, f"--address={self.address}")
+        self._reap()
+
     def is_answering(self) -> bool:
         return self.is_running() and not self._frozen
 
@@ -58,11 +64,14 @@ class Member(_daemon.Node):
 
     def metrics(self) -> dict[str, float]:
         """By name, without the `treadle_` in front."""
-        with self.host.entered() if self.host else contextlib.nullcontext():
-            url = next(node["metrics_url"] for node in self.roster() if node["node_id"] == self.node_id)
-            with _DIRECT.open(url, timeout=10) as response:
-                samples = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#"]
+        on_its_host = self.host.entered() if self.host else contextlib.nullcontext()
+        with on_its_host, _DIRECT.open(self._metrics_url, timeout=10) as response:
+            samples = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#"]
         return {name.removeprefix("treadle_"): float(value) for name, value in samples}
+
+    @functools.cached_property
+    def _metrics_url(self) -> str:
+        return str(next(node["metrics_url"] for node in self.roster() if node["node_id"] == self.node_id))
 
     def roster(self) -> list[dict[str, Any]]:
         return list(json.loads(_daemon.run("status", "--json", "--brief", f"--address={self.address}"))["nodes"])

@@ -1,0 +1,77 @@
+"""Promises 1, 4 and 7 on real processes: every drill, small. `bench/faults.py` runs them large, and times the job."""
+
+import contextlib
+
+import pytest
+
+import treadle
+
+pytestmark = pytest.mark.treadle_only("the faults are those of Treadle's own nodes")
+if treadle.__name__ == "ray":
+    pytest.skip(pytestmark.args[0], allow_module_level=True)
+
+from drills import copies, losses  # noqa: E402
+from drills.faults import FAULTS  # noqa: E402
+from drills.main_job import drill  # noqa: E402
+from faultkit import Fleet, can_make_disks, can_make_networks  # noqa: E402
+
+
+def need(networked=False, disk=False):
+    if networked and not can_make_networks():
+        pytest.skip("network namespaces cannot be made here")
+    if disk and not can_make_disks():
+        pytest.skip("a disk cannot be mounted here")
+
+
+@contextlib.contextmanager
+def driving(nodes, networked=False):
+    need(networked)
+    with Fleet(networked=networked) as fleet:
+        treadle.init(address=fleet.start(nodes)[0].address)
+        try:
+            yield fleet
+        finally:
+            treadle.shutdown()
+
+
+@pytest.mark.parametrize("name", FAULTS)
+def test_the_main_job_is_right_after(name):
+    fault = FAULTS[name]
+    need(fault.networked, fault.spilling)
+    drill(fault, nodes=5, size=160)
+
+
+@pytest.mark.parametrize(
+    ("how", "whose"), [*((how, "any") for how in losses.STRIKES), ("killed", "driver's"), ("frozen", "driver's")]
+)
+def test_what_cannot_be_recomputed_survives_any_one_failure(how, whose):
+    with driving(4, networked="cut" in how) as fleet:
+        copies.survive(how, whose, fleet)
+
+
+def test_copies_are_repaired_between_ten_kills():
+    with driving(12) as fleet:
+        copies.attrition(10, 1.5, fleet)
+
+
+def test_a_drain_moves_every_copy_first():
+    with driving(6) as fleet:
+        copies.drain(fleet)
+
+
+# A cut both ways is in the test of healing.
+@pytest.mark.parametrize("how", ["process-killed", "killed", "process-frozen", "frozen", "cut-in", "cut-out"])
+def test_every_waiter_is_told_of_a_lost_owner_in_thirty_seconds(how):
+    with driving(3, networked="cut" in how) as fleet:
+        losses.lose_owner(how, fleet)
+
+
+@pytest.mark.parametrize("how", ["killed", "frozen"])
+def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
+    with driving(3) as fleet:
+        losses.lose_last_copy(how, fleet)
+
+
+def test_both_sides_of_a_cut_are_told_and_carry_on_when_it_heals():
+    with driving(4, networked=True) as fleet:
+        losses.heal(20, fleet)
