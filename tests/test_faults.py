@@ -14,6 +14,7 @@ from drills import copies, losses  # noqa: E402
 from drills.faults import FAULTS  # noqa: E402
 from drills.main_job import drill  # noqa: E402
 from faultkit import Fleet, can_make_disks, can_make_networks  # noqa: E402
+from support.processes import driver  # noqa: E402
 
 
 def need(networked=False, disk=False):
@@ -75,3 +76,35 @@ def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
 def test_both_sides_of_a_cut_are_told_and_carry_on_when_it_heals():
     with driving(4, networked=True) as fleet:
         losses.heal(20, fleet)
+
+
+SLOW_DRIVER = """
+    import os, time
+
+    @treadle.remote
+    def pass_back(refs):
+        return treadle.get(refs[0])
+
+    treadle.init(address={address!r})
+    node = treadle.get_runtime_context().get_node_id()
+    value = os.urandom(4 << 20)
+    later = treadle.remote(time.sleep).remote(1)
+    borrower = pass_back.remote([later])
+    time.sleep(0.5)
+    same = treadle.get(pass_back.remote([treadle.put(value)]), timeout=60) == value
+    treadle.get(borrower)
+    say(same, treadle.get_runtime_context().get_node_id() == node)
+    input()
+"""
+
+
+def test_a_driver_on_a_slow_link_is_not_taken_for_silent():
+    """The value takes four seconds each way, and everything else waits behind it."""
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, *_ = fleet.start(3)
+        laptop = fleet.network.add_host()
+        fleet.network.throttle(laptop, mbit_s=8)
+        with laptop.entered(), driver(SLOW_DRIVER.format(address=first.address), fleet.remote_environment()) as slow:
+            assert slow.hear() == "True True"
+            assert fleet.total("peers_suspected_total") == 0

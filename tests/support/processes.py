@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import sys
 import textwrap
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import psutil
 
@@ -22,9 +22,11 @@ class Driver:
     PREFIX = "said: "
     PRELUDE = f"import treadle\ndef say(*words): print({PREFIX!r} + ' '.join(map(str, words)), flush=True)\n"
 
-    def __init__(self, program: str) -> None:
+    def __init__(self, program: str, environment: Mapping[str, str] | None = None) -> None:
         command = [sys.executable, "-c", self.PRELUDE + textwrap.dedent(program)]
-        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment
+        )
 
     def hear(self) -> str:
         assert self.process.stdout
@@ -40,8 +42,8 @@ class Driver:
 
 
 @contextlib.contextmanager
-def driver(program: str) -> Iterator[Driver]:
-    started = Driver(program)
+def driver(program: str, environment: Mapping[str, str] | None = None) -> Iterator[Driver]:
+    started = Driver(program, environment)
     with started.process:
         try:
             yield started

@@ -20,6 +20,9 @@ pub enum Frame {
     Verdicts(Verdicts),
     /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
     Alert(Verdicts),
+    /// Either way between a driver and its node, once a beat: your bytes are arriving. On a slow link, answers can be
+    /// stuck behind a long frame for minutes, and this stands in for them.
+    Receiving,
     /// From a driver to its node: the job is over.
     Goodbye,
 }
@@ -54,6 +57,14 @@ pub struct Packet {
     pub signals: Signals,
     /// Shared with the sender, which keeps them until they are acknowledged.
     pub messages: Option<Arc<Vec<Message>>>,
+}
+
+impl Packet {
+    /// What the addressee's node says for it: it is there, and nothing more.
+    pub(crate) fn answer_by_proxy(&self) -> Packet {
+        let signals = Signals { answer: true, ..Signals::default() };
+        Packet { from: self.to, to: self.from, lane: self.lane, sequence: 0, acknowledged: 0, signals, messages: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

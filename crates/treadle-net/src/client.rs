@@ -152,10 +152,14 @@ impl Receiver {
         self.socket.clone()
     }
 
-    /// Reads once without blocking, appends the frames that this completes, and says whether more may be waiting.
+    /// Reads once without blocking, appends the frames that this completes, and says how much it took.
     /// The end of the link is [`Error::Closed`].
-    pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<bool> {
-        Ok(self.reader.receive_on(self.socket.as_fd(), frames)? == Received::Part)
+    pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
+        self.reader.receive_on(self.socket.as_fd(), frames)
+    }
+
+    pub fn is_mid_frame(&self) -> bool {
+        self.reader.is_mid_frame()
     }
 }
 

@@ -16,6 +16,7 @@ use treadle_core::member::Standing;
 use treadle_core::message::{Message, NodeToNode, RequestId};
 use treadle_core::wire::Blobs;
 use treadle_net::discovery::Home;
+use treadle_net::framing::Received;
 use treadle_net::memory::Buffer;
 use treadle_net::{ClusterKey, Connection, Hello, connect_tls, connect_unix};
 use treadle_node::daemon::admin::{Reply, Request};
@@ -91,7 +92,7 @@ fn exchange(driver: &mut Connection, other: Party, payloads: &[Bytes], count: u6
     let (mut next, mut frames) = ([0, 0], Vec::new());
     while next != [count, count] {
         assert!(Instant::now() < deadline, "only {next:?} came");
-        if !driver.receiver.receive(&mut frames).unwrap() {
+        if driver.receiver.receive(&mut frames).unwrap() != Received::Part {
             thread::sleep(Duration::from_millis(1));
         }
         for frame in frames.drain(..) {

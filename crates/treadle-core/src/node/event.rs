@@ -33,6 +33,8 @@ pub enum Event {
         owner: OwnerId,
         moves: u32,
     },
+    /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
+    MidFrame(OwnerId),
     /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
     Detached {
         owner: OwnerId,

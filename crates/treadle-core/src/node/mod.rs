@@ -129,6 +129,7 @@ impl Node {
             Event::ProvedDead(node) => self.publish_death(node),
             Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.beat(self.now, node)),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
+            Event::MidFrame(owner) => self.on_mid_frame(owner),
             Event::Detached { owner, closed } => self.on_detached(owner, closed),
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
             Event::ChoreDone { id, result } => self.on_chore_done(id, result),

@@ -6,7 +6,7 @@ use super::{Effect, Node};
 use crate::frame::{Frame, Packet};
 use crate::ids::{OwnerId, Party};
 use crate::message::Rumour;
-use crate::time::Time;
+use crate::time::{SUSPECT_AFTER, Time};
 use crate::{Map, Set};
 
 /// A driver that closed its link has ended, unless it turns up somewhere within this long.
@@ -25,6 +25,8 @@ struct Guest {
     closed_at: Option<Time>,
     /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
     worried: bool,
+    /// When bytes of a long frame last crossed its link, in either direction.
+    transferring_at: Option<Time>,
     /// Everyone it has exchanged packets with. They are told when it dies.
     contacts: Set<Party>,
 }
@@ -49,6 +51,17 @@ impl Links {
         }
     }
 
+    fn note_transfer(&mut self, now: Time, owner: OwnerId) {
+        if let Some(guest) = self.guests.get_mut(&owner) {
+            guest.transferring_at = Some(now);
+        }
+    }
+
+    fn is_transferring(&self, now: Time, party: Party) -> bool {
+        let Party::Owner(owner) = party else { return false };
+        self.guests.get(&owner).and_then(|guest| guest.transferring_at).is_some_and(|at| now - at < SUSPECT_AFTER)
+    }
+
     fn note_contact(&mut self, guest: Party, contact: Party) {
         if let Party::Owner(owner) = guest
             && let Some(guest) = self.guests.get_mut(&owner)
@@ -68,8 +81,16 @@ impl Node {
                 self.send_gone(owner, to);
             }
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
+            (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
             (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
             (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
+        }
+    }
+
+    pub(super) fn on_mid_frame(&mut self, owner: OwnerId) {
+        if self.links.is_attached(owner) {
+            self.links.note_transfer(self.now, owner);
+            self.send_towards(owner.into(), Frame::Receiving);
         }
     }
 
@@ -99,7 +120,19 @@ impl Node {
         }
         self.links.note_contact(packet.from, packet.to);
         self.links.note_contact(packet.to, packet.from);
+        if packet.signals.probe && self.links.is_transferring(self.now, packet.to) {
+            self.answer_for_guest(&packet);
+        }
         self.send_towards(packet.to, Frame::Packet(packet));
+    }
+
+    /// The guest's own answer may be long in coming, but we can see that it is alive.
+    fn answer_for_guest(&mut self, probe: &Packet) {
+        if probe.from == self.me.id.into() {
+            self.liveness.answered(self.now, probe.to);
+        } else {
+            self.send_towards(probe.from, Frame::Packet(probe.answer_by_proxy()));
+        }
     }
 
     fn is_gone(&self, owner: OwnerId) -> bool {

@@ -10,7 +10,7 @@ impl Owner {
     /// Takes a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
         self.now = self.clock.advance(now);
-        let mut answer = matches!(frame, Frame::Verdicts(_));
+        let mut answer = matches!(frame, Frame::Verdicts(_) | Frame::Receiving);
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
@@ -23,6 +23,7 @@ impl Owner {
             Frame::Gone { owner, .. } if owner == self.id => self.on_taken_for_dead(),
             Frame::Gone { owner, .. } => self.on_death(owner.into()),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.on_verdicts(verdicts),
+            Frame::Receiving => {}
             Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.on_sign_of_life(answer);

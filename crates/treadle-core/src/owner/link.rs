@@ -29,6 +29,8 @@ pub(super) struct Link {
     disowned: bool,
     unanswered_since: Option<Time>,
     heard_at: Time,
+    /// When we last told the node that we are in the middle of a frame.
+    receiving_at: Time,
     pulsed_at: Option<Time>,
     pulses: u64,
     asked_to_move_at: Option<Time>,
@@ -36,7 +38,7 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(node: Arc<Member>) -> Self {
-        let (unanswered_since, heard_at, pulsed_at, asked_to_move_at) = Default::default();
+        let (unanswered_since, heard_at, receiving_at, pulsed_at, asked_to_move_at) = Default::default();
         Self {
             node,
             health: Health::Fine,
@@ -44,6 +46,7 @@ impl Link {
             disowned: false,
             unanswered_since,
             heard_at,
+            receiving_at,
             pulsed_at,
             pulses: 0,
             asked_to_move_at,
@@ -66,6 +69,16 @@ impl Owner {
         self.link.broken = true;
         self.link.unanswered_since.get_or_insert(self.now);
         self.judge_link();
+    }
+
+    /// Bytes have come from the node that do not yet make a frame. A stream moves only while both ends hear each other.
+    pub fn mid_frame(&mut self, now: Time) {
+        self.now = self.clock.advance(now);
+        self.on_sign_of_life(true);
+        if self.id.is_driver() && self.now - self.link.receiving_at >= BEAT {
+            self.link.receiving_at = self.now;
+            self.effects.push(Effect::Send(Frame::Receiving));
+        }
     }
 
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {

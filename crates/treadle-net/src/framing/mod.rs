@@ -27,7 +27,7 @@ const SCRATCH_BYTES: usize = 256 << 10;
 
 /// How much of what a socket held one read took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Received {
+pub enum Received {
     Nothing,
     Part,
     Everything,

@@ -46,6 +46,10 @@ impl FrameReader {
         Self { keeps_descriptors: true, ..Self::default() }
     }
 
+    pub fn is_mid_frame(&self) -> bool {
+        !self.partial.is_empty() || !matches!(self.expecting, Expecting::Prefix)
+    }
+
     /// Where the next bytes belong, if they are an attachment's. Read straight into it, and call [`Self::filled`].
     pub fn destination(&mut self) -> &mut [u8] {
         let Expecting::Body { buffer, filled, prepared } = &mut self.expecting else { return &mut [] };

@@ -90,6 +90,10 @@ impl Link {
             }
         }
     }
+
+    pub fn is_mid_frame(&self) -> bool {
+        self.reader.is_mid_frame()
+    }
 }
 
 impl AsFd for Link {

@@ -3,11 +3,14 @@
 use std::future::poll_fn;
 use std::mem;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use rustix::net::{Shutdown, shutdown};
 use tokio::sync::mpsc;
 use treadle_core::frame::Frame;
-use treadle_core::ids::Party;
+use treadle_core::ids::{OwnerId, Party};
+use treadle_core::node::Event;
+use treadle_core::time::BEAT;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
@@ -42,6 +45,9 @@ pub struct Pump {
     party: Party,
     inbox: Inbox,
     received: Vec<Frame>,
+    /// A driver that is in the middle of a frame, which the core has yet to hear; and when it last heard that.
+    mid_frame: Option<OwnerId>,
+    mid_frame_at: Instant,
     /// Why sending stopped. What the other side had already sent is still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
@@ -50,7 +56,8 @@ pub struct Pump {
 
 impl Pump {
     pub fn new(link: Link, party: Party, inbox: Inbox) -> Self {
-        Self { link, party, inbox, received: Vec::new(), send_failure: None, ending: None, rounds: 0 }
+        let (received, mid_frame, send_failure, ending) = Default::default();
+        Self { link, party, inbox, received, mid_frame, mid_frame_at: Instant::now(), send_failure, ending, rounds: 0 }
     }
 
     pub fn queue(&mut self, frame: &Frame) {
@@ -69,6 +76,9 @@ impl Pump {
             if !self.received.is_empty() {
                 self.inbox.send_with(|| Input::Frames(self.party, mem::take(&mut self.received))).await;
             }
+            if let Some(driver) = self.mid_frame.take() {
+                self.inbox.send(Event::MidFrame(driver)).await;
+            }
             if let Some(ending) = self.ending.take() {
                 return ending;
             }
@@ -76,13 +86,13 @@ impl Pump {
         }
     }
 
-    /// Ready when there are frames to hand over, or the link has ended.
+    /// Ready when there is something to hand over, or the link has ended.
     fn poll_news(&mut self, cx: &mut Context<'_>, mut outgoing: Option<&mut Outgoing>) -> Poll<()> {
         while self.rounds < ROUNDS_A_TURN {
             self.rounds += 1;
             let more_to_send = outgoing.as_deref_mut().is_some_and(|outgoing| self.send(cx, outgoing));
             let more_to_receive = self.receive(cx);
-            if self.ending.is_some() || !self.received.is_empty() {
+            if self.ending.is_some() || !self.received.is_empty() || self.mid_frame.is_some() {
                 return Poll::Ready(());
             }
             if !more_to_send && !more_to_receive {
@@ -134,6 +144,12 @@ impl Pump {
                 tracing::warn!(party = ?self.party, %error, "closing a link");
             }
             self.ending = Some(Err(self.send_failure.take().unwrap_or(error)));
+        } else if let Party::Owner(owner) = self.party
+            && owner.is_driver()
+            && self.link.is_mid_frame()
+            && self.mid_frame_at.elapsed() >= BEAT
+        {
+            (self.mid_frame, self.mid_frame_at) = (Some(owner), Instant::now());
         }
         true
     }

@@ -21,6 +21,7 @@ use treadle_core::Map;
 use treadle_core::ids::RecordId;
 use treadle_core::owner::{Effect, Owner};
 use treadle_core::time::Time;
+use treadle_net::framing::Received;
 
 use self::link::Link;
 use self::reattach::Reattachment;
@@ -162,14 +163,17 @@ impl Session {
         let mut inbound = self.link.inbound();
         for _ in 0..TURNS {
             let mut frames = Vec::new();
-            let more = inbound.receive(&mut frames);
+            let received = inbound.receive(&mut frames);
             if !frames.is_empty() {
                 let (mut state, now) = (lock(&self.state), clock::now());
                 frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
             }
-            match more {
-                Ok(true) => {}
-                Ok(false) => return,
+            if matches!(received, Ok(Received::Part | Received::Everything)) && inbound.is_mid_frame() {
+                lock(&self.state).owner.mid_frame(clock::now());
+            }
+            match received {
+                Ok(Received::Part) => {}
+                Ok(Received::Everything | Received::Nothing) => return,
                 Err(error) => return self.lose_link(&error),
             }
         }
