@@ -28,6 +28,7 @@ def stubborn(gate):
             gate.hold()
 
 
+@pytest.mark.differs_from_ray("on Ray 2.61 the driver's process sometimes dies here")
 def test_a_task_cancelled_while_it_waits_for_an_input_never_runs(gate, log):
     source = after.remote(gate)
     ref = treadle.remote(lambda _: log.add()).remote(source)

@@ -1,0 +1,53 @@
+# Footprint: memory, disk and processes
+
+`python bench/footprint.py` measures all of this, and checks every answer. The figures are single runs of a release
+build at 314c2f3, on 32 cores that other work kept at a load of 50 to 90. Trust the bytes; the seconds are upper bounds.
+
+| Case | Limit | Measured |
+|---|---|---|
+| An idle node of 32, with no worker | 15 MiB of its own | 1.1 MiB; 9.9 with the program's code, which nodes share |
+| A million pending tasks | 400 bytes each, beyond their arguments | 371 bytes, with the ref and its place in a list |
+| 2,000 actors on 4 nodes | all alive at once | all answering after 2.9 s; 4.4 GiB for everything |
+| 50 shuffles of 1,000 x 1,000 on 8 nodes, each keeping a random 1% | idle + 1.5 x the live bytes | 1.11 x: 2,173 MiB for 1,948 live in two copies. The driver has 173 MiB more |
+| A 6 GiB shuffle through 2 GiB of stores | the right answer | right in 9.6 s, with 10.4 GiB on disk at the peak |
+| One object of 5 GiB, 3 nodes | works | put 6.6 s, get 0.7 s, summed on every node in 7.4 s |
+| `fib(22)` on one slot: 57,313 tasks | 4 GiB | 124 MiB and 28 processes at the peak; 10.6 s |
+| `as_completed`, the caller's CPU for each result | the same at any size | 1.45 us at a thousand refs, 1.26 at a million |
+
+On 32 nodes, `shuffle.py --form puts` was right in 7.6 s and `--barrier` in 3.7 s, with the floor at about 1 s.
+
+## A pending task was too large
+
+The first run gave 627 bytes for `add.remote(gate, number)`. Taking the arguments away one by one showed where they went.
+Bytes of the driver's anonymous memory for each of a million tasks:
+
+| | `f()` | `f(number)` | `f(gate, number)` | `f(gate)` |
+|---|---|---|---|---|
+| At first | 387 | 499 | 627 | |
+| Small arguments in one allocation | 387 | 435 | 547 | |
+| The three changes below | 371 | 419 | 451 | 371 |
+
+With no arguments the limit was met from the start, but a task that is pending is usually waiting for an input, and an
+integer should not cost 112 bytes. Of those, 64 were a second allocation that let a buffer of any kind pose as `Bytes`.
+Then:
+
+- Neighbouring tasks with the same inputs share one description of them, copied only if one of them misses an input.
+- Refs at the end of a call leave no gap in its encoded arguments: whatever inputs are left over go last.
+- A task keeps its arguments as a boxed slice, 16 bytes less than `Bytes`. The price is a copy, of small values only.
+
+What is left above 371 is the arguments themselves: a piece is at least 32 bytes, and the allocator adds 16 to the row.
+Tasks that each wait for a different input share nothing, and each pays for a table too; that was not measured.
+
+## Still open: a busy node holds more than its store
+
+The store's size bounds the copies that a node keeps, not all of its memory. In the 6 GiB shuffle with a barrier, on 8
+nodes of 4 CPUs, the largest node peaked at:
+
+| Store | Counted as store and cache | The whole process |
+|---|---|---|
+| 64 MiB | 170 MiB | 630 MiB |
+| 256 MiB | 363 MiB | 884 MiB |
+
+So the excess, 570 to 630 MiB here, hardly depends on the store. Copies that wait for room explain about 105 MiB of it.
+The rest has not been attributed. The suspects are the inputs of running tasks (a hot reducer's are over 100 MiB), frames
+not yet acknowledged, and freed pages that the pool keeps for two seconds. Until it has a bound, leave a node that much room.
