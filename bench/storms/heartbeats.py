@@ -1,0 +1,97 @@
+"""Reading the nodes' metrics, and judging their heartbeats in every ten-second window, node by node."""
+
+import math
+import multiprocessing
+import re
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+
+from harness import WINDOW_S, Report
+
+LIMIT_MS = 100
+SCRAPE_EVERY_S = 1
+MISSED = "treadle_heartbeats_missed_total"
+GIVEN_UP = "treadle_peers_given_up_total"
+BUCKET = re.compile(r'treadle_heartbeat_rtt_seconds_bucket\{le="(.*)"\}')
+
+Sample = dict[str, float]
+
+_direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def scrape(url: str, timeout: float = WINDOW_S) -> Sample:
+    """Empty if the node does not answer."""
+    try:
+        with _direct.open(url, timeout=timeout) as response:
+            lines = response.read().decode().splitlines()
+    except OSError:
+        return {}
+    return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if line[0] != "#")}
+
+
+def scrape_all(nodes: list[dict]) -> list[Sample]:
+    with ThreadPoolExecutor(8) as pool:
+        return list(pool.map(scrape, (node["MetricsUrl"] for node in nodes)))
+
+
+def total(nodes: list[dict], name: str) -> float:
+    return sum(sample[name] for sample in scrape_all(nodes))
+
+
+def p99_ms(before: Sample, after: Sample, count_missed: bool) -> float:
+    """The upper edge of the bucket that holds it. An unanswered heartbeat is beyond them all, as is a silent node."""
+    if not before or not after:
+        return math.inf
+    buckets = sorted((float(edge[1]), after[name] - before[name]) for name in after if (edge := BUCKET.match(name)))
+    sent = buckets[-1][1] + (after[MISSED] - before[MISSED] if count_missed else 0)
+    return next((edge * 1000 for edge, count in buckets if count >= 0.99 * sent), math.inf)
+
+
+def _record(nodes: list[dict], pipe: Connection) -> None:
+    rounds = [(time.monotonic(), scrape_all(nodes))]
+    pipe.send("started")
+    stopping = False
+    while not stopping:
+        stopping = pipe.poll(max(0, rounds[-1][0] + SCRAPE_EVERY_S - time.monotonic()))
+        rounds.append((time.monotonic(), scrape_all(nodes)))
+    pipe.send(rounds)
+
+
+class Heartbeats:
+    """Scrapes from a process of its own, which a busy driver cannot hold up."""
+
+    def __init__(self, nodes: list[dict]) -> None:
+        self._nodes = nodes
+        self._pipe, far_end = multiprocessing.Pipe()
+        self._process = multiprocessing.get_context("spawn").Process(target=_record, args=(nodes, far_end), daemon=True)
+        self._process.start()
+        self._pipe.recv()
+
+    def stop(self, report: Report, prefix: str = "", node_is_down: bool = False, may_give_up: bool = False) -> None:
+        """If a `node_is_down`, the others rightly miss its heartbeats, so only those that were answered are judged."""
+        self._pipe.send("stop")
+        rounds = self._pipe.recv()
+        self._process.join()
+        windows = []
+        for started, before in rounds[:-1]:
+            ended, after = next((later for later in rounds if later[0] >= started + WINDOW_S), rounds[-1])
+            if ended >= started + WINDOW_S or not windows:
+                windows.append([p99_ms(*pair, not node_is_down) for pair in zip(before, after, strict=True)])
+        worst = [max(of_node) for of_node in zip(*windows, strict=True)]
+        report.figure(f"{prefix}heartbeat_windows", len(windows))
+        report.figure(f"{prefix}heartbeat_worst_p99_ms", max(worst), LIMIT_MS)
+        report[f"{prefix}heartbeat_nodes_over"] = [
+            node["Address"] for node, p99 in zip(self._nodes, worst, strict=True) if p99 > LIMIT_MS
+        ]
+
+        def growth(name: str) -> float:
+            pairs = zip(rounds[0][1], rounds[-1][1], strict=True)
+            return sum(after[name] - before[name] for before, after in pairs if before and after)
+
+        report.figure(f"{prefix}heartbeats_answered", growth("treadle_heartbeat_rtt_seconds_count"))
+        report.figure(f"{prefix}heartbeats_missed", growth(MISSED))
+        report.figure(f"{prefix}peers_suspected", growth("treadle_peers_suspected_total"))
+        report.figure(f"{prefix}peers_given_up", growth(GIVEN_UP))
+        report.check(f"{prefix}nobody is given up on", may_give_up or growth(GIVEN_UP) == 0)
