@@ -15,6 +15,7 @@ use treadle_net::{ClusterKey, Connection, Error, Hello};
 
 use super::link::Link;
 use super::reattach::Reattachment;
+use super::turnstile::Turnstile;
 use super::{Session, State, background};
 use crate::calls::cluster::parse_node_id;
 use crate::hooks::{self, Problem};
@@ -94,7 +95,7 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
         ledger,
         cluster: key.fingerprint(),
         is_worker,
-        state: Mutex::new(State::new(owner)),
+        state: Turnstile::new(State::new(owner)),
         last_sent: AtomicU64::new(0),
         reattachment: (!is_worker).then(|| Reattachment::new(key)),
     });
@@ -125,7 +126,7 @@ pub fn disconnect(py: Python<'_>) -> PyResult<()> {
         while session.turn().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
         session.link.close(deadline);
         session.ledger.alarm.ring_by(clock::now());
-        let sleepers = lock(&session.state).sleepers.take_all();
+        let sleepers = session.state.lock().sleepers.take_all();
         sleepers.iter().for_each(|sleeper| sleeper.wake(&session.link));
     });
     Ok(())

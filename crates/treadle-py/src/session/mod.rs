@@ -9,11 +9,12 @@ pub mod connect;
 mod link;
 mod reattach;
 mod sleepers;
+mod turnstile;
 pub mod waiting;
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -26,11 +27,12 @@ use treadle_net::framing::Received;
 use self::link::Link;
 use self::reattach::Reattachment;
 use self::sleepers::Sleepers;
+use self::turnstile::Turnstile;
 use self::waiting::Bell;
+use crate::clock;
 use crate::hooks::Problem;
 use crate::refs::ledger::Ledger;
 use crate::worker::running::Cancellation;
-use crate::{clock, lock};
 
 /// Calls this close to the last packet are part of a burst, and share the next one.
 const BURST: Duration = Duration::from_micros(200);
@@ -47,7 +49,7 @@ pub struct Session {
     pub ledger: Arc<Ledger>,
     pub cluster: ClusterId,
     pub is_worker: bool,
-    state: Mutex<State>,
+    state: Turnstile<State>,
     link: Link,
     last_sent: AtomicU64,
     /// `None` for a worker, which never outlives its node.
@@ -72,7 +74,7 @@ impl Session {
     /// The caller must run no Python until it lets go.
     pub fn state(&self) -> PyResult<MutexGuard<'_, State>> {
         self.check_open()?;
-        Ok(lock(&self.state))
+        Ok(self.state.lock())
     }
 
     /// `call` must run no Python. Nothing is sent until a flush.
@@ -95,7 +97,7 @@ impl Session {
 
     /// Wakes the threads that wait for this bell.
     pub fn ring(&self, bell: Bell) {
-        let woken = lock(&self.state).sleepers.take(bell);
+        let woken = self.state.lock().sleepers.take(bell);
         woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
     }
 
@@ -133,7 +135,7 @@ impl Session {
         // Holding this from the poll to the write keeps frames in order, and leaves the owner free during the write.
         let mut outbound = self.link.outbound();
         let mut effects = Vec::new();
-        let mut state = lock(&self.state);
+        let mut state = self.state.lock();
         let now = clock::now();
         let more_drops = self.ledger.settle(&mut state.owner);
         let due = state.owner.poll(now, &mut effects);
@@ -165,7 +167,7 @@ impl Session {
             let mut frames = Vec::new();
             let received = inbound.receive(&mut frames);
             if !frames.is_empty() {
-                let (mut state, now) = (lock(&self.state), clock::now());
+                let (mut state, now) = (self.state.lock(), clock::now());
                 frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
             }
             if matches!(received, Ok(Received::Part | Received::Everything)) && inbound.is_mid_frame() {
@@ -188,7 +190,7 @@ impl Session {
             unsafe { libc::_exit(1) }
         }
         if self.link.mark_broken() {
-            lock(&self.state).owner.link_broke();
+            self.state.lock().owner.link_broke();
         }
     }
 }

@@ -52,7 +52,7 @@ impl Reattachment {
             moves.count += 1;
             moves.count
         };
-        let hello = Hello::Driver { returning: Some((lock(&session.state).owner.id(), count)) };
+        let hello = Hello::Driver { returning: Some((session.state.lock().owner.id(), count)) };
         match Home::open()?.find(&node.address())? {
             Some(local) => treadle_net::connect_unix(&local.socket, &self.key, hello, DIAL_TIMEOUT),
             None => treadle_net::connect_tls(&node.address(), &self.key, hello, DIAL_TIMEOUT),
@@ -65,7 +65,7 @@ impl Reattachment {
         let Some(Connection { welcome, sender, receiver }) = connection.filter(|_| session.ledger.is_open()) else {
             return;
         };
-        let tell_owner = || lock(&session.state).owner.reattached(clock::now(), Arc::new(welcome.member));
+        let tell_owner = || session.state.lock().owner.reattached(clock::now(), Arc::new(welcome.member));
         let old = session.link.replace(sender, receiver, tell_owner);
         session.flush();
         let mut moves = lock(&self.moves);

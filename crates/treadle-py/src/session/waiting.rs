@@ -13,7 +13,6 @@ use treadle_core::time::Time;
 use super::sleepers::Sleeper;
 use super::{Session, State};
 use crate::clock::{self, NEVER};
-use crate::lock;
 use crate::worker::running;
 
 /// How long the main thread can miss a signal that the kernel gave to another thread.
@@ -74,7 +73,7 @@ impl Drop for Visit<'_> {
         if (self.ticket.is_none() && !self.gave_up_slot) || !self.session.ledger.is_open() {
             return;
         }
-        let mut state = lock(&self.session.state);
+        let mut state = self.session.state.lock();
         if let Some(ticket) = self.ticket {
             state.owner.forget(ticket);
         }
