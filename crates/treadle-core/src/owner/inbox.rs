@@ -1,6 +1,7 @@
 //! Which part of the owner each frame and message is for.
 
 use super::Owner;
+use super::tray::Mail;
 use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToOwner, OwnerToOwner};
@@ -17,16 +18,39 @@ impl Owner {
                 let delivery = self.post.receive(self.now, packet);
                 answer = delivery.round_trip;
                 for message in delivery.messages {
-                    self.on_message(from, message);
+                    self.accept(Mail::Message(from, message));
                 }
             }
             Frame::Gone { owner, .. } if owner == self.id => self.on_taken_for_dead(),
-            Frame::Gone { owner, .. } => self.on_death(owner.into()),
-            Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.on_verdicts(verdicts),
             Frame::Receiving => {}
+            Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
+            Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
             Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.on_sign_of_life(answer);
+    }
+
+    fn accept(&mut self, mail: Mail) {
+        if mail.is_question() {
+            return self.open_mail(mail);
+        }
+        self.tray.put(mail);
+        self.work_off_tray();
+    }
+
+    pub(super) fn work_off_tray(&mut self) {
+        while let Some(mail) = self.tray.take() {
+            self.open_mail(mail);
+        }
+    }
+
+    fn open_mail(&mut self, mail: Mail) {
+        match mail {
+            Mail::Message(from, _) if self.post.is_dead(from) => {}
+            Mail::Message(from, message) => self.on_message(from, message),
+            Mail::Gone(owner) => self.on_death(owner.into()),
+            Mail::Verdicts(verdicts) => self.on_verdicts(verdicts),
+        }
     }
 
     fn on_message(&mut self, from: Party, message: Message) {

@@ -28,6 +28,7 @@ mod streams;
 mod submit;
 mod tables;
 mod tickets;
+mod tray;
 mod view;
 mod wait;
 mod work;
@@ -59,6 +60,7 @@ pub struct Owner {
     effects: Vec<Effect>,
 
     post: Post,
+    tray: tray::Tray,
     /// What this owner has said to itself: its own actors and names work like anyone else's.
     to_self: VecDeque<OwnerToOwner>,
     link: link::Link,
@@ -105,6 +107,7 @@ impl Owner {
             last_request: 0,
             effects: Vec::new(),
             post: Post::new(id.into()),
+            tray: Default::default(),
             to_self: VecDeque::new(),
             view: view::View::new(node.clone()),
             link: link::Link::new(node),
@@ -143,6 +146,8 @@ impl Owner {
     /// nobody is woken until `poll` is called.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> {
         self.now = self.clock.advance(now);
+        self.work_off_tray();
+        self.tray.renew_allowance();
         if self.now >= self.next_tick {
             self.next_tick = self.now + TICK;
             self.tick();
@@ -183,6 +188,7 @@ impl Owner {
     /// Whether what came after the worklists in this poll has refilled them, or has not finished.
     fn has_more_to_do(&self) -> bool {
         !self.to_self.is_empty()
+            || self.tray.has_work()
             || self.readiness.has_work(&self.post)
             || self.tables.has_work()
             || self.tasks.has_work()

@@ -156,7 +156,8 @@ impl Owner {
             if self.records.get(&id).is_some_and(Record::is_pending) {
                 self.watch(id, Watcher::Subscriber(node));
             } else {
-                self.readiness.owed.entry(node).or_default().push_back(id);
+                // What is ready does not wait behind what has only just become so.
+                self.readiness.owed.entry(node).or_default().push_front(id);
             }
         }
     }
