@@ -4,11 +4,13 @@
 //! hundreds of brief ones. The rest stay here, where any node can still have them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use crate::failure::Failure;
 use crate::ids::NodeId;
 use crate::resources::Resources;
 use crate::task::{Kind, Strategy, Template};
@@ -24,6 +26,8 @@ pub(super) struct Shapes {
     pub all: IndexMap<Key, Shape, FxBuildHasher>,
     /// Whether any shape is stirred.
     pub stirred: bool,
+    /// Queued tasks that no node will ever take, and why. They are failed under the budget.
+    pub doomed: Vec<(VecDeque<u64>, Arc<Failure>)>,
 }
 
 /// Tasks that are placed alike.
@@ -109,7 +113,7 @@ impl Shape {
         self.seats.values().any(|seat| seat.feasible)
     }
 
-    pub fn take_all(&mut self) -> Vec<u64> {
+    pub fn take_all(&mut self) -> VecDeque<u64> {
         self.nearby = 0;
         self.anywhere.drain(..).chain(self.seats.values_mut().flat_map(|seat| seat.nearby.drain(..))).collect()
     }

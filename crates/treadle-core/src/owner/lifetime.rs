@@ -1,6 +1,6 @@
 //! Counting refs, ours and our holders', and freeing what has none.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, hash_map};
 use std::mem;
 use std::sync::Arc;
 
@@ -22,6 +22,8 @@ const HINT_VALUE_BYTES: usize = 256;
 #[derive(Debug, Default)]
 pub(super) struct Lifetimes {
     holders: Map<OwnerId, Holder>,
+    /// What holders had when they died, now that their grace is over.
+    dead_holds: Vec<hash_map::IntoIter<RecordId, Tally>>,
     /// Records that may have nothing left to live for.
     unsettled: VecDeque<RecordId>,
     /// Records that have lost some refs, but not all.
@@ -155,12 +157,17 @@ impl Owner {
         let expired = |id: &OwnerId, holder: &mut Holder| {
             self.post.is_dead((*id).into()) && self.now - *holder.died_at.get_or_insert(self.now) >= HOLD_GRACE
         };
-        let expired: Vec<_> = self.lifetimes.holders.extract_if(expired).collect();
-        for (record, held) in expired.into_iter().flat_map(|(_, holder)| holder.holds) {
-            for (indices, count) in held.runs() {
-                (0..count).for_each(|_| self.release(record.span(indices.clone())));
-            }
+        let Lifetimes { holders, dead_holds, .. } = &mut self.lifetimes;
+        dead_holds.extend(holders.extract_if(expired).map(|(_, holder)| holder.holds.into_iter()));
+    }
+
+    pub(super) fn release_one_dead_hold(&mut self) -> bool {
+        let Some(holds) = self.lifetimes.dead_holds.last_mut() else { return false };
+        let Some((record, held)) = holds.next() else { return self.lifetimes.dead_holds.pop().is_some() };
+        for (indices, count) in held.runs() {
+            (0..count).for_each(|_| self.release(record.span(indices.clone())));
         }
+        true
     }
 
     pub(super) fn unpin(&mut self, id: RecordId) {

@@ -181,6 +181,8 @@ impl Owner {
         self.fire_one()
             || self.examine_one_table()
             || self.review_one_task()
+            || self.fail_one_doomed_task()
+            || self.release_one_dead_hold()
             || self.settle_one()
             || self.examine_one_record()
     }

@@ -280,12 +280,17 @@ impl Owner {
                 return self.effects.push(Effect::Warn(warning));
             }
         };
-        let failure = Arc::new(failure);
-        for serial in self.shapes.all[index].take_all() {
-            let id = self.own_record(serial);
-            if self.task(id).is_some_and(|task| task.stage == Stage::Queued) {
-                self.fail(id, failure.clone());
-            }
+        let queued = self.shapes.all[index].take_all();
+        self.shapes.doomed.push((queued, Arc::new(failure)));
+    }
+
+    pub(super) fn fail_one_doomed_task(&mut self) -> bool {
+        let Some((serials, failure)) = self.shapes.doomed.last_mut() else { return false };
+        let Some(serial) = serials.pop_front() else { return self.shapes.doomed.pop().is_some() };
+        let (failure, id) = (failure.clone(), self.own_record(serial));
+        if self.task(id).is_some_and(|task| task.stage == Stage::Queued) {
+            self.fail(id, failure);
         }
+        true
     }
 }
