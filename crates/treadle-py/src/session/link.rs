@@ -14,6 +14,7 @@ use rustix::event::{self, EventfdFlags, PollFd, PollFlags};
 use treadle_core::frame::Frame;
 use treadle_net::{Receiver, Sender};
 
+use super::turnstile::Turnstile;
 use crate::clock::{self, Alarm};
 use crate::lock;
 
@@ -25,7 +26,7 @@ static DESCRIPTOR: AtomicI32 = AtomicI32::new(-1);
 
 #[derive(Debug)]
 pub struct Link {
-    outbound: Mutex<Outbound>,
+    outbound: Turnstile<Outbound>,
     inbound: Mutex<Receiver>,
     watch: Mutex<Watch>,
     /// What the background thread sleeps on.
@@ -68,7 +69,7 @@ impl Link {
         let doorbell = event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         DESCRIPTOR.store(socket.as_raw_fd(), Ordering::SeqCst);
         Ok(Self {
-            outbound: Mutex::new(Outbound { sender, failed: false }),
+            outbound: Turnstile::new(Outbound { sender, failed: false }),
             inbound: Mutex::new(receiver),
             watch: Mutex::new(Watch { socket: Some(socket), led: false, stalled: false }),
             epoll,
@@ -77,7 +78,7 @@ impl Link {
     }
 
     pub fn outbound(&self) -> MutexGuard<'_, Outbound> {
-        lock(&self.outbound)
+        self.outbound.lock()
     }
 
     pub fn inbound(&self) -> MutexGuard<'_, Receiver> {

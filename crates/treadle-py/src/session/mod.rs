@@ -38,8 +38,10 @@ use crate::worker::running::Cancellation;
 const BURST: Duration = Duration::from_micros(200);
 /// The longest that the end of a burst waits to be sent.
 const LINGER: Duration = Duration::from_millis(1);
-/// How many polls or reads a thread does in a row, before it leaves the rest to the background thread.
-const TURNS: usize = 4;
+/// How long a thread goes on polling, before it leaves the rest to the background thread, which reads in between.
+const POLL_FOR: Duration = Duration::from_micros(500);
+/// How many reads come between polls.
+const READS: usize = 4;
 
 /// The fingerprint of a cluster's key.
 pub type ClusterId = [u8; 8];
@@ -118,12 +120,9 @@ impl Session {
 
     /// Polls the owner and carries out what it asks. Never blocks on the link.
     pub fn flush(&self) {
-        let mut due = None;
-        for _ in 0..TURNS {
+        let (started, mut due) = (clock::now(), self.turn());
+        while due.is_some_and(|due| due <= clock::now()) && clock::now() - started < POLL_FOR {
             due = self.turn();
-            if due.is_none_or(|due| due > clock::now()) {
-                break;
-            }
         }
         if let Some(due) = due {
             self.ledger.alarm.ring_by(due);
@@ -163,7 +162,7 @@ impl Session {
     /// Hands the owner what has arrived. Flush afterwards.
     fn receive(&self) {
         let mut inbound = self.link.inbound();
-        for _ in 0..TURNS {
+        for _ in 0..READS {
             let mut frames = Vec::new();
             let received = inbound.receive(&mut frames);
             if !frames.is_empty() {
