@@ -1,5 +1,6 @@
 //! What goes into an owner, and what comes out.
 
+use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -66,6 +67,19 @@ pub struct CannotForce;
 /// Refs on their way to another process, with what is known of those that are ready, so that it need not ask.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hints(pub(crate) Sources);
+
+impl Hints {
+    pub fn in_parts(self, most: usize) -> impl Iterator<Item = Hints> {
+        let mut rest = self.0.0.into_iter();
+        iter::from_fn(move || (rest.len() > 0).then(|| Hints(Sources(rest.by_ref().take(most).collect()))))
+    }
+}
+
+impl FromIterator<Hints> for Hints {
+    fn from_iter<I: IntoIterator<Item = Hints>>(parts: I) -> Self {
+        Self(Sources(parts.into_iter().flat_map(|part| part.0.0).collect()))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {

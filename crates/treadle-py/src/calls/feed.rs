@@ -1,16 +1,20 @@
 //! Hearing of refs as they stop being pending: what futures, `await` and `as_completed` are built on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pyo3::prelude::*;
-use treadle_core::ids::{RecordId, Ticket};
+use treadle_core::ids::{RecordId, Span, Ticket};
 use treadle_core::time::Time;
 
 use crate::clock;
 use crate::refs::ObjectRef;
 use crate::refs::ledger::Dropped;
 use crate::session::waiting::{Bell, Look};
-use crate::session::{self, Session};
+use crate::session::{self, CHUNK, Session};
+
+/// A feed says nothing of an object that is lost after it was saved, so whoever waits on one also looks this often.
+pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
@@ -20,15 +24,24 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn open(session: &Arc<Session>) -> PyResult<Self> {
+    fn open(session: &Arc<Session>) -> PyResult<Self> {
         Ok(Self { ticket: session.with(|owner| owner.open_feed())?, session: Arc::clone(session) })
     }
 
-    pub fn follow_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>) -> PyResult<()> {
+    fn follow_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>) -> PyResult<()> {
         let records = records.into_iter();
         self.session.with(|owner| records.for_each(|(record, token)| owner.follow(self.ticket, record, token)))?;
         self.session.flush_soon();
         Ok(())
+    }
+
+    /// Each span's token is its place in the list.
+    pub fn following(session: &Arc<Session>, spans: &[Span]) -> PyResult<Self> {
+        let (feed, mut tokens) = (Self::open(session)?, 0..);
+        for chunk in spans.chunks(CHUNK) {
+            feed.follow_all(chunk.iter().map(|span| span.record).zip(&mut tokens))?;
+        }
+        Ok(feed)
     }
 
     /// `None` if time ran out.

@@ -12,15 +12,13 @@ use treadle_core::owner::{Answer, Owner, Status};
 use treadle_core::time::Time;
 
 use super::failure::Failure;
-use super::feed::Feed;
+use super::feed::{Feed, LOOK_AGAIN_AFTER};
 use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
-use crate::session::Session;
+use crate::session::{CHUNK, Session};
 use crate::values::decode::Checked;
 
-/// How many objects are asked for at once. It bounds each hold of the owner, and the undecoded bytes.
-const CHUNK: usize = 4096;
 /// However short its timeout, a get of saved objects has this long to fetch them. Otherwise polling with a timeout of
 /// zero would start a fetch and abandon it, for ever.
 const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
@@ -68,7 +66,8 @@ struct Reading<'py, 's> {
 
 impl<'py, 's> Reading<'py, 's> {
     fn new(py: Python<'py>, session: &'s Arc<Session>, spans: &[Span], mut deadline: Time) -> PyResult<Self> {
-        if deadline != NEVER && !session.with(|owner| any_pending(owner, spans))? {
+        let pending = |owner: &Owner, span| any_pending(owner, &[span]).then_some(());
+        if deadline != NEVER && session.sift(spans, pending)?.is_empty() {
             deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
         }
         Ok(Self { py, session, deadline })
@@ -91,23 +90,30 @@ impl<'py, 's> Reading<'py, 's> {
 
     /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
     fn settle(&self, spans: &[Span]) -> PyResult<()> {
-        let feed = Feed::open(self.session)?;
-        let mut tokens = 0..;
-        for chunk in spans.chunks(CHUNK) {
-            feed.follow_all(chunk.iter().map(|span| span.record).zip(&mut tokens))?;
-        }
-        let mut left = spans.len();
+        let feed = Feed::following(self.session, spans)?;
+        let (mut left, mut look_at) = (spans.len(), clock::now() + LOOK_AGAIN_AFTER);
         while left > 0 {
-            let tokens = feed.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;
-            left -= tokens.len();
-            let settled = tokens.into_iter().map(|token| spans[token as usize]);
-            let failed: Vec<Span> = self
-                .session
-                .with(|owner| settled.filter(|span| owner.status(span.record) != Status::Saved).collect())?;
-            // Asking raises the failure, unless it was a loss and the object has been found again.
-            for span in failed {
-                self.fetch(&[span.first().span()], false)?;
+            match feed.take_by(self.py, CHUNK, self.deadline.min(look_at))? {
+                Some(tokens) => {
+                    left -= tokens.len();
+                    self.raise_any_failure(&tokens.into_iter().map(|token| spans[token as usize]).collect::<Vec<_>>())?;
+                }
+                None if clock::now() >= self.deadline => return Err(timed_out()),
+                None => {}
             }
+            if clock::now() >= look_at {
+                self.raise_any_failure(spans)?;
+                look_at = clock::now() + LOOK_AGAIN_AFTER;
+            }
+        }
+        Ok(())
+    }
+
+    fn raise_any_failure(&self, spans: &[Span]) -> PyResult<()> {
+        let failed = |owner: &Owner, span: Span| matches!(owner.status(span.record), Status::Failed(_)).then_some(span);
+        // Asking raises the failure, unless it was a loss and the object has been found again.
+        for span in self.session.sift(spans, failed)? {
+            self.fetch(&[span.first().span()], false)?;
         }
         Ok(())
     }

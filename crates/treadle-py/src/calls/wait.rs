@@ -15,10 +15,14 @@ use treadle_core::owner::{Owner, Status, Waited};
 use treadle_core::time::Time;
 
 use super::failure::Failure;
+use super::feed::{Feed, LOOK_AGAIN_AFTER};
 use crate::refs::ObjectRef;
 use crate::session::waiting::{Look, Slot};
-use crate::session::{self, Session};
+use crate::session::{self, CHUNK, Session};
 use crate::{clock, hooks};
+
+/// Waiting on this many in one step would hold the owner for milliseconds.
+const LONG_LIST: usize = 8 * CHUNK;
 
 type Lists<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
 type Lost = Vec<(Span, Arc<failure::Failure>)>;
@@ -43,13 +47,17 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
     })?;
 
     let session = session::connect::current(py)?;
-    let mut ready = session.with(|owner| first_ready(owner, &spans, needed))?;
-    if ready.iter().map(Range::len).sum::<usize>() < needed {
-        let lost = until_ready(py, &session, &spans, needed, deadline, Slot::GiveUp)?;
+    let mut ready = first_ready(&session, &spans, needed)?;
+    if count(&ready) < needed {
+        let lost = if spans.len() < LONG_LIST {
+            until_ready(py, &session, &spans, needed, deadline, Slot::GiveUp)?
+        } else {
+            until_ready_by_feed(py, &session, &spans, needed, deadline)?
+        };
         if !lost.is_empty() {
             return Err(lost_error(&items, &lost)?);
         }
-        ready = session.with(|owner| first_ready(owner, &spans, needed))?;
+        ready = first_ready(&session, &spans, needed)?;
     }
     split(items, &ready)
 }
@@ -69,6 +77,41 @@ pub fn until_ready(
         Waited::Pending(ticket) => visit.hold(&mut state.owner, ticket, slot),
     })?;
     Ok(lost.unwrap_or_default())
+}
+
+/// The same, without ever showing the owner the whole list.
+fn until_ready_by_feed(
+    py: Python<'_>,
+    session: &Arc<Session>,
+    spans: &[Span],
+    needed: usize,
+    deadline: Time,
+) -> PyResult<Lost> {
+    let loss = |owner: &Owner, span: Span| match owner.status(span.record) {
+        Status::Failed(failure) if failure.is_loss() => Some((span, failure)),
+        _ => None,
+    };
+    let (mut feed, mut heard) = (Feed::following(session, spans)?, 0);
+    loop {
+        let look_at = deadline.min(clock::now() + LOOK_AGAIN_AFTER);
+        while heard < needed
+            && clock::now() < look_at
+            && let Some(tokens) = feed.take_by(py, CHUNK, look_at)?
+        {
+            heard += tokens.into_iter().map(|token| spans[token as usize].count()).sum::<usize>();
+        }
+        if count(&first_ready(session, spans, needed)?) >= needed {
+            return Ok(Vec::new());
+        }
+        let lost = session.sift(spans, loss)?;
+        if !lost.is_empty() || clock::now() >= deadline {
+            return Ok(lost);
+        }
+        // What was heard of as lost has been found again, and is pending.
+        if heard >= needed {
+            (feed, heard) = (Feed::following(session, spans)?, 0);
+        }
+    }
 }
 
 fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
@@ -111,29 +154,39 @@ fn overlap(spans: &[Span]) -> bool {
 }
 
 /// The places in the list of the first `needed` objects that are ready, or of all that are.
-fn first_ready(owner: &Owner, spans: &[Span], mut needed: usize) -> Vec<Range<usize>> {
+fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult<Vec<Range<usize>>> {
     let mut ready: Vec<Range<usize>> = Vec::new();
     let mut place = 0;
-    for span in spans {
-        let is_ready = match owner.status(span.record) {
-            Status::Pending => false,
-            Status::Saved => true,
-            Status::Failed(failure) => !failure.is_loss(),
-        };
-        if is_ready {
-            let taken = span.count().min(needed);
-            match ready.last_mut() {
-                Some(run) if run.end == place => run.end += taken,
-                _ => ready.push(place..place + taken),
+    for chunk in spans.chunks(CHUNK) {
+        let owner = &session.state()?.owner;
+        for span in chunk {
+            if is_ready(&owner.status(span.record)) {
+                let taken = span.count().min(needed);
+                match ready.last_mut() {
+                    Some(run) if run.end == place => run.end += taken,
+                    _ => ready.push(place..place + taken),
+                }
+                needed -= taken;
+                if needed == 0 {
+                    return Ok(ready);
+                }
             }
-            needed -= taken;
-            if needed == 0 {
-                break;
-            }
+            place += span.count();
         }
-        place += span.count();
     }
-    ready
+    Ok(ready)
+}
+
+fn is_ready(status: &Status) -> bool {
+    match status {
+        Status::Pending => false,
+        Status::Saved => true,
+        Status::Failed(failure) => !failure.is_loss(),
+    }
+}
+
+fn count(places: &[Range<usize>]) -> usize {
+    places.iter().map(Range::len).sum()
 }
 
 fn split<'py>(items: Bound<'py, PyList>, ready: &[Range<usize>]) -> PyResult<Lists<'py>> {

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use treadle_core::Map;
-use treadle_core::ids::RecordId;
-use treadle_core::owner::{Effect, Owner};
+use treadle_core::ids::{RecordId, Span};
+use treadle_core::owner::{Effect, Hints, Owner};
 use treadle_core::time::Time;
 use treadle_net::framing::Received;
 
@@ -34,6 +34,8 @@ use crate::hooks::Problem;
 use crate::refs::ledger::Ledger;
 use crate::worker::running::Cancellation;
 
+/// How many objects the owner is asked about at once. It answers nobody else meanwhile, so long lists go in parts.
+pub const CHUNK: usize = 4096;
 /// Calls this close to the last packet are part of a burst, and share the next one.
 const BURST: Duration = Duration::from_micros(200);
 /// The longest that the end of a burst waits to be sent.
@@ -82,6 +84,27 @@ impl Session {
     /// `call` must run no Python. Nothing is sent until a flush.
     pub fn with<T>(&self, call: impl FnOnce(&mut Owner) -> T) -> PyResult<T> {
         Ok(call(&mut self.state()?.owner))
+    }
+
+    /// Asks about a list of any length, and collects the answers that are not `None`.
+    pub fn sift<T>(&self, spans: &[Span], ask: impl Fn(&Owner, Span) -> Option<T>) -> PyResult<Vec<T>> {
+        let mut answers = Vec::new();
+        for chunk in spans.chunks(CHUNK) {
+            self.with(|owner| answers.extend(chunk.iter().filter_map(|&span| ask(owner, span))))?;
+        }
+        Ok(answers)
+    }
+
+    /// Counts refs that were just decoded.
+    pub fn acquire(&self, spans: &[Span], hints: Hints) -> PyResult<()> {
+        for chunk in spans.chunks(CHUNK) {
+            self.with(|owner| owner.acquire(chunk, Hints::default()))?;
+        }
+        hints.in_parts(CHUNK).try_for_each(|part| self.with(|owner| owner.acquire(&[], part)))
+    }
+
+    pub fn hints(&self, spans: &[Span]) -> PyResult<Hints> {
+        spans.chunks(CHUNK).map(|chunk| self.with(|owner| owner.hints(chunk))).collect()
     }
 
     fn check_open(&self) -> PyResult<()> {

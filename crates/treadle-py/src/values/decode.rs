@@ -57,7 +57,7 @@ impl Checked {
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
-                session.with(|owner| owner.acquire(&refs, hints))?;
+                session.acquire(&refs, hints)?;
                 session.flush_later();
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
@@ -83,7 +83,7 @@ impl Checked {
         options.set_item(intern!(py, "buffers"), parts.collect::<PyResult<Vec<_>>>()?)?;
         // Each ref counts itself as it is unpickled. These counts only keep the hints until then.
         if !refs.is_empty() {
-            session.with(|owner| owner.acquire(&refs, hints))?;
+            session.acquire(&refs, hints)?;
         }
         let value = loads(py).and_then(|loads| loads.call((pickle,), Some(&options)));
         refs.into_iter().for_each(|span| session.ledger.release(span));

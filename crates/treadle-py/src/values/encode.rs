@@ -128,7 +128,7 @@ impl Encoded {
     fn enveloped(tag: Tag, parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
         let nested = Nested::of(refs)?;
         let hints = match hints_from {
-            Some(session) if !nested.spans.is_empty() => session.with(|owner| owner.hints(&nested.spans))?,
+            Some(session) if !nested.spans.is_empty() => session.hints(&nested.spans)?,
             _ => Hints::default(),
         };
         let lengths = parts.iter().map(|part| part.as_slice().len()).collect();
