@@ -6,13 +6,15 @@ limit is listed under "missed", and ends it with status 3: that says as much abo
 
 import argparse
 import contextlib
+import itertools
 import json
 import math
 import os
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import treadle
 from treadle.cluster_utils import Cluster
@@ -64,7 +66,7 @@ def until(condition, what: str) -> None:
         time.sleep(0.1)
 
 
-def percentile(values: list[float], share: float) -> float:
+def percentile(values: Sequence[float], share: float) -> float:
     return sorted(values)[math.ceil(share * len(values)) - 1]
 
 
@@ -129,30 +131,28 @@ def small_objects(count: int) -> list[tuple[treadle.ObjectRef, bytes]]:
 @treadle.remote(num_cpus=0)
 class _Reader:
     def start(self, objects: list, period: float) -> None:
-        self.seconds, self.wrong, self.stopping = [], 0, False
-        self.thread = threading.Thread(target=self.read, args=(objects, period))
-        self.thread.start()
+        self.pool, self.reads, self.stopping = ThreadPoolExecutor(256), [], False
+        self.schedule = self.pool.submit(self.keep_schedule, objects, period)
 
-    def read(self, objects: list, period: float) -> None:
-        due = time.monotonic()
-        while not self.stopping or not self.seconds:
-            ref, value = objects[len(self.seconds) % len(objects)]
+    def keep_schedule(self, objects: list, period: float) -> None:
+        for (ref, value), due in zip(itertools.cycle(objects), itertools.count(time.monotonic(), period)):
             time.sleep(max(0, due - time.monotonic()))
-            try:
-                self.wrong += get(ref) != value
-            except treadle.exceptions.RayError:
-                self.wrong += 1
-            self.seconds.append(time.monotonic() - due)
-            due += period
+            self.reads.append(self.pool.submit(self.read, ref, value, due))
+            if self.stopping:
+                return
 
-    def stop(self) -> tuple[list[float], int]:
+    def read(self, ref, value: bytes, due: float) -> tuple[float, bool]:
+        right = get(ref) == value
+        return time.monotonic() - due, right
+
+    def stop(self) -> list[tuple[float, bool]]:
         self.stopping = True
-        self.thread.join()
-        return self.seconds, self.wrong
+        self.schedule.result()
+        return [read.result() for read in self.reads]
 
 
 class SmallGets:
-    """Another process reads small objects from their owners on a schedule, and times each from when it was due."""
+    """Another process reads small objects from their owners on a schedule, each timed from when it was due."""
 
     A_SECOND = 50
     # So many that a node has dropped one from its cache long before it is read again.
@@ -163,8 +163,8 @@ class SmallGets:
         get(self._reader.start.remote(objects, 1 / self.A_SECOND))
 
     def stop(self, report: Report, prefix: str = "") -> None:
-        seconds, wrong = get(self._reader.stop.remote())
-        report.check(f"{prefix}small gets give the right bytes", wrong == 0)
+        seconds, right = zip(*get(self._reader.stop.remote()), strict=True)
+        report.check(f"{prefix}small gets give the right bytes", all(right))
         width = WINDOW_S * self.A_SECOND
         windows = (seconds[at : at + width] for at in range(0, max(1, len(seconds) - width + 1), self.A_SECOND // 5))
         report.figure(f"{prefix}small_gets", len(seconds))
