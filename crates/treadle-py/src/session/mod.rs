@@ -193,7 +193,7 @@ impl Session {
                 frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
             }
             if matches!(received, Ok(Received::Part | Received::Everything)) && inbound.is_mid_frame() {
-                lock(&self.state).owner.mid_frame(clock::now());
+                self.state.lock().owner.mid_frame(clock::now());
             }
             match received {
                 Ok(Received::Part) => {}
