@@ -48,6 +48,7 @@ nodes of 4 CPUs, the largest node peaked at:
 | 64 MiB | 170 MiB | 630 MiB |
 | 256 MiB | 363 MiB | 884 MiB |
 
-So the excess, 570 to 630 MiB here, hardly depends on the store. Copies that wait for room explain about 105 MiB of it.
+So the excess, 570 to 630 MiB here, hardly depends on the store. About 105 MiB of it is counted: the cache, and
+copies that wait for room.
 The rest has not been attributed. The suspects are the inputs of running tasks (a hot reducer's are over 100 MiB), frames
 not yet acknowledged, and freed pages that the pool keeps for two seconds. Until it has a bound, leave a node that much room.
