@@ -52,6 +52,10 @@ impl View {
 
     pub fn moved_from(&mut self, now: Time, node: Option<NodeId>) {
         self.left = node.map(|node| (node, now));
+        // Who is silent was the old node's hearsay. The new one may never have heard it, and so would never refute it.
+        for listing in self.listings.values_mut().filter(|listing| listing.standing == Standing::Silent) {
+            listing.standing = Standing::Alive;
+        }
         self.note_change_in_everyone();
     }
 
