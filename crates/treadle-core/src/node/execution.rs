@@ -20,7 +20,9 @@ impl Node {
         while let Some(id) = self.workers.stirred.pop() {
             let Some(worker) = self.workers.all.get_mut(&id) else { continue };
             let ready = |version: &Version| self.tasks[version].has_inputs();
-            if worker.attached && !worker.unsent.is_empty() && worker.unsent.iter().all(ready) {
+            // A worker whose job ended as it started has not been told of that job, and is about to be killed.
+            let able = worker.attached && self.jobs.contains_key(&worker.job);
+            if able && !worker.unsent.is_empty() && worker.unsent.iter().all(ready) {
                 let tasks = mem::take(&mut worker.unsent);
                 self.prepare(id, tasks[0]);
                 self.execute(id, &tasks);
