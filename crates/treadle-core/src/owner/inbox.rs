@@ -11,13 +11,11 @@ impl Owner {
     /// Takes a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
         self.now = self.clock.advance(now);
-        let mut answer = matches!(frame, Frame::Verdicts(_) | Frame::Receiving);
+        let answer = matches!(frame, Frame::Verdicts(_) | Frame::Receiving);
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
-                let delivery = self.post.receive(self.now, packet);
-                answer = delivery.round_trip;
-                for message in delivery.messages {
+                for message in self.post.receive(self.now, packet).messages {
                     self.accept(Mail::Message(from, message));
                 }
             }
