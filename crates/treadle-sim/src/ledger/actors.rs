@@ -1,14 +1,18 @@
 //! An actor has one instance at a time, which takes each caller's calls in order.
 
-use treadle_core::Map;
-use treadle_core::ids::{OwnerId, RecordId};
+use treadle_core::ids::{Attempt, OwnerId, RecordId};
+use treadle_core::{Map, Set};
 
 use super::Ledger;
 
 #[derive(Debug, Default)]
 pub(super) struct Actor {
-    /// The workers that have run its constructor, in order.
-    pub instances: Vec<OwnerId>,
+    /// The workers that have run its constructor.
+    instances: Vec<OwnerId>,
+    /// The latest attempt at it. One that was written off may yet run its constructor, but never a call.
+    current: Option<(Attempt, OwnerId)>,
+    /// The calls that the current instance has taken.
+    taken: Set<RecordId>,
     /// The rank of each caller's latest call on the latest instance.
     latest_calls: Map<OwnerId, usize>,
     /// A program killed it, or asked it to exit.
@@ -26,20 +30,24 @@ impl Ledger {
         self.actors.entry(actor).or_default().abandoned = true;
     }
 
-    pub(super) fn instance_started(&mut self, id: RecordId, worker: OwnerId) {
+    pub(super) fn instance_started(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId) {
         let actor = self.actors.entry(id).or_default();
         actor.instances.push(worker);
-        actor.latest_calls.clear();
+        if actor.current < Some((attempt, worker)) {
+            actor.current = Some((attempt, worker));
+            actor.taken.clear();
+            actor.latest_calls.clear();
+        }
     }
 
     pub(super) fn method_started(&mut self, call: RecordId, worker: OwnerId) {
         let task = &self.tasks[&call];
         let id = task.actor.expect("a method has an actor");
         let actor = self.actors.entry(id).or_default();
-        let latest = actor.instances.last();
-        assert!(latest == Some(&worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
-        // A call that is retried because it raised has had its turn, and goes behind those already sent.
-        if task.raises == 0 {
+        let latest = actor.current.map(|(_, worker)| worker);
+        assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
+        // A call that is retried after this instance ran it, or after it raised, has had its turn.
+        if actor.taken.insert(call) && task.raises == 0 {
             let earlier = actor.latest_calls.insert(call.owner, task.rank);
             assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
         }

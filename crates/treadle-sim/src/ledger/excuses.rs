@@ -49,8 +49,7 @@ impl Case<'_> {
             }
             Failure::Unschedulable { .. } => self.tasks().any(|(_, task)| self.lost_its_node(task)),
             Failure::NoRoom { .. } => {
-                ledger.a_disk_failed()
-                    && (self.retries_ran_out() || self.could_not_move() || ledger.both_copies_at_risk(Time(0)))
+                ledger.a_disk_failed() && (self.retries_ran_out() || self.could_not_move() || ledger.setbacks() > 1)
             }
             Failure::ActorDied { actor, .. } => self.depends_on(*actor) && self.may_have_died(*actor),
             Failure::ActorUnavailable { actor, .. } => {

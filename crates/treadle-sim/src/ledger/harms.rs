@@ -104,7 +104,12 @@ impl Ledger {
 
     pub(super) fn both_copies_at_risk(&self, asked: Time) -> bool {
         let threats = || self.harms.iter().filter(|harm| harm.threatens_copies());
-        let compounded = |harm: &Harm| harm.beyond_promise || threats().any(|other| harm.is_close_to(other));
+        let compounded = |harm: &Harm| {
+            // A drain may keep the copy that has rotted unseen, and drop the other.
+            let rot_meets_drain =
+                harm.kind == HarmKind::Rot && self.harms.iter().any(|other| other.kind == HarmKind::Drain);
+            harm.beyond_promise || rot_meets_drain || threats().any(|other| harm.is_close_to(other))
+        };
         threats().any(|harm| harm.lingers_at(asked) && compounded(harm))
     }
 

@@ -48,6 +48,7 @@ struct Life {
     site: Site,
     driver: Option<OwnerId>,
     paused_until: Time,
+    link_was_reset: bool,
     ended: Option<(Time, End)>,
 }
 
@@ -82,7 +83,7 @@ impl AddAssign for Tally {
 
 impl Ledger {
     pub fn born(&mut self, party: Party, site: Site) {
-        let life = Life { site, driver: None, paused_until: Time(0), ended: None };
+        let life = Life { site, driver: None, paused_until: Time(0), link_was_reset: false, ended: None };
         assert!(self.lives.insert(party, life).is_none(), "an id was used twice: {party:?}");
     }
 
@@ -115,12 +116,13 @@ impl Ledger {
         assert!(!self.is_alive(party), "a living party was taken for dead: {party:?}");
     }
 
-    /// A driver that is alive has been told that its job was ended. That takes a reset link and a long silence together.
+    pub fn link_was_reset(&mut self, driver: OwnerId) {
+        self.life_mut(driver.into()).link_was_reset = true;
+    }
+
+    /// A driver that is alive has been told that its job was ended.
     pub fn disowned(&mut self, driver: OwnerId) {
-        assert!(
-            self.was_silenced(driver, Time(0)) && self.tally.faults > 1,
-            "a living driver was taken for dead: {driver:?}"
-        );
+        assert!(self.may_be_taken_for_dead(driver), "a living driver was taken for dead: {driver:?}");
         self.ended(driver.into(), End::Fault);
     }
 
@@ -138,7 +140,14 @@ impl Ledger {
 
     /// Nothing is promised to what is left of a job once its driver has gone.
     fn is_orphan(&self, owner: OwnerId) -> bool {
-        self.lives[&owner.into()].driver.is_some_and(|driver| !self.is_alive(driver.into()))
+        self.lives[&owner.into()]
+            .driver
+            .is_some_and(|driver| !self.is_alive(driver.into()) || self.may_be_taken_for_dead(driver))
+    }
+
+    /// A link that closes and is followed by silence is just what a driver's death looks like.
+    fn may_be_taken_for_dead(&self, driver: OwnerId) -> bool {
+        self.lives[&driver.into()].link_was_reset && self.harms.iter().any(|harm| harm.kind == HarmKind::Silence)
     }
 
     fn life_mut(&mut self, party: Party) -> &mut Life {

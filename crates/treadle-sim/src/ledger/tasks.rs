@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use treadle_core::Set;
-use treadle_core::ids::{ObjectId, OwnerId, RecordId};
+use treadle_core::ids::{Attempt, ObjectId, OwnerId, RecordId};
 use treadle_core::task::{Kind, Template};
 
 use super::Ledger;
@@ -45,12 +45,12 @@ impl Ledger {
     }
 
     /// Returns the objects that the task should have been given.
-    pub fn taken_up(&mut self, id: RecordId, worker: OwnerId) -> Vec<ObjectId> {
+    pub fn taken_up(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId) -> Vec<ObjectId> {
         let Some(task) = self.tasks.get(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         let inputs = task.inputs.clone();
         match task.template.kind {
             Kind::Function => {}
-            Kind::Actor => self.instance_started(id, worker),
+            Kind::Actor => self.instance_started(id, attempt, worker),
             Kind::Method => self.method_started(id, worker),
         }
         inputs

@@ -60,7 +60,7 @@ impl Script {
         };
         let job = cx.owner.job().expect("a worker knows its job before its first task").id;
         cx.ledger.works_for(cx.owner.id(), job.driver);
-        let inputs = cx.ledger.taken_up(id, cx.owner.id());
+        let inputs = cx.ledger.taken_up(id, attempt, cx.owner.id());
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
         let (created, began) = (Vec::new(), cx.now);
         let running =

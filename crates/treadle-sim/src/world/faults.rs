@@ -100,6 +100,9 @@ impl World {
         for wire in self.links.wires_from(node.into()) {
             let over_tcp = self.site_of(wire.to) != self.site_of(wire.from);
             if over_tcp && !self.chance.one_in(3) {
+                if let Party::Owner(driver) = wire.to {
+                    self.ledger.link_was_reset(driver);
+                }
                 self.break_link(wire, true);
             }
         }

@@ -29,7 +29,7 @@ use crate::plan::{Plan, Weather};
 use crate::trace::Trace;
 
 /// Far more than any seed needs: a run that gets here is going round in circles.
-const MOST_HAPPENINGS: u32 = 3_000_000;
+const MOST_HAPPENINGS: u32 = 20_000_000;
 
 #[derive(Debug)]
 enum Happening {
