@@ -70,6 +70,9 @@ pub struct Features {
     pub nested_tasks: bool,
     pub nested_refs: bool,
     pub actors: bool,
+    pub fan_outs: bool,
+    /// Many values are large enough to be shared, and passed from reader to reader.
+    pub huge_values: bool,
     pub streams: bool,
     pub cancels: bool,
     pub exceptions: bool,
@@ -98,7 +101,8 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(weather: Weather, chance: &mut Chance) -> Self {
-        let nodes: u32 = chance.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]);
+        // A cluster of more than 64 nodes lays its stripes out in a grid.
+        let nodes: u32 = if chance.one_in(300) { 70 } else { chance.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]) };
         let machines = chance.of([1, nodes.div_ceil(2), nodes, nodes]);
         Self {
             weather,
@@ -123,6 +127,8 @@ impl Features {
             nested_tasks: chance.one_in(2),
             nested_refs: chance.one_in(2),
             actors: chance.one_in(2),
+            fan_outs: chance.one_in(3),
+            huge_values: chance.one_in(20),
             streams: chance.one_in(3),
             cancels: chance.one_in(3),
             exceptions: chance.one_in(3),

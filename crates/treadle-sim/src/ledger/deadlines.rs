@@ -25,7 +25,11 @@ impl Ledger {
         if self.now - since <= PATIENCE || self.is_orphan(reader) && !reader.is_driver() {
             return;
         }
-        let lost = |object: &ObjectId| !self.is_ready(*object) && self.now - self.owner_lost_at(*object) > PATIENCE;
+        let lost = |object: &ObjectId| {
+            let orphaned = |object: ObjectId| self.now - self.owner_lost_at(object) > PATIENCE;
+            let never_made = |input: ObjectId| !self.was_made(input) && orphaned(input);
+            !self.is_ready(*object) && (orphaned(*object) || self.ancestry(*object).into_iter().any(never_made))
+        };
         let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().all(|&object| self.is_ready(object));
         let overdue = all_ready || waiter.needs_all && waiter.objects.iter().any(lost);
         let node_resumed = self.lives[&reader.home.into()].paused_until;

@@ -69,6 +69,10 @@ impl Ledger {
         self.calm_from = self.calm_from.max(until);
     }
 
+    pub fn is_unharmed(&self) -> bool {
+        self.harms.is_empty()
+    }
+
     pub fn is_being_harmed(&self, site: Site) -> bool {
         self.harms.iter().any(|harm| harm.sites.contains(site) && self.now < harm.until)
     }

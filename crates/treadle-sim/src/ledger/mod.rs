@@ -30,6 +30,8 @@ pub struct Ledger {
     pub letting_go: bool,
     /// When a program last did something, or will wake from a sleep.
     pub last_activity: Time,
+    /// Objects that someone has just been told are saved. Their owners must think so too.
+    pub to_confirm: Vec<ObjectId>,
     lives: Map<Party, Life>,
     tasks: Map<RecordId, Task>,
     /// Whether each put asked for a second copy.

@@ -40,6 +40,7 @@ impl Ledger {
     }
 
     pub fn saw_saved(&mut self, object: ObjectId) {
+        self.to_confirm.push(object);
         let made = self.made.entry(self.origin(object)).or_default();
         assert!(!made.stamps.is_empty(), "an object was ready before it was made: {object:?}");
         let verdict = made.verdict.get_or_insert(Verdict::Saved(None));
@@ -77,6 +78,10 @@ impl Ledger {
     /// Whether someone has been told that it is ready.
     pub(super) fn is_ready(&self, object: ObjectId) -> bool {
         self.made.get(&self.origin(object)).is_some_and(|made| made.verdict.is_some())
+    }
+
+    pub(super) fn was_made(&self, object: ObjectId) -> bool {
+        self.made.get(&self.origin(object)).is_some_and(|made| !made.stamps.is_empty())
     }
 
     pub(super) fn was_ever_saved(&self, object: ObjectId) -> bool {

@@ -12,6 +12,9 @@ use super::Context;
 use super::script::Script;
 use super::value::{Call, CallEnd, Ref, Value, padded, spans_of};
 
+/// A function that nearly always returns at once.
+const BRIEF: FunctionId = FunctionId([0xff; 16]);
+
 impl Script {
     pub(super) fn call_function(&mut self, cx: &mut Context) {
         let returns = cx.chance.of([1, 1, 1, 2, 5]);
@@ -39,6 +42,16 @@ impl Script {
             self.call(cx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
         }
         self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.chance.one_in(8));
+    }
+
+    /// Enough brief tasks to travel in handfuls, often all on one object.
+    pub(super) fn fan_out(&mut self, cx: &mut Context) {
+        let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Function, Returns::Fixed(1)));
+        template.function = BRIEF;
+        let (function, template) = (function_for(&template), Arc::new(template));
+        let inputs = cx.chance.some(self.objects(cx), 1);
+        let tasks: Vec<RecordId> = (0..cx.chance.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
+        self.refs.release_if(cx, |cx, held| tasks.contains(&held.object().record) && !cx.chance.one_in(4));
     }
 
     pub(super) fn start_stream(&mut self, cx: &mut Context) {
@@ -79,8 +92,13 @@ impl Script {
     ) -> Submission {
         let features = cx.features;
         let nested = spans_of(&refs);
-        let busy = features.nested_tasks || features.nested_refs;
-        let longest_micros = if features.long_tasks && cx.chance.one_in(4) { 20_000_000 } else { 100_000 };
+        let brief = template.function == BRIEF && !cx.chance.one_in(20);
+        let busy = !brief && (features.nested_tasks || features.nested_refs);
+        let longest_micros = match cx.chance.one_in(4) {
+            _ if brief => 50,
+            true if features.long_tasks => 20_000_000,
+            _ => 100_000,
+        };
         let call = Call {
             hints: cx.owner.hints(&nested),
             refs,
@@ -88,7 +106,7 @@ impl Script {
             under_actor: self.is_in_actor() || template.kind != Kind::Function,
             steps: if busy && cx.chance.one_in(2) { cx.chance.within(1..7 - self.depth()) } else { 0 },
             sleep: cx.chance.micros(10..longest_micros),
-            result_bytes: cx.draw_size(),
+            result_bytes: if brief { 0 } else { cx.draw_size() },
             items: cx.chance.within(0..5),
             deterministic: !cx.chance.one_in(3),
             end: match cx.chance.within(0..20) {

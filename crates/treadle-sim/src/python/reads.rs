@@ -31,6 +31,8 @@ pub enum Question {
     },
     /// For a task's inputs again, after one failed its checksum.
     Inputs,
+    Roster,
+    Reports,
 }
 
 #[derive(Debug)]
@@ -83,6 +85,8 @@ impl Script {
             Question::Name { claim } => {
                 cx.owner.resolve_name(cx.chance.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
+            Question::Roster => cx.owner.roster(),
+            Question::Reports => cx.owner.reports(),
             Question::Feed => {
                 let feed = cx.owner.open_feed();
                 waiter.objects.iter().for_each(|object| cx.owner.follow(feed, object.record, token(*object)));
@@ -138,12 +142,15 @@ impl Script {
     }
 
     fn take(&mut self, cx: &mut Context, question: Question, waiter: Waiter, answer: Answer) {
-        cx.note(format_args!("is answered {:?}", answer_in_brief(&answer)));
+        match &answer {
+            Answer::Pieces(pieces) => cx.note(format_args!("is given {} pieces", pieces.len())),
+            other => cx.note(format_args!("is answered {other:?}")),
+        }
         match (question, answer) {
             (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
             (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
-            (Question::Name { .. }, Answer::Failed(..)) => {}
+            (Question::Name { .. }, Answer::Failed(..)) | (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
             (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
                 None => self.ask_since(cx, Question::Get { careful: true }, waiter, None),
@@ -246,8 +253,4 @@ fn draw_timeout(cx: &mut Context) -> Option<Time> {
 
 fn token(object: ObjectId) -> u64 {
     treadle_core::piece::block_sum(&treadle_core::wire::to_bytes(&object))
-}
-
-fn answer_in_brief(answer: &Answer) -> Option<&Answer> {
-    (!matches!(answer, Answer::Pieces(_))).then_some(answer)
 }

@@ -82,6 +82,11 @@ impl Script {
                 let nap = cx.chance.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
                 self.asleep_until = Some(cx.now + nap);
             }
+            20 if may_submit && features.fan_outs && self.depth() < 2 => self.fan_out(cx),
+            21 if cx.chance.one_in(4) => {
+                let question = cx.chance.of([Question::Roster, Question::Reports]);
+                self.ask(cx, question, Vec::new(), None);
+            }
             18 | 19 => self.wait_for_some(cx),
             _ if self.objects(cx).is_empty() && may_submit => self.call_function(cx),
             _ => self.get_some(cx),

@@ -11,7 +11,7 @@ use treadle_core::node::{Chore, ChoreId, Effect, Event, Node};
 use treadle_core::resources::{CPU, Resources};
 use treadle_core::time::{BEAT, Time};
 
-use super::disk::Disk;
+use super::disk::{Disk, spoil_a_copy};
 use super::{Happening, Site, World};
 use crate::agenda::Alarm;
 use crate::ledger::End;
@@ -30,6 +30,9 @@ pub struct Daemon {
     pub alarm: Alarm,
     pub started_at: Time,
     pub joined: bool,
+    pub told_to_leave: bool,
+    /// How many of the next copies that it is sent will have a byte flipped in its memory.
+    pub copies_to_spoil: u32,
     pub draining_since: Option<Time>,
     inbox: VecDeque<Event>,
     watched: Vec<NodeId>,
@@ -38,7 +41,7 @@ pub struct Daemon {
 
 impl Daemon {
     pub fn is_draining(&self) -> bool {
-        self.draining_since.is_some()
+        self.draining_since.is_some() || self.told_to_leave
     }
 
     pub fn may_dial(&self, peer: NodeId) -> bool {
@@ -51,7 +54,8 @@ impl World {
     pub(super) fn start_node(&mut self, site: Site) {
         let now = self.now();
         let through = self.pick_node_to_join(site);
-        if through.is_none() && !self.daemons.is_empty() {
+        let address_in_use = self.geography.tenant(site).is_some_and(|tenant| self.daemons.contains_key(&tenant));
+        if address_in_use || through.is_none() && !self.daemons.is_empty() {
             return self.agenda.after(BEAT, Happening::StartNode(site));
         }
         let member = self.describe_node(site);
@@ -65,6 +69,8 @@ impl World {
             alarm: Alarm::default(),
             started_at: now,
             joined: through.is_none(),
+            told_to_leave: false,
+ copies_to_spoil: 0,
             draining_since: None,
             inbox: VecDeque::new(),
             watched: Vec::new(),
@@ -137,7 +143,10 @@ impl World {
         }
         let local = now + self.geography.uptime(daemon.site);
         let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(daemon.inbox.len());
-        for event in daemon.inbox.drain(..batch) {
+        for mut event in daemon.inbox.drain(..batch) {
+            if daemon.copies_to_spoil > 0 && spoil_a_copy(&mut event, &mut self.chance) {
+                daemon.copies_to_spoil -= 1;
+            }
             self.trace.note(now, format_args!("{id:?} <- {event:?}"));
             daemon.node.handle(local, event);
         }
@@ -171,8 +180,9 @@ impl World {
             Effect::Delete(file) => daemon.disk.delete(file),
             Effect::Joined => daemon.joined = true,
             Effect::Left => {
-                let waited = self.agenda.now() - daemon.draining_since.expect("a node leaves only when it is drained");
-                self.end_node(id, if waited >= DRAIN_PATIENCE { End::Sacrificed } else { End::Requested });
+                let drained = daemon.draining_since.is_some_and(|since| self.agenda.now() - since < DRAIN_PATIENCE);
+                let end = if drained && !daemon.told_to_leave { End::Requested } else { End::Sacrificed };
+                self.end_node(id, end);
             }
         }
     }

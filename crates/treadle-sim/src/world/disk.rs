@@ -1,9 +1,12 @@
 //! One node's spill folder, which can fill, stall and rot.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::node::{Chore, ChoreFailed, Extent, FileId};
+use treadle_core::frame::{Frame, Packet};
+use treadle_core::message::{Message, NodeToNode};
+use treadle_core::node::{Chore, ChoreFailed, Event, Extent, FileId};
 use treadle_core::time::Time;
 
 use crate::chance::Chance;
@@ -57,12 +60,24 @@ impl Disk {
 
     /// Damages every file, since most are never read again.
     pub fn flip_bytes(&mut self, chance: &mut Chance) {
-        for data in self.files.values_mut() {
-            let mut damaged = data.to_vec();
-            if let Some(index) = chance.index(damaged.len()) {
-                damaged[index] = damaged[index].wrapping_add(1);
-            }
-            *data = damaged.into();
-        }
+        self.files.values_mut().for_each(|data| flip_a_byte(data, chance));
     }
+}
+
+/// A node's memory is out of our reach, so a copy is damaged on its way in. Returns whether the event brought one.
+pub fn spoil_a_copy(event: &mut Event, chance: &mut Chance) -> bool {
+    let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else { return false };
+    let copy = Arc::make_mut(messages).iter_mut().find_map(|message| match message {
+        Message::NodeToNode(NodeToNode::Push { segment, .. }) => Some(&mut segment.data.0),
+        _ => None,
+    });
+    copy.map(|data| flip_a_byte(data, chance)).is_some()
+}
+
+fn flip_a_byte(data: &mut Bytes, chance: &mut Chance) {
+    let mut damaged = data.to_vec();
+    if let Some(index) = chance.index(damaged.len()) {
+        damaged[index] = damaged[index].wrapping_add(1);
+    }
+    *data = damaged.into();
 }

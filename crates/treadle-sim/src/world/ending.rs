@@ -39,6 +39,7 @@ impl World {
             process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));
         }
         if let Some(next) = self.next_phase() {
+            self.check_nobody_healthy_was_given_up_on();
             self.note(format_args!("PHASE {next:?}"));
             self.phase = next;
             self.begin_phase();
@@ -82,6 +83,12 @@ impl World {
             self.nudge_owner(id);
         }
         self.ledger.letting_go |= matches!(self.phase, Phase::Releasing { .. });
+    }
+
+    fn check_nobody_healthy_was_given_up_on(&self) {
+        for (id, daemon) in self.daemons.iter().filter(|_| self.ledger.is_unharmed()) {
+            assert!(daemon.node.report().counters.peers_given_up == 0, "a healthy peer was given up on: by {id:?}");
+        }
     }
 
     fn knows_everyone(&self, daemon: &Daemon) -> bool {

@@ -118,7 +118,10 @@ impl World {
 
     fn kill_process(&mut self, driver: bool) {
         let candidates: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver() == driver).collect();
-        if let Some(victim) = self.chance.pick(&candidates) {
+        if !driver && self.chance.one_in(8) {
+            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
+            self.next_fork_fails = true;
+        } else if let Some(victim) = self.chance.pick(&candidates) {
             self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.end_process(victim, End::Fault);
         }
@@ -127,7 +130,12 @@ impl World {
     fn kill_node(&mut self, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
         self.record_harm(HarmKind::Death, site.into(), Duration::ZERO, false);
-        self.end_node(node, End::Fault);
+        if self.chance.one_in(5) {
+            self.daemons.get_mut(&node).expect("it was just picked").told_to_leave = true;
+            self.tell(node, Event::Leave);
+        } else {
+            self.end_node(node, End::Fault);
+        }
         // A death that is never proved takes a simulated hour to clear up after, so most are.
         if self.chance.one_in(if self.plan.loopback { 2 } else { 20 }) {
             return Duration::ZERO;
@@ -230,6 +238,7 @@ impl World {
             }
             _ => {
                 disk.flip_bytes(&mut self.chance);
+                daemon.copies_to_spoil = self.chance.within(0..8);
                 HarmKind::Rot
             }
         };

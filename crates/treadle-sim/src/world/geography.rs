@@ -13,7 +13,7 @@ use crate::chance::Chance;
 pub struct Site(pub u16);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Sites(u64);
+pub struct Sites(u128);
 
 impl Sites {
     pub fn contains(self, site: Site) -> bool {

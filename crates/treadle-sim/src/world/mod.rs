@@ -29,7 +29,7 @@ use crate::plan::{Plan, Weather};
 use crate::trace::Trace;
 
 /// Far more than any seed needs: a run that gets here is going round in circles.
-const MOST_HAPPENINGS: u32 = 20_000_000;
+const MOST_HAPPENINGS_A_NODE: u32 = 3_000_000;
 
 #[derive(Debug)]
 enum Happening {
@@ -64,6 +64,7 @@ pub struct World {
     processes: BTreeMap<OwnerId, Process>,
     /// When the next fault may strike; never, while one is on the agenda.
     next_fault_from: Option<Time>,
+    next_fork_fails: bool,
 }
 
 impl World {
@@ -82,6 +83,7 @@ impl World {
             daemons: BTreeMap::new(),
             processes: BTreeMap::new(),
             next_fault_from: Some(Time(0)),
+            next_fork_fails: false,
         }
     }
 
@@ -92,7 +94,7 @@ impl World {
             self.start_node(site);
         }
         self.agenda.after(Duration::ZERO, Happening::Inspect);
-        for _ in 0..MOST_HAPPENINGS {
+        for _ in 0..MOST_HAPPENINGS_A_NODE * self.plan.nodes {
             let happening = self.agenda.advance().expect("there is always a next inspection");
             self.ledger.now = self.now();
             self.dispatch(happening);
@@ -100,7 +102,7 @@ impl World {
                 return self.ledger.tally;
             }
         }
-        panic!("livelock: {MOST_HAPPENINGS} happenings by {:?}, in {:?}", self.now(), self.phase);
+        panic!("livelock: still going at {:?}, in {:?}", self.now(), self.phase);
     }
 
     pub fn note_every_state(&mut self) {

@@ -8,7 +8,7 @@ use treadle_core::frame::Frame;
 use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
 use treadle_core::member::Member;
 use treadle_core::node::Event;
-use treadle_core::owner::{Effect, Owner};
+use treadle_core::owner::{Effect, Owner, Status};
 use treadle_core::task::Job;
 use treadle_core::time::Time;
 
@@ -53,7 +53,9 @@ impl World {
 
     pub(super) fn fork(&mut self, worker: OwnerId) {
         let Some(daemon) = self.daemons.get(&worker.home) else { return };
-        if self.ledger.is_alive(worker.into()) {
+        if std::mem::take(&mut self.next_fork_fails) {
+            self.kill_on_request(worker);
+        } else if self.ledger.is_alive(worker.into()) {
             let (site, local) = (daemon.site, self.now() + self.geography.uptime(daemon.site));
             let owner = Owner::worker(worker, daemon.member.clone(), self.chance.bits(), local);
             self.start_process(owner, Interpreter::default(), site);
@@ -119,8 +121,16 @@ impl World {
             let next = next.max(now) + self.reaction_time();
             self.wake_owner(id, next);
         }
+        self.check_owners_have_acknowledged();
         if self.ledger.tally.steps > steps_before {
             self.tempt_fate();
+        }
+    }
+
+    fn check_owners_have_acknowledged(&mut self) {
+        for object in std::mem::take(&mut self.ledger.to_confirm) {
+            let status = self.processes.get(&object.record.owner).map(|it| it.owner.status(object.record));
+            assert!(status != Some(Status::Pending), "an object was used before its owner had it: {object:?}");
         }
     }
 
