@@ -150,6 +150,8 @@ impl Owner {
         self.tray.renew_allowance();
         if self.now >= self.next_tick {
             self.next_tick = self.now + TICK;
+            // What a tick decides must not rest on a roster that has arrived and has not been acted on.
+            self.act_on_news();
             self.tick();
         }
         self.act_on_news();
