@@ -50,7 +50,8 @@ impl Script {
         template.function = BRIEF;
         let (function, template) = (function_for(&template), Arc::new(template));
         let inputs = cx.chance.some(self.objects(cx), 1);
-        let tasks: Vec<RecordId> = (0..cx.chance.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
+        let tasks: Vec<RecordId> =
+            (0..cx.chance.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
         self.refs.release_if(cx, |cx, held| tasks.contains(&held.object().record) && !cx.chance.one_in(4));
     }
 

@@ -150,7 +150,9 @@ impl Script {
             (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
             (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
-            (Question::Name { .. }, Answer::Failed(..)) | (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
+            (Question::Name { .. }, Answer::Failed(..))
+            | (Question::Roster, Answer::Roster(_))
+            | (Question::Reports, Answer::Reports(_)) => {}
             (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
                 None => self.ask_since(cx, Question::Get { careful: true }, waiter, None),

@@ -70,7 +70,7 @@ impl World {
             started_at: now,
             joined: through.is_none(),
             told_to_leave: false,
- copies_to_spoil: 0,
+            copies_to_spoil: 0,
             draining_since: None,
             inbox: VecDeque::new(),
             watched: Vec::new(),

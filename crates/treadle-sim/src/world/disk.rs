@@ -66,7 +66,9 @@ impl Disk {
 
 /// A node's memory is out of our reach, so a copy is damaged on its way in. Returns whether the event brought one.
 pub fn spoil_a_copy(event: &mut Event, chance: &mut Chance) -> bool {
-    let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else { return false };
+    let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else {
+        return false;
+    };
     let copy = Arc::make_mut(messages).iter_mut().find_map(|message| match message {
         Message::NodeToNode(NodeToNode::Push { segment, .. }) => Some(&mut segment.data.0),
         _ => None,
