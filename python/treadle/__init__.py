@@ -9,8 +9,11 @@ from treadle._cluster import available_resources, cluster_resources, nodes
 from treadle._generator import ObjectRefGenerator
 from treadle._native import ObjectRef
 from treadle._objects import cancel, get, put, wait
+from treadle._progress import progress
 from treadle._remote import remote
 from treadle._session import Context, init, is_initialized, shutdown
+from treadle._timeline import timeline
+from treadle._why import why
 from treadle.actor import get_actor, kill, method
 from treadle.runtime_context import get_gpu_ids, get_runtime_context
 
@@ -34,9 +37,12 @@ __all__ = [
     "kill",
     "method",
     "nodes",
+    "progress",
     "put",
     "remote",
     "shutdown",
+    "timeline",
     "util",
     "wait",
+    "why",
 ]

@@ -6,10 +6,24 @@ import contextlib
 import json
 import os
 import sys
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
 from treadle.exceptions import RuntimeEnvSetupError
+
+if TYPE_CHECKING:
+    from treadle._native import NodeListing
+    from treadle._shelf import Shelf
+
+
+class Parcel(NamedTuple):
+    """The `working_dir`, or one of the `py_modules`."""
+
+    source: str
+    is_working_dir: bool
+    digest: str
+    ref: str
 
 
 class Setup(NamedTuple):
@@ -20,33 +34,77 @@ class Setup(NamedTuple):
     module_path: list[str]
     env_vars: dict[str, str]
     namespace: str
+    log_to_driver: bool
+    parcels: list[Parcel]
 
     @staticmethod
-    def of_this_process(env_vars: dict[str, str], namespace: str | None) -> Setup:
+    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool) -> Setup:
         module_path = [os.path.abspath(entry) for entry in sys.path]
-        return Setup(_python_version(), os.getcwd(), module_path, env_vars, namespace or os.urandom(16).hex())
+        namespace = namespace or os.urandom(16).hex()
+        return Setup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, [])
 
     @staticmethod
     def of_this_job() -> Setup:
         encoded = _native.job_setup()
         assert encoded is not None, "a worker learns its job before it runs any of the job's code"
-        return Setup(*json.loads(encoded))
+        setup = Setup(*json.loads(encoded))
+        return setup._replace(parcels=[Parcel(*fields) for fields in setup.parcels])
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
 
-    def adopt(self) -> None:
-        """Makes this process import and open what the driver would, as far as this machine has the same files."""
-        if self.python != _python_version():
-            raise RuntimeEnvSetupError(
-                f"The driver runs Python {self.python}, but the node at {_native.identity()['address']} runs "
-                f"{_python_version()}. Start the nodes and the driver with the same version."
-            )
+    def runtime_env(self) -> dict[str, Any]:
+        fields = {
+            "env_vars": self.env_vars,
+            "working_dir": next((parcel.source for parcel in self.parcels if parcel.is_working_dir), None),
+            "py_modules": [parcel.source for parcel in self.parcels if not parcel.is_working_dir],
+        }
+        return {name: value for name, value in fields.items() if value}
+
+    def check_nodes(self, nodes: Iterable[NodeListing]) -> None:
+        """Functions travel as bytecode, which only the same minor version can run."""
+        for node in nodes:
+            if node["standing"] == "alive" and node["python"] is not None:
+                self._check_python(node["address"], ".".join(map(str, node["python"])))
+
+    def adopt(self, shelf: Shelf) -> None:
+        """Makes this process import and open what the driver would: what it sent, or else the same paths here."""
+        self._check_python(_native.identity()["address"], _python_version())
+        folder, shipped = self._receive(shelf) if self.parcels else (self.folder, [])
         os.environ.update(self.env_vars)
-        extra = [entry for entry in self.env_vars.get("PYTHONPATH", "").split(os.pathsep) if entry]
-        sys.path[:] = dict.fromkeys([*extra, *self.module_path, *sys.path])
+        if shipped:  # For the programs that tasks start.
+            os.environ["PYTHONPATH"] = os.pathsep.join([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
+        extra = _entries(self.env_vars.get("PYTHONPATH"))
+        sys.path[:] = dict.fromkeys([*shipped, *extra, *self.module_path, *sys.path])
         with contextlib.suppress(OSError):
-            os.chdir(self.folder)
+            os.chdir(folder)
+
+    def _receive(self, shelf: Shelf) -> tuple[str, list[str]]:
+        """The working folder, and the folders to import from."""
+        from treadle import _shipping
+
+        working_folder = self.folder
+        module_path: list[str] = []
+        for parcel in self.parcels:
+            folder = _shipping.receive(parcel, shelf)
+            if parcel.is_working_dir:
+                working_folder = folder
+                # A script in a subfolder imports its neighbours, and must find them in the copy too.
+                inside = [entry for entry in self.module_path if entry.startswith(parcel.source + os.sep)]
+                module_path += filter(os.path.exists, (folder + entry.removeprefix(parcel.source) for entry in inside))
+            module_path.append(folder)
+        return working_folder, module_path
+
+    def _check_python(self, address: str, version: str) -> None:
+        if version != self.python:
+            raise RuntimeEnvSetupError(
+                f"The driver runs Python {self.python}, but the node at {address} runs {version}. "
+                f"Run the driver with Python {version}, or start the node with --python."
+            )
+
+
+def _entries(search_path: str | None) -> list[str]:
+    return [entry for entry in (search_path or "").split(os.pathsep) if entry]
 
 
 def _python_version() -> str:

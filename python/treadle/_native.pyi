@@ -11,9 +11,21 @@ Warnings need no hook: they go straight to standard error, so they appear even w
 import asyncio
 import concurrent.futures
 import pickle
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Callable, Generator, Iterable, Mapping
 from types import GenericAlias
-from typing import Any, Generic, Literal, Protocol, TypeAlias, TypedDict, TypeVar, final, overload, type_check_only
+from typing import (
+    Any,
+    Generic,
+    Literal,
+    NotRequired,
+    Protocol,
+    TypeAlias,
+    TypedDict,
+    TypeVar,
+    final,
+    overload,
+    type_check_only,
+)
 
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
@@ -93,6 +105,8 @@ def is_connected() -> bool:
 
 def identity() -> Identity: ...
 def job_setup() -> bytes | None: ...
+def set_job_setup(setup: bytes) -> None:
+    """For a driver that has submitted nothing yet."""
 
 # ---- Objects
 
@@ -182,10 +196,8 @@ def is_ready(ref: ObjectRef[Any]) -> bool:
 def failure_of(ref: ObjectRef[Any]) -> Failure | None:
     """`None` if the object is pending or saved. Asks nobody."""
 
-def progress(
-    ref: ObjectRef[Any],
-) -> tuple[Literal["ready", "borrowed", "input", "actor", "queued", "infeasible", "placed"], str | None]:
-    """Where the object's task stands, and the id of the task ("input"), actor or node ("placed") concerned."""
+def group_by_record(refs: Iterable[ObjectRef[_T]]) -> list[tuple[ObjectRef[_T], int]]:
+    """One ref from each set that becomes ready together, and how many of `refs` are in that set."""
 
 @final
 class Feed:
@@ -336,6 +348,28 @@ def set_concurrency(tasks: int) -> None:
 def current_task() -> Task | None:
     """The task that this thread is inside `run` for, or else the ambient one, or else the main thread's."""
 
+# ---- What tasks print
+
+def relay_output(descriptors: tuple[int, int, int], label: str, to_driver: bool) -> None:
+    """In a worker, once. Takes over the reading ends of its standard output and error, and the node's log."""
+
+def label_output(label: str) -> None:
+    """For lines that are printed from now on."""
+
+def drain_output() -> None:
+    """Returns once what has been printed so far has been passed on. The end of a task does this by itself."""
+
+@final
+class Printout:
+    """In a driver, what its workers print."""
+
+    def __new__(cls) -> Printout: ...
+    def take(self) -> list[tuple[str, bool, list[str], int]]:
+        """A label, whether it is standard error, lines, and how many more were left out. Empty after the session.
+
+        Blocks, and cannot be interrupted: give it a thread of its own.
+        """
+
 # ---- Looking at the cluster
 
 @type_check_only
@@ -348,6 +382,7 @@ class NodeListing(TypedDict):
     pid: int
     resources: dict[str, float]
     store_bytes: int
+    python: tuple[int, int] | None
     standing: Literal["alive", "draining", "silent", "dead"]
 
 @type_check_only
@@ -368,6 +403,42 @@ def roster() -> list[NodeListing]:
 
 def reports() -> list[NodeReport]:
     """From each node that is answering."""
+
+@type_check_only
+class Link(TypedDict):
+    """What one party says of one task. The next link is about the same task only after "handed_on"."""
+
+    witness: Literal["owner", "node", "worker"]
+    node_id: str  # The witness's.
+    cause: Literal[
+        "handed_on",
+        "input",  # Of the next task.
+        "actor",  # The next task is its constructor.
+        "earlier_call",  # The next task, unless the witness is a node.
+        "blocked",  # On the next task.
+        "ready",
+        "infeasible",
+        "busy",
+        "fetching",
+        "worker_starting",
+        "running",
+        "in_transit",
+        "silent",  # The witness did not answer.
+        "cycle",  # This task is earlier in the chain too.
+    ]
+    name: NotRequired[str | None]
+    seconds: NotRequired[float | None]
+    demand: NotRequired[dict[str, float] | None]
+
+def explain(ref: ObjectRef[Any]) -> list[Link]:
+    """The chain of causes that keeps `ref` pending, as far as 100,000 links."""
+
+def history(node_id: str, before: int) -> tuple[list[tuple[str, int, int, int, bool]], int] | None:
+    """The latest of this job's first `before` attempts to end on a node, and how many ended earlier still.
+
+    Each has a name, a worker's number, microseconds since it ended, microseconds that it took, and whether it failed.
+    `None` if the node does not answer.
+    """
 
 def census() -> dict[str, int]:
     """The sizes of this owner's tables, and its totals, after taking in the refs dropped so far."""

@@ -5,7 +5,9 @@ As in Ray, a value of the wrong type is a `TypeError`, and a bad value or an unk
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable, Mapping, Sequence
+from types import ModuleType
 from typing import Any, Literal, TypedDict
 
 from treadle.exceptions import UnsupportedError
@@ -147,25 +149,46 @@ def _not_empty(name: str, value: Any) -> None:
 
 def check_runtime_env(name: str, value: Any) -> None:
     _expect(name, value, Mapping)
-    for field in value:
-        if field != "env_vars":
+    for field, setting in value.items():
+        if field not in _RUNTIME_ENV:
             raise UnsupportedError(
-                f"Treadle does not support {field!r} in a runtime_env, only 'env_vars'. "
-                "Install the same packages and files on every node."
+                f"Treadle does not support {field!r} in a runtime_env, only {', '.join(map(repr, _RUNTIME_ENV))}. "
+                "Install the same packages on every node."
             )
-    variables = value.get("env_vars") or {}
-    _expect("env_vars", variables, Mapping)
-    for variable, setting in variables.items():
-        _expect("env_vars key", variable, str)
-        _expect(f"env_vars[{variable}]", setting, str)
+        if setting is not None:
+            _RUNTIME_ENV[field](field, setting)
+
+
+def _variables(name: str, value: Any) -> None:
+    _expect(name, value, Mapping)
+    for variable, setting in value.items():
+        _expect(f"{name} key", variable, str)
+        _expect(f"{name}[{variable}]", setting, str)
+        if not variable or "=" in variable or "\0" in variable + setting:
+            raise ValueError(f"The variable {variable!r} in '{name}' is not one that an environment can hold.")
+
+
+def _list_of(*kinds: type) -> Check:
+    def check(name: str, value: Any) -> None:
+        _expect(name, value, list, tuple)
+        for item in value:
+            _expect(f"{name} item", item, *kinds)
+
+    return check
 
 
 def _job_only(name: str, value: Any) -> None:
     check_runtime_env(name, value)
-    if value.get("env_vars"):
+    if any(value.values()):
         raise UnsupportedError("Treadle does not support a runtime_env on a task or an actor. Give it to init().")
 
 
+_RUNTIME_ENV: dict[str, Check] = {
+    "working_dir": lambda name, value: _expect(name, value, str, os.PathLike),
+    "py_modules": _list_of(str, os.PathLike, ModuleType),
+    "excludes": _list_of(str),
+    "env_vars": _variables,
+}
 _PLACEMENT: dict[str, Check] = {
     "num_cpus": check_amount,
     "num_gpus": _gpus,
@@ -173,7 +196,7 @@ _PLACEMENT: dict[str, Check] = {
     "scheduling_strategy": _strategy,
     "runtime_env": _job_only,
 }
-# Treadle records no task events, so it has none to turn off.
+# A task's event is a few bytes on its own node, so turning it off would save nothing.
 _COMMON: dict[str, Check] = {"copies": _count(1, 2), "enable_task_events": _of_type(bool)}
 _CALL: dict[str, Check] = {"name": _of_type(str), "num_returns": _returns, "retry_exceptions": _retry_exceptions}
 _CHECKS: dict[str, dict[str, Check]] = {

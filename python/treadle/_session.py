@@ -10,14 +10,16 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
+from treadle._echo import Echo
 from treadle._job import Setup
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 
 if TYPE_CHECKING:
     from treadle._embedded import EmbeddedNode
+    from treadle._shipping import Packed
 
-# Ray's keywords for how it logs. Treadle has no Python logger, and workers write where their node does.
-_LOGGING = {"configure_logging", "log_to_driver", "logging_format", "logging_level"}
+# Ray's keywords for how it logs. Treadle has no Python logger.
+_LOGGING = {"configure_logging", "logging_format", "logging_level"}
 _UNSUPPORTED = {
     "_node_ip_address",
     "_system_config",
@@ -43,6 +45,7 @@ class _Driver:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.embedded: EmbeddedNode | None = None
+        self.echo: Echo | None = None
         self.exiting = False
 
 
@@ -85,6 +88,7 @@ def init(
     namespace: str | None = None,
     runtime_env: Mapping[str, Any] | None = None,
     key_file: str | os.PathLike[str] | None = None,
+    log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
     **ray_keywords: object,
 ) -> Context:
@@ -93,6 +97,10 @@ def init(
     `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
     process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
     `num_gpus`, `resources` and `object_store_memory` size a new node.
+
+    `runtime_env` may have `working_dir` (a folder or a zip archive, which becomes each worker's current folder),
+    `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns) and `env_vars`.
+    What tasks print goes to their node's log and, if `log_to_driver`, here as well.
     """
     _check_ray_keywords(ray_keywords)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
@@ -102,13 +110,35 @@ def init(
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
         if not _native.is_connected():
-            setup = Setup.of_this_process(dict((runtime_env or {}).get("env_vars") or {}), namespace)
+            packed = _pack(runtime_env or {})
+            setup = Setup.of_this_process(
+                dict((runtime_env or {}).get("env_vars") or {}), namespace, bool(log_to_driver)
+            )
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup.encode())
-            _native.roster()  # Until it has this, a driver whose node dies knows of no other to move to.
+            _begin_job(setup, packed)
         elif not ignore_reinit_error:
             raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         return Context()
+
+
+def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
+    if runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
+        return []
+    from treadle import _shipping
+
+    return _shipping.pack(runtime_env)
+
+
+def _begin_job(setup: Setup, packed: list[Packed]) -> None:
+    try:
+        # Until it has the roster, a driver whose node dies also knows of no other to move to.
+        setup.check_nodes(_native.roster())
+        _native.set_job_setup(setup._replace(parcels=[each.ship() for each in packed]).encode())
+        _driver.echo = Echo()
+    except BaseException:
+        shutdown()
+        raise
 
 
 def _check_ray_keywords(keywords: Mapping[str, object]) -> None:
@@ -179,6 +209,9 @@ def shutdown() -> None:
         _native.disconnect()
         while _caches:
             _caches.pop()._end_session()
+        echo, _driver.echo = _driver.echo, None
+        if echo is not None:
+            echo.finish()
         node, _driver.embedded = _driver.embedded, None
         if node is not None:
             node.stop()

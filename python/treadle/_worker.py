@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import atexit
 import contextlib
-import io
 import os
 import sys
 from collections.abc import Callable
@@ -13,10 +12,13 @@ from typing import TYPE_CHECKING, NoReturn
 from treadle import _current, _failures, _native
 from treadle._actor_host import ActorHost, ThreadedHost
 from treadle._job import Setup
+from treadle._shelf import Shelf
 from treadle._templates import ActorDetails, details_of
 
 if TYPE_CHECKING:
     from treadle._native import Task
+
+_LONGEST_LABEL = 100
 
 
 class _Devices:
@@ -40,15 +42,19 @@ class _Devices:
 
 
 class _Worker:
-    def __init__(self) -> None:
+    def __init__(self, shelf: Shelf, output: tuple[int, int, int]) -> None:
+        self._shelf = shelf
+        self._unrelayed: tuple[int, int, int] | None = output
+        self._label = f"pid={os.getpid()}, node={_native.identity()['address']}"
         self._devices: _Devices | None = None
         self._host: ActorHost | None = None
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
             return self._host.dispatch(task)
+        self._label_output(task)
         if self._devices is None:
-            Setup.of_this_job().adopt()
+            Setup.of_this_job().adopt(self._shelf)
             self._devices = _Devices()
         # Before the function is unpickled, since that imports the libraries that read these settings.
         self._devices.grant(task)
@@ -60,6 +66,15 @@ class _Worker:
         self._host = _host_for(details, target)
         _native.set_concurrency(details.max_concurrency)
         return self._host.construct
+
+    def _label_output(self, task: Task) -> None:
+        name = task.name.removesuffix(".__init__")[:_LONGEST_LABEL]
+        label = f"{name if name.isprintable() else ascii(name)} {self._label}"
+        if self._unrelayed is None:
+            _native.label_output(label)
+        else:
+            output, self._unrelayed = self._unrelayed, None
+            _native.relay_output(output, label, Setup.of_this_job().log_to_driver)
 
     def cancel(self, task_id: str) -> None:
         if self._host is not None:
@@ -100,14 +115,13 @@ def _flush_output() -> None:
     for stream in (sys.stdout, sys.stderr):
         with contextlib.suppress(OSError, ValueError):  # Nobody is reading, or a task closed it.
             stream.flush()
+    _native.drain_output()
 
 
-def main(socket: str, key_file: str, node_id: str, number: int) -> None:
+def main(socket: str, key_file: str, node_id: str, number: int, shelf: Shelf, output: tuple[int, int, int]) -> None:
     """For a child of the zygote. Python has already given `random` a new seed, as it does after any fork."""
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(line_buffering=True)
     _native.connect_worker(socket, key_file, node_id, number)
-    worker = _Worker()
+    worker = _Worker(shelf, output)
     try:
         _native.serve(worker.dispatch, worker.cancel)
         worker.close()

@@ -12,13 +12,17 @@ import os
 import select
 import signal
 import sys
+import time
 import traceback
 from typing import NoReturn
 
 from treadle import _worker
+from treadle._pipes import Pipes
+from treadle._shelf import Shelf
 
 _ORDERS = 0
 _REPORTS = 3
+_SWEEP_SECONDS = 15.0
 # Imported once here, rather than once in every worker: they are light, and most tasks end up needing them.
 _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "struct", "zlib")
 
@@ -28,6 +32,8 @@ class Zygote:
         self._node = (socket, key_file, node_id)
         self._pids: dict[int, int] = {}
         self._numbers: dict[int, int] = {}
+        self._pipes: dict[int, Pipes] = {}
+        self._shelf = Shelf(os.path.dirname(socket))
         self._child_ended, self._wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def serve(self) -> None:
@@ -35,6 +41,7 @@ class Zygote:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGCHLD, lambda _number, _frame: None)
         signal.set_wakeup_fd(self._wake_up, warn_on_full_buffer=False)
+        self._shelf.clear()  # Nothing on an old disk is believed.
         try:
             self._obey_orders()
         except BrokenPipeError:
@@ -44,11 +51,15 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._numbers:
                 os.waitpid(pid, 0)
+            self._shelf.clear()
 
     def _obey_orders(self) -> None:
-        unfinished = b""
+        unfinished, swept_at = b"", time.monotonic()
         while True:
-            readable, _, _ = select.select([_ORDERS, self._child_ended], [], [])
+            readable, _, _ = select.select([_ORDERS, self._child_ended], [], [], _SWEEP_SECONDS)
+            if time.monotonic() - swept_at >= _SWEEP_SECONDS:
+                self._shelf.sweep()
+                swept_at = time.monotonic()
             if self._child_ended in readable:
                 os.read(self._child_ended, 65536)
                 self._reap()
@@ -62,13 +73,19 @@ class Zygote:
                     {b"fork": self._fork, b"kill": self._kill}[verb](int(number))
 
     def _fork(self, number: int) -> None:
+        pipes = None
         try:
+            pipes = Pipes()
             pid = os.fork()
         except OSError as error:
+            if pipes is not None:
+                pipes.close()
             _report(number, f"could not be started: {error}")
             return
         if pid == 0:
-            self._become_worker(number)
+            self._become_worker(number, pipes)
+        pipes.close_writers()
+        self._pipes[number] = pipes
         self._pids[number] = pid
         self._numbers[pid] = number
 
@@ -83,21 +100,20 @@ class Zygote:
                 return
             number = self._numbers.pop(pid)
             del self._pids[number]
-            _report(number, _describe(pid, status))
+            _report(number, _describe(pid, status, self._pipes.pop(number).last_words(pid)))
 
-    def _become_worker(self, number: int) -> NoReturn:
+    def _become_worker(self, number: int, pipes: Pipes) -> NoReturn:
         """Never returns to the zygote's loop, whose clean-up would kill this worker's siblings."""
         status = 1
         try:
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
-            for descriptor in (_REPORTS, self._child_ended, self._wake_up):
-                os.close(descriptor)
+            output = pipes.attach()
             with open(os.devnull, "rb") as nothing:
                 os.dup2(nothing.fileno(), _ORDERS)
             gc.enable()
-            _worker.main(*self._node, number)
+            _worker.main(*self._node, number, self._shelf, output)
             status = 0
         except BaseException:
             traceback.print_exc()
@@ -105,11 +121,12 @@ class Zygote:
             os._exit(status)
 
 
-def _describe(pid: int, status: int) -> str:
+def _describe(pid: int, status: int, last_words: str) -> str:
+    after = f", after printing {last_words!r}" if last_words else ""
     code = os.waitstatus_to_exitcode(status)
     if code >= 0:
-        return f"process {pid} exited with status {code}"
-    return f"process {pid} was ended by signal {-code} ({signal.strsignal(-code)})"
+        return f"process {pid} exited with status {code}{after}"
+    return f"process {pid} was ended by signal {-code} ({signal.strsignal(-code)}){after}"
 
 
 def _report(number: int, reason: str) -> None:

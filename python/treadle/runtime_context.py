@@ -56,8 +56,7 @@ class RuntimeContext:
 
     @property
     def runtime_env(self) -> dict[str, Any]:
-        env_vars = Setup.of_this_job().env_vars
-        return {"env_vars": env_vars} if env_vars else {}
+        return Setup.of_this_job().runtime_env()
 
     @property
     def was_current_actor_reconstructed(self) -> bool:

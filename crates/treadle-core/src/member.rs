@@ -19,6 +19,8 @@ pub struct Member {
     pub pid: u32,
     pub resources: Resources,
     pub store_bytes: u64,
+    /// The major and minor version that its workers run, unless that could not be found out.
+    pub python: Option<(u8, u8)>,
 }
 
 impl Member {

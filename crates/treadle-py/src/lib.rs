@@ -29,7 +29,9 @@ mod _native {
         failure::Failure,
         feed::Feed,
         get::get,
-        objects::{cancel, failure_of, is_ready, progress, put},
+        insight::{explain, history},
+        objects::{cancel, failure_of, group_by_record, is_ready, put},
+        printed::Printout,
         stream::Stream,
         template::{Function, Template},
         wait::wait,
@@ -37,9 +39,12 @@ mod _native {
     #[pymodule_export]
     use crate::refs::{ObjectRef, pickling::restore_ref};
     #[pymodule_export]
-    use crate::session::connect::{connect_driver, connect_worker, disconnect, identity, is_connected, job_setup};
+    use crate::session::connect::{
+        connect_driver, connect_worker, disconnect, identity, is_connected, job_setup, set_job_setup,
+    };
     #[pymodule_export]
     use crate::worker::{
+        output::{drain_output, label_output, relay_output},
         running::current_task,
         serve::{serve, set_concurrency},
         task::Task,

@@ -1,5 +1,6 @@
 //! What parties say to each other, over channels that deliver it once and in order.
 
+mod insight;
 mod sources;
 mod work;
 
@@ -8,10 +9,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
 pub use self::sources::{Picks, Sources};
 pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Order, Product, Whereabouts};
 use crate::failure::Loss;
-use crate::ids::{Attempt, FunctionId, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Ticket, Version};
+use crate::ids::{Attempt, FunctionId, JobId, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Ticket, Version};
 use crate::member::Listing;
 use crate::node::Report;
 use crate::outcome::Outcome;
@@ -100,6 +102,14 @@ pub enum OwnerToNode {
         pieces: Blobs,
     },
     AskReport(Ticket),
+    /// Answered by `Explained`.
+    Explain(Ticket, Version),
+    /// Answered by `History`.
+    AskHistory {
+        ticket: Ticket,
+        job: JobId,
+        before: u64,
+    },
 
     // The rest go only to the sender's own node.
     /// Answered by `Outcomes`, as each stops being pending.
@@ -172,6 +182,8 @@ pub enum NodeToOwner {
         holder: Option<NodeId>,
     },
     Report(Ticket, Box<Report>),
+    Explained(Ticket, Box<Finding>),
+    History(Ticket, HistoryPage),
 
     // The rest go only to a node's own processes.
     Outcomes(Vec<(RecordId, Outcome)>),
@@ -332,6 +344,12 @@ pub enum OwnerToOwner {
         holder: Option<NamedActor>,
     },
     Unname(RecordId),
+
+    /// Answered by `Explained`.
+    Explain(Ticket, Lead),
+    Explained(Ticket, Box<Finding>),
+    /// To the job's driver.
+    Printed(Printed),
 }
 
 impl Message {
@@ -368,6 +386,8 @@ impl Message {
                 segment.data.len()
             }
             Self::OwnerToOwner(OwnerToOwner::Hold { spans, .. } | OwnerToOwner::Release(spans)) => spans.len() * ENTRY,
+            Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
+            Self::NodeToOwner(Notice::History(_, page)) => page.runs.len() * ENTRY,
             _ => 0,
         };
         4 * ENTRY + payload

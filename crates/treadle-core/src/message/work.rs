@@ -11,6 +11,7 @@ use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Ve
 use crate::seal::Seal;
 use crate::segment::Segment;
 use crate::task::Template;
+use crate::time::Time;
 use crate::wire::{Blob, Blobs};
 
 /// What the tasks that are sent together have in common.
@@ -80,6 +81,8 @@ pub struct Ended {
     pub version: Version,
     pub fate: Fate,
     pub took: Option<Duration>,
+    /// When it ended, on the clock that a worker shares with its node. It goes no further than the node.
+    pub at: Option<Time>,
     /// The worker, if it ran and may have kept refs that their owners do not know of yet.
     pub borrower: Option<OwnerId>,
 }
@@ -87,7 +90,7 @@ pub struct Ended {
 impl Ended {
     /// For an attempt that no worker reported on.
     pub fn new(version: Version, fate: Fate) -> Self {
-        Self { version, fate, took: None, borrower: None }
+        Self { version, fate, took: None, at: None, borrower: None }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

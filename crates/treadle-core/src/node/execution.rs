@@ -80,10 +80,9 @@ impl Node {
     pub(super) fn on_worker_report(&mut self, id: OwnerId, mut ended: Ended) {
         let version = Version { record: ended.version.record.task(), ..ended.version };
         let Some(task) = self.tasks.get(&version).filter(|task| task.stage == Stage::Sent(id)) else { return };
-        let batch = task.batch.clone();
+        let (batch, job) = (task.batch.clone(), task.job);
         let template = &batch.template;
-        let storage =
-            Storage { inline_bytes: batch.inline_bytes, second_copy: template.second_copy, job: Some(task.job) };
+        let storage = Storage { inline_bytes: batch.inline_bytes, second_copy: template.second_copy, job: Some(job) };
         if ended.version != version {
             return self.report_result(ended, storage);
         }
@@ -106,6 +105,7 @@ impl Node {
             }
         }
         self.counters.tasks_finished += 1;
+        self.remember_run(job, id, &template.name, &mut ended);
         self.remove_task(version);
         self.report_result(ended, storage);
     }

@@ -35,6 +35,12 @@ impl Node {
             Outcomes(outcomes) => self.on_outcomes(owner, outcomes),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
             AskReport(ticket) => self.tell_owner(owner, NodeToOwner::Report(ticket, self.report().into())),
+            Explain(ticket, version) => {
+                self.tell_owner(owner, NodeToOwner::Explained(ticket, self.explain(version).into()))
+            }
+            AskHistory { ticket, job, before } => {
+                self.tell_owner(owner, NodeToOwner::History(ticket, self.history(job, before)))
+            }
 
             Watch(records) => self.on_watch(owner, records),
             Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),

@@ -11,6 +11,7 @@ mod execution;
 mod gather;
 mod gossip;
 mod grid;
+mod history;
 mod inbox;
 mod liveness;
 mod queues;

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::history::History;
 use crate::ids::{OwnerId, Version};
 use crate::resources::Resources;
 use crate::task::Job;
@@ -26,11 +27,20 @@ pub(super) struct JobQueues {
     pub unsealed_bytes: u64,
     /// Orders jobs by when they last got a slot.
     pub last_turn: u64,
+    pub history: History,
 }
 
 impl JobQueues {
     pub fn new(job: Arc<Job>) -> Self {
-        Self { job, queues: Vec::new(), idle_workers: Vec::new(), cpu_used: 0, unsealed_bytes: 0, last_turn: 0 }
+        Self {
+            job,
+            queues: Vec::new(),
+            idle_workers: Vec::new(),
+            cpu_used: 0,
+            unsealed_bytes: 0,
+            last_turn: 0,
+            history: History::default(),
+        }
     }
 
     pub fn queue(&self, demand: &Resources) -> Option<&BTreeMap<Rank, Version>> {

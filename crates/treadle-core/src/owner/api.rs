@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
 use crate::frame::Frame;
-use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Ticket};
+use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
 use crate::member::{Listing, Member};
-use crate::message::Sources;
+use crate::message::{Finding, HistoryPage, Sources};
 use crate::node::Report;
 use crate::segment::Segment;
 use crate::task::{Function, Template};
@@ -117,6 +117,8 @@ pub enum Answer {
     Roster(Vec<Listing>),
     /// From each node that is answering.
     Reports(Vec<Report>),
+    Finding(Finding),
+    History(HistoryPage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,21 +164,6 @@ pub enum Ending {
     ActorExited,
     /// `reread_inputs` failed, so the task was not run.
     Unreadable,
-}
-
-/// Where a pending record stands, for explaining it to a person.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Progress {
-    Ready,
-    /// Another process owns it.
-    Borrowed,
-    WaitingForInput(RecordId),
-    WaitingForActor(RecordId),
-    /// In this owner's backlog; `feasible` if some node could ever run it.
-    Queued {
-        feasible: bool,
-    },
-    Placed(NodeId),
 }
 
 /// Sizes and totals, for tests and benchmarks.

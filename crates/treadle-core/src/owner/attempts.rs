@@ -21,7 +21,7 @@ const SHUN_FOR: Duration = Duration::from_secs(1);
 const SHUN_FULL_FOR: Duration = Duration::from_secs(3);
 
 impl Owner {
-    pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower }: Ended) {
+    pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
         let id = version.record;
         if self.is_stranded(version, &fate) {
             self.discard(version, fate);

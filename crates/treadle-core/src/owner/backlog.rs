@@ -85,8 +85,8 @@ impl Shapes {
         self.stirred
     }
 
-    pub fn is_feasible(&self, template: &Template) -> bool {
-        self.all.get(&Key::of(template)).is_none_or(Shape::is_feasible)
+    pub fn of(&self, template: &Template) -> Option<&Shape> {
+        self.all.get(&Key::of(template))
     }
 
     pub fn update_seat(&mut self, template: &Template, node: NodeId, update: impl FnOnce(&mut Seat)) {

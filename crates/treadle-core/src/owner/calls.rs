@@ -76,6 +76,12 @@ impl Callers {
         self.all.values().filter(|caller| caller.unfinished > 0).filter_map(Caller::host)
     }
 
+    /// Our calls to an actor that is running, oldest first. Some may have finished.
+    pub fn calls_to_living(&self, actor: RecordId) -> impl Iterator<Item = u64> {
+        let caller = self.all.get(&actor).filter(|caller| caller.host().is_some());
+        caller.into_iter().flat_map(|caller| caller.sent.iter().chain(&caller.queue)).copied()
+    }
+
     pub fn forget(&mut self, actor: RecordId) {
         if !self.all.is_empty() {
             self.all.remove(&actor);

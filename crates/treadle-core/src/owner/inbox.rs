@@ -1,7 +1,7 @@
 //! Which part of the owner each frame and message is for.
 
-use super::Owner;
 use super::tray::Mail;
+use super::{Answer, Owner};
 use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToOwner, OwnerToOwner};
@@ -76,6 +76,8 @@ impl Owner {
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
             Copied { id, holder } => self.on_copied(id, holder),
             Report(ticket, report) => self.on_report(ticket, *report),
+            Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
+            History(ticket, page) => self.answer(ticket, Answer::History(page)),
 
             Outcomes(outcomes) => outcomes.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
             Gathered { id, result } => self.on_gathered(id, result),
@@ -112,6 +114,10 @@ impl Owner {
             Name { ticket, name, claim } => self.on_name(from, ticket, name, claim),
             Named { ticket, holder } => self.on_named(ticket, holder),
             Unname(actor) => self.names.remove(actor),
+
+            Explain(ticket, lead) => self.tell_owner(from, Explained(ticket, self.finding(lead).into())),
+            Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
+            Printed(printed) => self.thin(printed),
         }
     }
 }

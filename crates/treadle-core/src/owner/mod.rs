@@ -10,6 +10,7 @@ mod attempts;
 mod backlog;
 mod calls;
 mod cancel;
+mod explain;
 mod get;
 mod holds;
 mod inbox;
@@ -19,6 +20,7 @@ mod link;
 mod loans;
 mod names;
 mod placement;
+mod printing;
 mod puts;
 mod readiness;
 mod record;
@@ -38,12 +40,13 @@ use std::sync::Arc;
 
 pub use self::api::*;
 use crate::frame::Frame;
-use crate::ids::{NodeId, OwnerId, RecordId};
+use crate::ids::{JobId, NodeId, OwnerId, RecordId};
 use crate::member::Member;
 use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
 use crate::post::Post;
 use crate::task::Job;
 use crate::time::{RunningClock, TICK, Time};
+use crate::wire::Blob;
 use crate::{BUDGET, Map};
 
 #[derive(Debug)]
@@ -85,6 +88,7 @@ pub struct Owner {
     callers: calls::Callers,
     names: names::Names,
     work: work::Work,
+    printing: printing::Printing,
 }
 
 impl Owner {
@@ -129,6 +133,7 @@ impl Owner {
             callers: Default::default(),
             names: Default::default(),
             work: Default::default(),
+            printing: Default::default(),
         }
     }
 
@@ -139,6 +144,12 @@ impl Owner {
     /// A worker knows its job from before its first task.
     pub fn job(&self) -> Option<&Arc<Job>> {
         self.job.as_ref()
+    }
+
+    /// Replaces the job's setup, for a driver that has had to store things that the setup names.
+    pub fn amend_setup(&mut self, setup: Blob) {
+        assert!(self.id.is_driver(), "only a driver sets up a job");
+        self.job = Some(Arc::new(Job { id: JobId { driver: self.id }, setup }));
     }
 
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
@@ -215,6 +226,7 @@ impl Owner {
         self.tend_functions();
         self.tend_actors();
         self.callers.stir_all();
+        self.tend_printing();
         self.tend_retirement();
     }
 
@@ -226,6 +238,7 @@ impl Owner {
             || !self.tickets.is_empty()
             || !self.loans.is_empty()
             || self.holds.needs_ticks()
+            || self.printing.needs_ticks()
             || self.work.is_retiring()
     }
 

@@ -27,7 +27,7 @@ impl Names {
 }
 
 impl Owner {
-    fn driver_id(&self) -> OwnerId {
+    pub(super) fn driver_id(&self) -> OwnerId {
         self.job.as_ref().expect("a worker runs nothing before it has a job").id.driver
     }
 

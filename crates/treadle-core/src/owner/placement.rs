@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
 use super::submit::{Stage, Task};
-use super::{Effect, Owner, Target};
+use super::{Owner, Target};
 use crate::BUDGET;
 use crate::failure::Failure;
 use crate::ids::{NodeId, RecordId};
@@ -277,7 +277,7 @@ impl Owner {
                     "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
                 );
                 self.shapes.all[index].warned = true;
-                return self.effects.push(Effect::Warn(warning));
+                return self.warn(warning);
             }
         };
         let queued = self.shapes.all[index].take_all();

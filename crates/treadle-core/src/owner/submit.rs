@@ -8,7 +8,7 @@ use super::lifetime::lost;
 use super::record::State;
 use super::tables::{Gate, may_pass};
 use super::tickets::Question;
-use super::{Backpressure, Owner, Progress, Submission, Target};
+use super::{Backpressure, Owner, Submission, Target};
 use crate::failure::Failure;
 use crate::ids::{RecordId, Span, TableId};
 use crate::message::Picks;
@@ -327,22 +327,5 @@ impl Owner {
         let (table, picks) = task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()).expect("it has an input");
         let position = self.tables.records(*table).iter().position(|&input| input == record);
         record.object(picks.at(position.expect("the record is in the table")))
-    }
-
-    pub fn progress(&self, record: RecordId) -> Progress {
-        let id = record.task();
-        let task = match self.task(id) {
-            _ if self.status(record) != super::Status::Pending => return Progress::Ready,
-            _ if !self.owns(id) => return Progress::Borrowed,
-            None => return Progress::Placed(self.node().id),
-            Some(task) => task,
-        };
-        let input = task.table().and_then(|table| self.tables.first_unreadable(table));
-        match (self.launches.node_of(id.serial), input, &task.target) {
-            (Some(node), ..) => Progress::Placed(node),
-            (_, Some(input), _) => Progress::WaitingForInput(input),
-            (.., Target::Actor(actor)) => Progress::WaitingForActor(*actor),
-            _ => Progress::Queued { feasible: self.shapes.is_feasible(&task.template) },
-        }
     }
 }

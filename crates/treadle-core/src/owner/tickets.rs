@@ -24,14 +24,24 @@ pub(super) struct Tickets {
 
 #[derive(Debug)]
 pub(super) enum Question {
-    Wait { missing: usize },
+    Wait {
+        missing: usize,
+    },
     Get(Box<Get>),
     Feed(VecDeque<u64>),
     Reread(RecordId),
     Room,
-    Name { driver: Party, claimant: Option<RecordId> },
+    Name {
+        driver: Party,
+        claimant: Option<RecordId>,
+    },
     Roster,
-    Reports { awaited: Set<NodeId>, reports: Vec<Report> },
+    Reports {
+        awaited: Set<NodeId>,
+        reports: Vec<Report>,
+    },
+    /// For `explain` and `history`.
+    Inquiry,
     Answered(Answer),
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Work {
 #[derive(Debug)]
 struct Running {
     attempt: Attempt,
+    /// By the clock that counts pauses: the other stands still while nothing wakes this owner.
+    started_at: Time,
     depth: u16,
     children: Vec<RecordId>,
     /// Its owner has no more use for this attempt.
@@ -62,6 +64,22 @@ impl Work {
 
     pub fn is_retiring(&self) -> bool {
         matches!(self.retirement, Retirement::WhenUnneeded | Retirement::WhenIdle)
+    }
+
+    pub fn started_at(&self, task: RecordId) -> Option<Time> {
+        self.running.get(&task).map(|running| running.started_at)
+    }
+
+    pub fn longest_running(&self) -> Option<RecordId> {
+        self.running.iter().min_by_key(|(_, running)| running.started_at).map(|(task, _)| *task)
+    }
+
+    pub fn runs_one_task(&self) -> bool {
+        self.running.len() == 1
+    }
+
+    pub fn is_queued(&self, version: Version) -> bool {
+        self.queue.iter().any(|(.., queued)| queued.version == version)
     }
 
     fn has_queued_functions(&self) -> bool {
@@ -96,7 +114,15 @@ impl Owner {
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
         running.insert(
             task,
-            Running { attempt, depth, children: Vec::new(), abandoned: false, items: 0, unreadable: None },
+            Running {
+                attempt,
+                started_at: now,
+                depth,
+                children: Vec::new(),
+                abandoned: false,
+                items: 0,
+                unreadable: None,
+            },
         );
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
@@ -137,7 +163,7 @@ impl Owner {
     }
 
     /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
-    pub fn finish(&mut self, task: RecordId, ending: Ending, took: Duration) {
+    pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
         let running = self.work.running.remove(&task).expect("only a running task finishes");
         let version = Version { record: task, attempt: running.attempt };
         let exited = matches!(ending, Ending::ActorExited);
@@ -158,7 +184,7 @@ impl Owner {
             self.stop_if_unwanted(&running.children);
         }
         let borrower = self.has_unconfirmed_holds().then_some(self.id);
-        self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), borrower }));
+        self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), at: Some(now), borrower }));
         if exited {
             self.on_retire(true);
         } else if self.work.queue.front().is_some_and(|(.., next)| next.version.record == task) {

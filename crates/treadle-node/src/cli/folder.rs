@@ -13,6 +13,8 @@ pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
 pub const LOG: &str = "node.log";
 pub const SPILL: &str = "spill";
+/// Where workers unpack the code that drivers send.
+const CODE: &str = "code";
 
 /// Names the folder in the environment of all that a node starts, so that `treadle down` can find stragglers.
 pub const MARK: &str = "TREADLE_NODE_DIR";
@@ -62,8 +64,9 @@ impl Folder {
 impl Drop for Folder {
     fn drop(&mut self) {
         let files = [SOCKET, KEY, LOG].map(|name| fs::remove_file(self.path.join(name)));
-        let rest = fs::remove_dir_all(if self.made_by_us { self.path.clone() } else { self.path.join(SPILL) });
-        for error in files.into_iter().chain([rest]).filter_map(Result::err) {
+        let rest =
+            if self.made_by_us { vec![self.path.clone()] } else { vec![self.path.join(SPILL), self.path.join(CODE)] };
+        for error in files.into_iter().chain(rest.iter().map(fs::remove_dir_all)).filter_map(Result::err) {
             if error.kind() != io::ErrorKind::NotFound {
                 eprintln!("warning: cannot clear {}: {error}", self.path.display());
             }

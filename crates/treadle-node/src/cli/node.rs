@@ -112,7 +112,7 @@ impl Node {
         })
     }
 
-    /// Only a node in the foreground logs to the terminal. What workers print goes there too, unless it is detached.
+    /// Only a node in the foreground logs to the terminal. What workers print goes to standard output, so that is the log too.
     fn start_log(&self, path: &Path) -> Result<(), Error> {
         let level = std::env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok());
         let logger = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO)).with_target(false);
@@ -121,6 +121,7 @@ impl Node {
             return Ok(());
         };
         let log = File::options().append(true).create(true).open(path).map_err(Error::file(path))?;
+        rustix::stdio::dup2_stdout(&log).map_err(|error| Error::Launch(error.into()))?;
         if launcher == Launcher::Up {
             detach(&log).map_err(Error::Launch)?;
         }
@@ -131,7 +132,6 @@ impl Node {
 
 fn detach(log: &File) -> io::Result<()> {
     rustix::process::setsid()?;
-    rustix::stdio::dup2_stdout(log)?;
     Ok(rustix::stdio::dup2_stderr(log)?)
 }
 

@@ -94,6 +94,7 @@ async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error>
         pid: process::id(),
         resources: config.resources.clone(),
         store_bytes: config.store_bytes,
+        python: zygote::python_version(&config.python).await,
     };
     let (inbox, inputs) = inbox::channel();
     let context = Arc::new(Context { member, endpoint: Endpoint::new(key.clone()), inbox });

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use super::inbox::{Inbox, Input};
 
 const REPORTS: RawFd = 3;
 const IDLE_LIFE: Duration = Duration::from_secs(60);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 /// Keeps a Python that cannot start from being tried in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
@@ -142,6 +144,14 @@ impl Keeper {
             self.inbox.send(Input::WorkerEnded { owner, reason: reason.to_owned() }).await;
         }
     }
+}
+
+/// Asks without starting an interpreter. A Python that cannot say is left to fail when a worker is needed.
+pub async fn python_version(python: &Path) -> Option<(u8, u8)> {
+    let asked = Command::new(python).arg("-V").stdin(Stdio::null()).kill_on_drop(true).output();
+    let answer = String::from_utf8(timeout(TIME_TO_ANSWER, asked).await.ok()?.ok()?.stdout).ok()?;
+    let mut numbers = answer.strip_prefix("Python ")?.trim().split('.').map(|number| number.parse().ok());
+    Some((numbers.next()??, numbers.next()??))
 }
 
 /// Says how it ended.

@@ -65,7 +65,7 @@ fn describe_listing<'py>(py: Python<'py>, Listing { member, standing, .. }: &Lis
         Standing::Dead => "dead",
     };
     let dict = PyDict::new(py);
-    fill!(dict, member, host, port, http_port, pid, store_bytes);
+    fill!(dict, member, host, port, http_port, pid, store_bytes, python);
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;

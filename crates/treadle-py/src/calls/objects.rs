@@ -4,7 +4,8 @@ use std::{mem, slice};
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use treadle_core::owner::{CannotForce, Progress, Status};
+use treadle_core::Map;
+use treadle_core::owner::{CannotForce, Status};
 
 use super::failure::Failure;
 use super::wait;
@@ -67,16 +68,11 @@ pub fn failure_of(r#ref: &ObjectRef) -> PyResult<Option<Failure>> {
 }
 
 #[pyfunction]
-pub fn progress(r#ref: &ObjectRef) -> PyResult<(&'static str, Option<String>)> {
-    let (object, session) = r#ref.locate()?;
-    session.flush();
-    Ok(match session.with(|owner| owner.progress(object.record))? {
-        Progress::Ready => ("ready", None),
-        Progress::Borrowed => ("borrowed", None),
-        Progress::WaitingForInput(record) => ("input", Some(record.task().to_string())),
-        Progress::WaitingForActor(actor) => ("actor", Some(actor.to_string())),
-        Progress::Queued { feasible: true } => ("queued", None),
-        Progress::Queued { feasible: false } => ("infeasible", None),
-        Progress::Placed(node) => ("placed", Some(node.to_string())),
-    })
+pub fn group_by_record<'py>(refs: &Bound<'py, PyAny>) -> PyResult<Vec<(Bound<'py, ObjectRef>, usize)>> {
+    let mut groups = Map::default();
+    for item in refs.try_iter()? {
+        let reference = item?.cast_into::<ObjectRef>()?;
+        groups.entry(reference.get().id()?.record).or_insert((reference, 0)).1 += 1;
+    }
+    Ok(groups.into_values().collect())
 }

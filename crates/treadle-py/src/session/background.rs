@@ -32,7 +32,7 @@ fn serve(session: &Arc<Session>) {
 }
 
 /// A signal then interrupts the sleep of a thread that can act on it.
-fn leave_signals_to_python() {
+pub fn leave_signals_to_python() {
     // SAFETY: a set of signals is plain data, which `sigfillset` fills before it is read.
     unsafe {
         let mut all = mem::zeroed();

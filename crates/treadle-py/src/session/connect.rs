@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Condvar, Mutex, Once};
 use std::time::{Duration, Instant};
 
 use pyo3::exceptions::PyRuntimeError;
@@ -96,6 +96,7 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
         cluster: key.fingerprint(),
         is_worker,
         state: Turnstile::new(State::new(owner)),
+        printed: Condvar::new(),
         last_sent: AtomicU64::new(0),
         reattachment: (!is_worker).then(|| Reattachment::new(key)),
     });
@@ -147,6 +148,11 @@ pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     dict.set_item("address", node.address())?;
     dict.set_item("is_worker", !id.is_driver())?;
     Ok(dict)
+}
+
+#[pyfunction]
+pub fn set_job_setup(py: Python<'_>, setup: Vec<u8>) -> PyResult<()> {
+    current(py)?.with(|owner| owner.amend_setup(setup.into()))
 }
 
 #[pyfunction]

@@ -4,7 +4,7 @@
 //!
 //! Locks are taken in this order: the link's outbound half, its inbound half, the state, and then any other.
 
-mod background;
+pub mod background;
 pub mod connect;
 mod link;
 mod reattach;
@@ -14,12 +14,13 @@ pub mod waiting;
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, MutexGuard};
+use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::Duration;
 
 use pyo3::prelude::*;
 use treadle_core::Map;
 use treadle_core::ids::{RecordId, Span};
+use treadle_core::message::Printed;
 use treadle_core::owner::{Effect, Hints, Owner};
 use treadle_core::time::Time;
 use treadle_net::framing::Received;
@@ -54,6 +55,8 @@ pub struct Session {
     pub cluster: ClusterId,
     pub is_worker: bool,
     state: Turnstile<State>,
+    /// Rung when there are lines to show. Not a bell: its one waiter waits for ever, and must never take the lead.
+    printed: Condvar,
     link: Link,
     last_sent: AtomicU64,
     /// `None` for a worker, which never outlives its node.
@@ -126,6 +129,16 @@ impl Session {
         woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
     }
 
+    /// Blocks until there are lines to show. Empty once the session has ended, and the last have been taken.
+    pub fn await_printed(&self) -> Vec<Printed> {
+        let is_quiet = |state: &mut State| !state.owner.has_printed() && self.ledger.is_open();
+        let mut state = self.printed.wait_while(self.state.lock(), is_quiet).expect("no holder of the state panicked");
+        if !self.ledger.is_open() {
+            state.owner.report_omissions();
+        }
+        state.owner.take_printed()
+    }
+
     /// Flushes within a millisecond, at no cost to the caller.
     pub fn flush_later(&self) {
         self.ledger.alarm.ring_by(clock::now() + LINGER);
@@ -163,6 +176,9 @@ impl Session {
         let due = state.owner.poll(now, &mut effects);
         let woken: Vec<_> = effects.iter().filter_map(|effect| state.note(effect)).collect();
         let woken: Vec<_> = woken.into_iter().flat_map(|bell| state.sleepers.take(bell)).collect();
+        if state.owner.has_printed() || !self.ledger.is_open() {
+            self.printed.notify_all();
+        }
         drop(state);
 
         woken.iter().for_each(|sleeper| sleeper.wake(&self.link));

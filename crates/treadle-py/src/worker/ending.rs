@@ -11,6 +11,7 @@ use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
 
+use super::output::drain_output;
 use super::running;
 use super::task::Task;
 use crate::session::waiting::Bell;
@@ -34,7 +35,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
     let encoded = encode_returns(&task.get().template, value);
     match encoded.and_then(|mut values| Ok((output(task.py(), &mut values)?, values))) {
-        Ok((output, _holding_the_nested_refs)) => end(task.get(), Ending::Returned(output)),
+        Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => raised(task, error),
     }
 }
@@ -50,21 +51,26 @@ pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
             None => Ending::ActorExited,
         }
     };
-    end(task.get(), ending)
+    end(py, task.get(), ending)
 }
 
 /// Only the first ending counts.
-pub fn end(task: &Task, ending: Ending) -> PyResult<()> {
+pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     if task.ended.swap(true, Ordering::Relaxed) {
         return Ok(());
     }
-    let took = lock(&task.started).map_or(Duration::ZERO, |started| clock::now() - started);
+    let now = clock::now();
+    let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
+    // Among brief tasks, the last one's result is the one that the lines of all of them must not fall behind.
+    if !task.session.with(|owner| owner.next_task_is_brief())? {
+        drain_output(py);
+    }
     task.session.take_in_drops()?;
     let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
         let was_full = state.running.len() >= state.concurrency;
         state.running.remove(&task.record);
-        state.owner.finish(task.record, ending, took);
+        state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };
     if was_full && !running::on_main_thread() {

@@ -71,7 +71,7 @@ impl Task {
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
         *lock(&self.started) = Some(clock::now());
         let (Some(row), Some(inputs)) = (arguments::check(py, row), self.check_inputs(py, inputs)?) else {
-            ending::end(self, Ending::Unreadable)?;
+            ending::end(py, self, Ending::Unreadable)?;
             return Err(Problem::Corrupt.error("The task's arguments fail their checksums, so it was not run here."));
         };
         arguments::decode(py, &self.session, &row, &inputs)

@@ -1,0 +1,50 @@
+"""Shows what a job's workers print, on its driver's own `sys.stdout` and `sys.stderr`."""
+
+from __future__ import annotations
+
+import contextlib
+import re
+import sys
+import threading
+
+from treadle import _native
+
+_FINISH_SECONDS = 2.0
+# Colours pass. Other control characters could move the cursor, retitle the window or hide the label.
+_CONTROL = re.compile(r"(?!\x1b\[[0-9;]*m)[\x00-\x08\x0a-\x1f\x7f-\x9f]")
+
+
+def harmless(text: str) -> str:
+    """`text` on one line, with nothing in it that a terminal would obey but colours, which end where it does."""
+    escaped = _CONTROL.sub(lambda found: f"\\x{ord(found[0]):02x}", text)
+    return escaped + "\x1b[0m" if "\x1b" in escaped else escaped
+
+
+class Echo:
+    """Serves one session. It is Python that writes, so that a notebook shows the lines too."""
+
+    def __init__(self) -> None:
+        self._thread = threading.Thread(target=_run, args=[_native.Printout()], name="treadle-echo", daemon=True)
+        self._thread.start()
+
+    def finish(self) -> None:
+        """Once the session has ended, waits for the last lines to be shown."""
+        self._thread.join(_FINISH_SECONDS)
+
+
+def _run(printout: _native.Printout) -> None:
+    while batch := printout.take():
+        for label, is_stderr, lines, omitted in batch:
+            _show(label, is_stderr, lines)
+            if omitted:
+                _show(label, True, [f"... {omitted:,} more lines are only in the nodes' logs"])
+
+
+def _show(label: str, is_stderr: bool, lines: list[str]) -> None:
+    stream, prefix = sys.stderr if is_stderr else sys.stdout, f"({harmless(label)}) "
+    # A progress bar redraws itself after each carriage return, so only its last state is worth a line.
+    text = "".join(prefix + harmless(line.rstrip("\r").rpartition("\r")[2]) + "\n" for line in lines)
+    encoding = getattr(stream, "encoding", None) or "utf-8"
+    with contextlib.suppress(OSError, ValueError, AttributeError):  # The stream is closed, or there is none.
+        stream.write(text.encode(encoding, "backslashreplace").decode(encoding))
+        stream.flush()

@@ -1,0 +1,86 @@
+"""A job's finished tasks, collected from its nodes, in the Trace Event format that Perfetto opens."""
+
+from __future__ import annotations
+
+import json
+import os
+import time
+from collections import defaultdict
+from typing import Any, NamedTuple
+
+from treadle import _native
+
+Event = dict[str, Any]
+
+_EVERYTHING = 2**64 - 1
+
+
+class _Run(NamedTuple):
+    """Times are microseconds, on this process's wall clock."""
+
+    start: int
+    took: int
+    name: str
+    failed: bool
+
+
+def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | None:
+    """Writes a trace of this job's finished tasks and actor calls for <https://ui.perfetto.dev>, or returns its events.
+
+    Each node is a process and each worker a track. A node remembers the job's last 4,096 tasks for each of its CPUs,
+    up to 65,536. If it has forgotten some, or does not answer, its title says so.
+    """
+    events: list[Event] = []
+    # A worker's track must have a number that no node has, or it is taken for that node's main thread.
+    nodes = [node for node in _native.roster() if node["standing"] in ("alive", "draining")]
+    track = len(nodes)
+    for process, node in enumerate(sorted(nodes, key=lambda node: node["address"]), start=1):
+        by_worker, remark = _collect(node["node_id"])
+        events.append(_title("process_name", f"node {node['address']}{remark}", pid=process))
+        for worker, runs in sorted(by_worker.items()):
+            for lane in _lanes(runs):
+                track += 1
+                events.append(_title("thread_name", f"worker {worker // 2}", pid=process, tid=track))
+                events += [_slice(run, pid=process, tid=track) for run in lane]
+    if filename is None:
+        return events
+    with open(filename, "w") as file:
+        file.write(json.dumps(events))
+    return None
+
+
+def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
+    """Each worker's runs, and what is missing from them."""
+    by_worker: dict[int, list[_Run]] = defaultdict(list)
+    earlier = _EVERYTHING
+    while earlier:
+        asked_at = time.time_ns() // 1000
+        if (page := _native.history(node_id, earlier)) is None:
+            return by_worker, " (does not answer)"
+        runs, earlier = page
+        if earlier and not runs:
+            return by_worker, f" ({earlier:,} earlier tasks forgotten)"
+        for name, worker, ended_ago, took, failed in runs:
+            by_worker[worker].append(_Run(asked_at - ended_ago - took, took, name, failed))
+    return by_worker, ""
+
+
+def _lanes(runs: list[_Run]) -> list[list[_Run]]:
+    """Slices on one track may not overlap, and an actor's calls may."""
+    lanes: list[list[_Run]] = []
+    for run in sorted(runs):
+        lane = next((lane for lane in lanes if lane[-1].start + lane[-1].took <= run.start), None)
+        if lane is None:
+            lanes.append([run])
+        else:
+            lane.append(run)
+    return lanes
+
+
+def _title(kind: str, title: str, **place: int) -> Event:
+    return {"ph": "M", "name": kind, "args": {"name": title}, **place}
+
+
+def _slice(run: _Run, **place: int) -> Event:
+    category = "failed" if run.failed else "task"
+    return {"ph": "X", "name": run.name, "cat": category, "ts": run.start, "dur": run.took, **place}

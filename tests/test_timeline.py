@@ -1,0 +1,73 @@
+"""`timeline` says what ran where, and when."""
+
+import itertools
+import json
+import time
+
+import pytest
+
+import treadle
+from support.tasks import Keeper, echo, fail, on
+
+pytestmark = [pytest.mark.treadle_only("Ray's events have other names"), pytest.mark.usefixtures("job")]
+
+
+def slices(events):
+    return [event for event in events if event["ph"] == "X"]
+
+
+def titles(events):
+    return {event["pid"]: event["args"]["name"] for event in events if event["name"] == "process_name"}
+
+
+def assert_no_track_overlaps(events):
+    in_order = sorted(slices(events), key=lambda event: (event["tid"], event["ts"], event["dur"]))
+    for first, second in itertools.pairwise(in_order):
+        assert first["tid"] != second["tid"] or first["ts"] + first["dur"] <= second["ts"]
+
+
+def test_tasks_nested_tasks_and_failures_are_on_their_nodes_at_their_times(shared_cluster, tmp_path):
+    markup = '</script>"\\\n'
+
+    @treadle.remote
+    def parent():
+        time.sleep(0.2)
+        return treadle.get(on("c", echo, name=markup).remote(1))
+
+    started = time.time()
+    treadle.wait([on("b", parent).remote(), on("a", fail).remote()], num_returns=2)
+    treadle.timeline(tmp_path / "trace.json")
+    events = json.loads((tmp_path / "trace.json").read_text())
+    ran = {event["name"]: event for event in slices(events)}
+    places = [titles(events)[ran[name]["pid"]] for name in ("fail", "parent", markup)]
+    assert places == [f"node {node.address}" for node in shared_cluster.list_all_nodes()]
+    assert {name for name, event in ran.items() if event["cat"] == "failed"} == {"fail"}
+    assert ran["parent"]["dur"] >= 200_000
+    assert started - 10 < ran["parent"]["ts"] / 1e6 < time.time()
+
+
+def test_an_actors_overlapping_calls_get_tracks_of_their_own(gate):
+    keeper = Keeper.options(max_concurrency=3).remote()
+    calls = [keeper.hold.remote(gate) for _ in range(3)]
+    gate.wait_for(3)
+    gate.open()
+    treadle.get(calls)
+    events = treadle.timeline()
+    assert len({event["tid"] for event in slices(events) if event["name"] == "Keeper.hold"}) == 3
+    assert_no_track_overlaps(events)
+
+
+def test_a_node_remembers_only_so_much_and_says_what_it_forgot():
+    task = on("a", echo)
+    treadle.get([task.remote(number) for number in range(10_000)])
+    events = treadle.timeline()
+    assert len(slices(events)) == 2 * 4096
+    assert sum("(1,808 earlier tasks forgotten)" in title for title in titles(events).values()) == 1
+    assert_no_track_overlaps(events)
+
+
+def test_a_job_sees_only_its_own_tasks(shared_cluster):
+    treadle.get(echo.remote(1))
+    treadle.shutdown()
+    treadle.init(address=shared_cluster.address)
+    assert slices(treadle.timeline()) == []
