@@ -6,6 +6,7 @@ A program written for Ray Core runs after `import treadle as ray`; docs/ray.md l
 from treadle import actor, exceptions, util
 from treadle._as_completed import AsCompleted, as_completed
 from treadle._cluster import available_resources, cluster_resources, nodes
+from treadle._executor import Executor
 from treadle._generator import ObjectRefGenerator
 from treadle._native import ObjectRef
 from treadle._objects import cancel, get, put, wait
@@ -20,6 +21,7 @@ from treadle.runtime_context import get_gpu_ids, get_runtime_context
 __all__ = [
     "AsCompleted",
     "Context",
+    "Executor",
     "ObjectRef",
     "ObjectRefGenerator",
     "actor",

@@ -1,0 +1,115 @@
+"""The cluster as a `concurrent.futures.Executor`."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import contextlib
+import pickle
+import threading
+from collections.abc import Callable
+from typing import Any, ParamSpec, TypeVar, Unpack
+
+from treadle import _futures, _native, _options
+from treadle._cluster import cluster_resources
+from treadle._native import ObjectRef
+from treadle._options import TaskOptions
+from treadle._pickling import dumps
+from treadle._remote import remote
+from treadle.exceptions import RayError
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _Copied:
+    """Arrives as a copy of its value. Code written for executors expects arrays that it may write to."""
+
+    def __init__(self, value: object) -> None:
+        self._value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pickle.loads, (dumps(self._value),)
+
+
+def _by_value(argument: object) -> object:
+    return argument if isinstance(argument, ObjectRef) else _Copied(argument)
+
+
+@remote
+def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
+    return _Copied(function(*args, **kwargs))
+
+
+class _Future(concurrent.futures.Future[T]):
+    """Stays pending until it is done, since nobody is told when a task starts. So it can always be cancelled."""
+
+    def __init__(self, ref: ObjectRef[Any]) -> None:
+        super().__init__()
+        self._ref: ObjectRef[Any] | None = ref
+        self._settled = threading.Lock()
+
+    def cancel(self) -> bool:
+        ref = self._ref
+        if not super().cancel():
+            return False
+        if ref is not None:
+            with contextlib.suppress(RayError):  # The job has ended, and the task with it.
+                _native.cancel(ref, False, True)
+        self.settle(None, None)
+        return True
+
+    def settle(self, value: Any, error: Exception | None) -> None:
+        """Only the first call counts."""
+        self._ref = None
+        if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
+            return
+        if error is None:
+            self.set_result(value)
+        else:
+            self.set_exception(error)
+
+
+class Executor(concurrent.futures.Executor):
+    """Runs each submitted call as a task with these options, which are those of `remote`.
+
+    Arguments and results are copies, as with a process pool. A ref given as an argument is replaced by its value, read
+    in place, so `put` what many calls share. Cancelling a future interrupts its task, even one that has started.
+    """
+
+    def __init__(self, **options: Unpack[TaskOptions]) -> None:
+        if "num_returns" in options or "max_calls" in options:
+            raise ValueError("An Executor takes neither 'num_returns' nor 'max_calls'.")
+        self._options = _options.checked("task", options)
+        self._unfinished: set[concurrent.futures.Future[Any]] = set()
+        self._is_open = True
+        self._lock = threading.Lock()
+
+    @property
+    def _max_workers(self) -> int:
+        """How many calls can run at once. The standard pools have this too, and Dask reads it."""
+        return max(1, int(cluster_resources().get("CPU", 0) / (self._options.get("num_cpus") or 1)))
+
+    def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> concurrent.futures.Future[T]:
+        """Starts `fn(*args, **kwargs)` somewhere on the cluster."""
+        options: dict[str, Any] = {"name": getattr(fn, "__name__", type(fn).__name__)} | self._options
+        task: Any = _call.options(**options)
+        with self._lock:
+            if not self._is_open:
+                raise RuntimeError("cannot schedule new futures after shutdown")
+            named = {name: _by_value(argument) for name, argument in kwargs.items()}
+            ref = task.remote(_Copied(fn), *map(_by_value, args), **named)
+            future: _Future[T] = _Future(ref)
+            self._unfinished.add(future)
+        future.add_done_callback(self._unfinished.discard)
+        _futures.resolve(ref, now=future.settle, later=future.settle)
+        return future
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """Takes no more calls. The job goes on."""
+        with self._lock:
+            self._is_open = False
+            unfinished = self._unfinished.copy()
+        for future in unfinished if cancel_futures else ():
+            future.cancel()
+        if wait:
+            concurrent.futures.wait(unfinished)

@@ -1,0 +1,92 @@
+"""A joblib backend, and so one for scikit-learn: `register_treadle()`, then `joblib.parallel_config("treadle")`."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, Unpack
+
+import joblib
+from joblib.parallel import AutoBatchingMixin, BatchedCalls, ParallelBackendBase
+
+import treadle
+from treadle._options import TaskOptions
+
+__all__ = ["TreadleBackend", "register_ray", "register_treadle"]
+
+# Where joblib's own backends start to share an array, read-only, rather than copy it.
+_SHARED_FROM_BYTES = 1 << 20
+
+
+class _Shared:
+    """Arrives as the value of a `put`."""
+
+    def __init__(self, value: object) -> None:
+        self._value = value  # Kept, so that nothing else can come to have its id.
+        self._ref = treadle.put(value)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return treadle.get, (self._ref,)
+
+
+class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]  # joblib has no types.
+    """Runs each batch as a task with these options. A large array crosses to each node once a `Parallel` call."""
+
+    default_n_jobs = -1
+    supports_retrieve_callback = True
+
+    def __init__(
+        self, nesting_level: int | None = None, inner_max_num_threads: int | None = None, **options: Unpack[TaskOptions]
+    ) -> None:
+        super().__init__(nesting_level=nesting_level, inner_max_num_threads=inner_max_num_threads)
+        self._options = options
+        self._executor = treadle.Executor(**options)
+        self._shared: dict[int, _Shared] = {}
+
+    def effective_n_jobs(self, n_jobs: int | None) -> int:
+        if n_jobs == 0:
+            raise ValueError("n_jobs == 0 in Parallel has no meaning")
+        n_jobs = self.default_n_jobs if n_jobs is None else n_jobs
+        # Given one job, joblib would run everything in this process.
+        return n_jobs if n_jobs > 0 else max(2, self._executor._max_workers + 1 + n_jobs)
+
+    def submit(self, func: BatchedCalls, callback: Callable[[Future[Any]], object] | None = None) -> Future[Any]:
+        func.items = [
+            (function, [*map(self._share, args)], {name: self._share(value) for name, value in kwargs.items()})
+            for function, args, kwargs in func.items
+        ]
+        future = self._executor.submit(func)
+        if callback is not None:
+            future.add_done_callback(callback)
+        return future
+
+    def retrieve_result_callback(self, future: Future[Any]) -> Any:
+        return future.result()
+
+    def stop_call(self) -> None:
+        self._shared.clear()
+
+    def terminate(self) -> None:
+        self.reset_batch_stats()
+
+    def abort_everything(self, ensure_ready: bool = True) -> None:
+        aborted, self._executor = self._executor, treadle.Executor(**self._options)
+        aborted.shutdown(wait=False, cancel_futures=True)
+
+    def _share(self, value: object) -> object:
+        size = getattr(value, "nbytes", 0)
+        if not isinstance(size, int) or size < _SHARED_FROM_BYTES:
+            return value
+        if id(value) not in self._shared:
+            self._shared[id(value)] = _Shared(value)
+        return self._shared[id(value)]
+
+
+def register_treadle() -> None:
+    """Makes the backend known to joblib as "treadle"."""
+    joblib.register_parallel_backend("treadle", TreadleBackend)
+
+
+def register_ray() -> None:
+    """Makes it known as "ray", for programs that were written for Ray."""
+    joblib.register_parallel_backend("ray", TreadleBackend)
