@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from typing import Any, Generic, NoReturn, ParamSpec, TypeVar, overload
+from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar, overload
 
 from treadle._native import ObjectRef
 
@@ -14,6 +14,8 @@ P = ParamSpec("P")
 A = TypeVar("A")
 B = TypeVar("B")
 C = TypeVar("C")
+D = TypeVar("D")
+E = TypeVar("E")
 
 
 class Submitter(Generic[Target_co, Out_co]):
@@ -35,7 +37,37 @@ class Submitter(Generic[Target_co, Out_co]):
         self: Submitter[Callable[[A, B, C], Any], Out], a: A | ObjectRef[A], b: B | ObjectRef[B], c: C | ObjectRef[C], /
     ) -> Out: ...
     @overload
-    def remote(self, a: Any, b: Any, c: Any, d: Any, /, *args: Any, **kwargs: Any) -> Out_co: ...
+    def remote(
+        self: Submitter[Callable[[A, B, C, D], Any], Out],
+        a: A | ObjectRef[A],
+        b: B | ObjectRef[B],
+        c: C | ObjectRef[C],
+        d: D | ObjectRef[D],
+        /,
+    ) -> Out: ...
+    @overload
+    def remote(
+        self: Submitter[Callable[[A, B, C, D, E], Any], Out],
+        a: A | ObjectRef[A],
+        b: B | ObjectRef[B],
+        c: C | ObjectRef[C],
+        d: D | ObjectRef[D],
+        e: E | ObjectRef[E],
+        /,
+    ) -> Out: ...
+    @overload
+    def remote(
+        self: Submitter[Callable[Concatenate[Any, Any, Any, Any, Any, Any, ...], Any], Out],
+        a: Any,
+        b: Any,
+        c: Any,
+        d: Any,
+        e: Any,
+        f: Any,
+        /,
+        *args: Any,
+        **kwargs: Any,
+    ) -> Out: ...
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Submits a call, and returns at once. A ref given as a whole argument is replaced by its value."""
         # The attribute hides this method, so that later calls go straight to native code.
