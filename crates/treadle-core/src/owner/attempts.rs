@@ -18,7 +18,7 @@ use crate::time::UNREACHABLE_AFTER;
 
 /// How long a node is passed over after it could not read an input, and after it had no room for a result.
 const SHUN_FOR: Duration = Duration::from_secs(1);
-const SHUN_FULL_FOR: Duration = Duration::from_secs(3);
+const SHUN_FULL_FOR: Duration = Duration::from_secs(20);
 
 impl Owner {
     pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
@@ -54,7 +54,9 @@ impl Owner {
             }
             (Fate::Made(product), _) => self.on_rerun_ended(version, product),
             (Fate::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
-                self.shun(id, node, SHUN_FULL_FOR);
+                if self.task(id).is_some_and(|task| self.shapes.has_other_seat(&task.template, node)) {
+                    self.shun(id, node, SHUN_FULL_FOR);
+                }
                 // The call has run, and its actor's later calls may have too.
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }

@@ -89,6 +89,11 @@ impl Shapes {
         self.all.get(&Key::of(template))
     }
 
+    pub fn has_other_seat(&self, template: &Template, than: NodeId) -> bool {
+        let mut seats = self.all.get(&Key::of(template)).into_iter().flat_map(|shape| &shape.seats);
+        seats.any(|(&node, seat)| node != than && seat.slots > 0 && seat.shunned_until.is_none())
+    }
+
     pub fn update_seat(&mut self, template: &Template, node: NodeId, update: impl FnOnce(&mut Seat)) {
         if let Some(shape) = self.all.get_mut(&Key::of(template)) {
             shape.seats.get_mut(&node).map(update);
