@@ -1,6 +1,7 @@
 //! An actor has one instance at a time, which takes each caller's calls in order.
 
 use treadle_core::ids::{Attempt, OwnerId, RecordId};
+use treadle_core::time::Time;
 use treadle_core::{Map, Set};
 
 use super::Ledger;
@@ -51,6 +52,13 @@ impl Ledger {
             let earlier = actor.latest_calls.insert(call.owner, task.rank);
             assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
         }
+    }
+
+    /// Whether a fault has ended or silenced an instance, or may have kept the first from starting.
+    pub(super) fn was_struck(&self, id: RecordId) -> bool {
+        let instances = self.actors.get(&id).map_or(&[][..], |actor| &actor.instances);
+        let struck = |&worker: &OwnerId| !self.is_alive(worker.into()) || self.was_silenced(worker, Time(0));
+        !self.is_unharmed() && (instances.is_empty() || instances.iter().any(struck))
     }
 
     pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {

@@ -53,7 +53,7 @@ impl Case<'_> {
             }
             Failure::ActorDied { actor, .. } => self.depends_on(*actor) && self.may_have_died(*actor),
             Failure::ActorUnavailable { actor, .. } => {
-                self.depends_on(*actor) && (self.may_have_died(*actor) || ledger.setbacks() > 0)
+                self.depends_on(*actor) && (self.may_have_died(*actor) || ledger.was_struck(*actor))
             }
             Failure::Lost { object, cause } => self.depends_on(object.record) && self.excuses_loss(*object, *cause),
         }
@@ -65,14 +65,16 @@ impl Case<'_> {
             _ if ledger.was_revived(object) => true,
             Loss::OwnerDied => self.died_with_cause(owner),
             Loss::OwnerSilent => self.died_with_cause(owner) || self.someone_was_silenced(),
-            Loss::NoCopy | Loss::RerunTooSlow | Loss::Unreachable => {
-                let one_copy = self.ancestry.iter().any(|&object| !self.has_second_copy(object));
-                ledger.both_copies_at_risk(self.asked)
-                    || one_copy && ledger.one_copy_at_risk(self.asked)
-                    || self.someone_was_silenced()
-            }
+            Loss::NoCopy | Loss::RerunTooSlow | Loss::Unreachable => self.data_was_at_risk(),
             Loss::Freed => ledger.actors.get(&object.record).is_some_and(|actor| actor.abandoned),
         }
+    }
+
+    fn data_was_at_risk(&self) -> bool {
+        let one_copy = self.ancestry.iter().any(|&object| !self.has_second_copy(object));
+        self.ledger.both_copies_at_risk(self.asked)
+            || one_copy && self.ledger.one_copy_at_risk(self.asked)
+            || self.someone_was_silenced()
     }
 
     fn tasks(&self) -> impl Iterator<Item = (RecordId, &Task)> {
@@ -135,8 +137,8 @@ impl Case<'_> {
         let Some(constructor) = ledger.tasks.get(&id) else { return false };
         let input_failed = constructor.inputs.iter().any(|&input| !ledger.was_ever_saved(input));
         constructor.raises > 0
-            || ledger.setbacks() > constructor.template.retries
-            || ledger.setbacks() > 0 && !constructor.inputs.is_empty()
+            || ledger.setbacks() > constructor.template.retries && ledger.was_struck(id)
+            || self.data_was_at_risk() && !constructor.inputs.is_empty()
             || input_failed
             || constructor.inputs.iter().any(|input| self.died_with_cause(input.record.owner))
             || self.lost_its_node(constructor)

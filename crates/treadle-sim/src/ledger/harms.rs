@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treadle_core::ids::{OwnerId, Party};
-use treadle_core::time::Time;
+use treadle_core::time::{GIVE_UP_AFTER, Time};
 
 use super::{End, Ledger, Life};
 use crate::world::{Site, Sites};
@@ -21,6 +21,8 @@ pub enum HarmKind {
     Death,
     /// A cut, or a pause too long to be harmless.
     Silence,
+    /// Such a pause of a daemon alone. The drivers beside it can move to another.
+    Freeze,
     Drain,
     Rot,
     /// Full or stalled.
@@ -83,7 +85,8 @@ impl Ledger {
 
     /// Whether a driver may have ended with no node there to see it, or with that node's own end hard on its heels.
     pub fn a_driver_ended_unseen(&self) -> bool {
-        let outage = |harm: &Harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Drain);
+        let outage =
+            |harm: &Harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Freeze | HarmKind::Drain);
         let was_killed = |(party, life): (&Party, &Life)| {
             matches!(party, Party::Owner(owner) if owner.is_driver())
                 && life.ended.is_some_and(|(_, end)| end == End::Fault)
@@ -109,19 +112,32 @@ impl Ledger {
     pub(super) fn both_copies_at_risk(&self, asked: Time) -> bool {
         let threats = || self.harms.iter().filter(|harm| harm.threatens_copies());
         let compounded = |harm: &Harm| {
-            // A drain may keep the copy that has rotted unseen, and drop the other.
-            let rot_meets_drain =
-                harm.kind == HarmKind::Rot && self.harms.iter().any(|other| other.kind == HarmKind::Drain);
-            harm.beyond_promise || rot_meets_drain || threats().any(|other| harm.is_close_to(other))
+            // A drain may keep a copy that has rotted unseen, or have nowhere to put a second.
+            let leaves_one =
+                |drain: &Harm| harm.kind == HarmKind::Rot || drain.beyond_promise && harm.is_close_to(drain);
+            let meets_a_drain = self.harms.iter().any(|other| other.kind == HarmKind::Drain && leaves_one(other));
+            harm.beyond_promise || meets_a_drain || threats().any(|other| harm.is_close_to(other))
         };
         threats().any(|harm| harm.lingers_at(asked) && compounded(harm))
     }
 
     /// Whether this process has been unable to hear, or to be heard.
-    pub(super) fn was_silenced(&self, owner: OwnerId, asked: Time) -> bool {
+    pub(super) fn was_silenced(&self, owner: OwnerId, since: Time) -> bool {
+        self.silences_of(owner, since).next().is_some()
+    }
+
+    pub(super) fn was_given_up_on(&self, owner: OwnerId, since: Time) -> bool {
+        self.silences_of(owner, since).any(|harm| harm.until - harm.from >= GIVE_UP_AFTER)
+    }
+
+    fn silences_of(&self, owner: OwnerId, since: Time) -> impl Iterator<Item = &Harm> {
         let site = self.site_of(owner.into());
-        let silences =
-            |harm: &Harm| harm.kind == HarmKind::Silence && (harm.sites.contains(site) || harm.beyond_promise);
-        self.harms.iter().any(|harm| silences(harm) && harm.lingers_at(asked))
+        let silences = move |harm: &Harm| match harm.kind {
+            HarmKind::Silence | HarmKind::Freeze if harm.beyond_promise => true,
+            HarmKind::Silence => harm.sites.contains(site),
+            HarmKind::Freeze => harm.sites.contains(site) && !owner.is_driver(),
+            _ => false,
+        };
+        self.harms.iter().filter(move |harm| silences(harm) && harm.lingers_at(since))
     }
 }

@@ -149,7 +149,8 @@ impl Ledger {
 
     /// A link that closes and is followed by silence is just what a driver's death looks like.
     fn may_be_taken_for_dead(&self, driver: OwnerId) -> bool {
-        self.lives[&driver.into()].link_was_reset && self.harms.iter().any(|harm| harm.kind == HarmKind::Silence)
+        self.lives[&driver.into()].link_was_reset
+            && self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Silence | HarmKind::Freeze))
     }
 
     fn life_mut(&mut self, party: Party) -> &mut Life {

@@ -119,7 +119,10 @@ impl World {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
             let kept = owned_records + borrowed_records + tables + loans + tickets + backlog_bytes;
-            (kept > 0 && self.ledger.is_alive((*id).into())).then(|| format!("an owner leaked: {id:?} {census:?}"))
+            // A driver may have been disowned, or have outlived every node that it knew of.
+            let has_a_cluster =
+                self.ledger.is_alive((*id).into()) && self.daemons.contains_key(&process.owner.node().id);
+            (kept > 0 && has_a_cluster).then(|| format!("an owner leaked: {id:?} {census:?}"))
         });
         in_a_process.or_else(|| self.daemons.values().find_map(|daemon| self.find_leak_in(daemon, jobs_are_over)))
     }

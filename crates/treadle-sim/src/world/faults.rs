@@ -171,13 +171,13 @@ impl World {
     /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
     fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
         let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
-        let parties = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
-            (0, Some(driver)) => vec![driver.into()],
-            (1, _) => vec![node.into()],
-            _ => self.parties_at(self.daemons[&node].site.into()),
+        let (kind, parties) = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
+            (0, Some(driver)) => (HarmKind::Silence, vec![driver.into()]),
+            (1, _) => (HarmKind::Freeze, vec![node.into()]),
+            _ => (HarmKind::Silence, self.parties_at(self.daemons[&node].site.into())),
         };
         if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
-            self.record_harm(HarmKind::Silence, self.site_of(parties[0]).into(), lasts, false);
+            self.record_harm(kind, self.site_of(parties[0]).into(), lasts, false);
         }
         self.pause(parties, self.now() + lasts);
         lasts
