@@ -43,8 +43,9 @@ const BURST: Duration = Duration::from_micros(200);
 const LINGER: Duration = Duration::from_millis(1);
 /// How long a thread goes on polling, before it leaves the rest to the background thread, which reads in between.
 const POLL_FOR: Duration = Duration::from_micros(500);
-/// How many reads come between polls.
-const READS: usize = 4;
+/// How long a thread goes on reading before it polls. It is longer than a poll, so that in a flood reading outruns the
+/// owner, and a backlog forms in its tray, where questions can overtake it, and not in the socket.
+const READ_FOR: Duration = Duration::from_millis(15);
 
 /// The fingerprint of a cluster's key.
 pub type ClusterId = [u8; 8];
@@ -200,8 +201,8 @@ impl Session {
 
     /// Hands the owner what has arrived. Flush afterwards.
     fn receive(&self) {
-        let mut inbound = self.link.inbound();
-        for _ in 0..READS {
+        let (mut inbound, started) = (self.link.inbound(), clock::now());
+        loop {
             let mut frames = Vec::new();
             let received = inbound.receive(&mut frames);
             if !frames.is_empty() {
@@ -212,8 +213,8 @@ impl Session {
                 self.state.lock().owner.mid_frame(clock::now());
             }
             match received {
-                Ok(Received::Part) => {}
-                Ok(Received::Everything | Received::Nothing) => return,
+                Ok(Received::Part) if clock::now() - started < READ_FOR => {}
+                Ok(_) => return,
                 Err(error) => return self.lose_link(&error),
             }
         }
