@@ -14,7 +14,7 @@ use crate::message::{OwnerToNode, OwnerToOwner, RequestId, Sources};
 use crate::outcome::Outcome;
 use crate::tally::Tally;
 use crate::time::{HOLD_GRACE, Time};
-use crate::{Map, Set};
+use crate::{BUDGET, Map, Set};
 
 /// A hint that carried a larger value would cost more than the question that it saves.
 const HINT_VALUE_BYTES: usize = 256;
@@ -22,6 +22,7 @@ const HINT_VALUE_BYTES: usize = 256;
 #[derive(Debug, Default)]
 pub(super) struct Lifetimes {
     holders: Map<OwnerId, Holder>,
+    to_release: Vec<Span>,
     /// What holders had when they died, now that their grace is over.
     dead_holds: Vec<hash_map::IntoIter<RecordId, Tally>>,
     /// Records that may have nothing left to live for.
@@ -40,7 +41,7 @@ struct Holder {
 
 impl Lifetimes {
     pub fn has_work(&self) -> bool {
-        !self.unsettled.is_empty()
+        !self.unsettled.is_empty() || !self.to_release.is_empty() || !self.dead_holds.is_empty()
     }
 
     pub fn unsettle(&mut self, record: RecordId) {
@@ -108,8 +109,20 @@ impl Owner {
         }
     }
 
+    /// Letting go late is always safe, so a long list goes under the budget.
     pub(super) fn release_all(&mut self, spans: &[Span]) {
-        spans.iter().for_each(|&span| self.release(span));
+        let (now, later) = spans.split_at(spans.len().min(BUDGET));
+        now.iter().for_each(|&span| self.release(span));
+        self.lifetimes.to_release.extend(later);
+    }
+
+    pub(super) fn release_one(&mut self) -> bool {
+        let Some(span) = self.lifetimes.to_release.pop() else { return self.release_one_dead_hold() };
+        self.release(span);
+        if self.lifetimes.to_release.is_empty() {
+            self.lifetimes.to_release.shrink_to_fit();
+        }
+        true
     }
 
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
@@ -161,7 +174,7 @@ impl Owner {
         dead_holds.extend(holders.extract_if(expired).map(|(_, holder)| holder.holds.into_iter()));
     }
 
-    pub(super) fn release_one_dead_hold(&mut self) -> bool {
+    fn release_one_dead_hold(&mut self) -> bool {
         let Some(holds) = self.lifetimes.dead_holds.last_mut() else { return false };
         let Some((record, held)) = holds.next() else { return self.lifetimes.dead_holds.pop().is_some() };
         for (indices, count) in held.runs() {

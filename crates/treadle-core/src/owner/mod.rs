@@ -195,7 +195,7 @@ impl Owner {
             || self.examine_one_table()
             || self.review_one_task()
             || self.fail_one_doomed_task()
-            || self.release_one_dead_hold()
+            || self.release_one()
             || self.settle_one()
             || self.examine_one_record()
     }
