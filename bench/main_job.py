@@ -109,7 +109,9 @@ def among_neighbours(runs: int) -> Report:
         one = f"{sys.executable} {HERE / 'shuffle.py'} --address {running.address}"
         back_to_back = ["sh", "-ec", "; ".join([one] * runs)]
         alone = [json.loads(line) for line in output_of(*back_to_back)]
-        lines = output_of(sys.executable, str(HERE / "neighbours.py"), "--address", running.address, "--", *back_to_back)
+        lines = output_of(
+            sys.executable, str(HERE / "neighbours.py"), "--address", running.address, "--", *back_to_back
+        )
     *reports, theirs = map(json.loads, lines)
     usual = statistics.median(report["wall_s"] for report in alone)
     result = summary(reports, [report["wall_s"] / usual for report in reports], 1.3)

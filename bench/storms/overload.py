@@ -29,7 +29,7 @@ DRIVER_LIMIT_MIB = 1536
 # A second job is owed half of the cluster.
 SLOWDOWN_LIMIT = 2.5
 HOUR_S = 3600
-NAP_S = 0.02
+SHARE_TASK_S = 0.02
 
 
 @treadle.remote
@@ -54,12 +54,6 @@ def compute(seconds):
     while time.thread_time() < end:
         pass
     return seconds
-
-
-@treadle.remote
-def nap(number):
-    time.sleep(NAP_S)
-    return number
 
 
 @treadle.remote(num_cpus=0)
@@ -131,25 +125,28 @@ def under_neighbours(args, report: Report, nodes: list[dict], load: str) -> None
     report.update({f"{load}_neighbours_{name}": neighbours[name] for name in ("tasks", "p50_ms", "max_ms")})
 
 
-def flood_with_naps(address: str, flooding) -> None:
+def flood_for_ever(address: str, flooding) -> None:
     treadle.init(address=address)
     for number in itertools.count():
-        nap.remote(number)
+        compute.remote(SHARE_TASK_S)
         if number == 100_000:
             flooding.set()
 
 
 def share(args, report: Report, _nodes: list[dict]) -> None:
-    count = round(treadle.cluster_resources()["CPU"] * args.seconds / 6 / NAP_S)
+    count = round(treadle.cluster_resources()["CPU"] * args.seconds / 6 / SHARE_TASK_S)
 
     def timed() -> float:
         started = time.monotonic()
-        report.check("share: the answers are right", get([nap.remote(n) for n in range(count)]) == list(range(count)))
+        report.check(
+            "share: the answers are right",
+            set(get([compute.remote(SHARE_TASK_S) for _ in range(count)])) == {SHARE_TASK_S},
+        )
         return time.monotonic() - started
 
     alone, context = timed(), multiprocessing.get_context("spawn")
     flooding = context.Event()
-    flooder = context.Process(target=flood_with_naps, args=(living_nodes()[0]["Address"], flooding), daemon=True)
+    flooder = context.Process(target=flood_for_ever, args=(living_nodes()[0]["Address"], flooding), daemon=True)
     flooder.start()
     until(flooding.is_set, "the other job floods")
     report.figure("share_slowdown", timed() / alone, SLOWDOWN_LIMIT)
