@@ -43,9 +43,9 @@ const BURST: Duration = Duration::from_micros(200);
 const LINGER: Duration = Duration::from_millis(1);
 /// How long a thread goes on polling, before it leaves the rest to the background thread, which reads in between.
 const POLL_FOR: Duration = Duration::from_micros(500);
-/// How long a thread goes on reading before it polls. It is longer than a poll, so that in a flood reading outruns the
-/// owner, and a backlog forms in its tray, where questions can overtake it, and not in the socket.
-const READ_FOR: Duration = Duration::from_millis(15);
+/// How long a thread goes on reading before it polls. In a flood, reading must outrun the owner, so that the backlog
+/// forms in its tray, where questions can overtake it, and not in the socket.
+const READ_FOR: Duration = Duration::from_millis(8);
 
 /// The fingerprint of a cluster's key.
 pub type ClusterId = [u8; 8];
@@ -201,22 +201,21 @@ impl Session {
 
     /// Hands the owner what has arrived. Flush afterwards.
     fn receive(&self) {
-        let (mut inbound, started) = (self.link.inbound(), clock::now());
-        loop {
-            let mut frames = Vec::new();
-            let received = inbound.receive(&mut frames);
-            if !frames.is_empty() {
-                let (mut state, now) = (self.state.lock(), clock::now());
-                frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
+        let (mut inbound, mut frames, started) = (self.link.inbound(), Vec::new(), clock::now());
+        let mut received = inbound.receive(&mut frames);
+        let any_bytes = matches!(received, Ok(Received::Part | Received::Everything));
+        while matches!(received, Ok(Received::Part)) && clock::now() - started < READ_FOR {
+            received = inbound.receive(&mut frames);
+        }
+        if any_bytes {
+            let (mut state, now) = (self.state.lock(), clock::now());
+            frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
+            if inbound.is_mid_frame() {
+                state.owner.mid_frame(now);
             }
-            if matches!(received, Ok(Received::Part | Received::Everything)) && inbound.is_mid_frame() {
-                self.state.lock().owner.mid_frame(clock::now());
-            }
-            match received {
-                Ok(Received::Part) if clock::now() - started < READ_FOR => {}
-                Ok(_) => return,
-                Err(error) => return self.lose_link(&error),
-            }
+        }
+        if let Err(error) = received {
+            self.lose_link(&error);
         }
     }
 
