@@ -1,6 +1,7 @@
 //! What parties say to each other, over channels that deliver it once and in order.
 
 mod insight;
+mod runs;
 mod sources;
 mod work;
 
@@ -113,7 +114,7 @@ pub enum OwnerToNode {
 
     // The rest go only to the sender's own node.
     /// Answered by `Outcomes`, as each stops being pending.
-    Watch(Vec<RecordId>),
+    Watch(#[serde(with = "runs")] Vec<RecordId>),
     /// Answered by `Gathered`.
     Read {
         id: RequestId,
@@ -162,7 +163,7 @@ pub enum NodeToOwner {
         asked: Time,
     },
 
-    Subscribe(Vec<RecordId>),
+    Subscribe(#[serde(with = "runs")] Vec<RecordId>),
     Fetch {
         id: RequestId,
         objects: Vec<ObjectId>,
@@ -296,10 +297,11 @@ pub enum OwnerToOwner {
     /// Count me as a holder of these. Answered by `Held`.
     Hold {
         id: RequestId,
+        #[serde(with = "runs")]
         spans: Vec<Span>,
     },
     Held(RequestId),
-    Release(Vec<Span>),
+    Release(#[serde(with = "runs")] Vec<Span>),
     /// To a worker: answer with `Settled` once you have registered what you kept of this task's arguments.
     Settle(Version),
     Settled(Version),
