@@ -171,9 +171,8 @@ impl Owner {
         self.send_calls();
         self.send_runs();
         self.register_holds();
-        self.send_subscriptions();
         let hand_back_at = self.tend_work();
-        self.send_notifications();
+        self.send_readiness_when_due();
         effects.append(&mut self.effects);
         effects.extend(self.post.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
 
@@ -181,6 +180,7 @@ impl Owner {
             (steps == 2 * BUDGET || self.has_more_to_do()).then_some(self.now),
             self.needs_ticks().then_some(self.next_tick),
             hand_back_at,
+            self.readiness.send_at,
         ];
         wakes.into_iter().flatten().min().map(|at| self.clock.to_real(at))
     }
