@@ -171,8 +171,9 @@ impl Owner {
         self.send_calls();
         self.send_runs();
         self.register_holds();
+        self.send_subscriptions();
         let hand_back_at = self.tend_work();
-        self.send_readiness_when_due();
+        self.send_notifications();
         effects.append(&mut self.effects);
         effects.extend(self.post.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
 
@@ -180,7 +181,6 @@ impl Owner {
             (steps == 2 * BUDGET || self.has_more_to_do()).then_some(self.now),
             self.needs_ticks().then_some(self.next_tick),
             hand_back_at,
-            self.readiness.send_at,
         ];
         wakes.into_iter().flatten().min().map(|at| self.clock.to_real(at))
     }

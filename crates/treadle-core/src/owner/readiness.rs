@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -17,23 +16,18 @@ use super::{Owner, Status};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, Party, RecordId};
 use crate::member::Health;
-use crate::message::{LIST_LIMIT, OwnerToNode};
+use crate::message::OwnerToNode;
 use crate::outcome::Outcome;
 use crate::post::Post;
-use crate::time::Time;
 use crate::{BUDGET, Map};
 
-/// Outcomes may carry values, so a batch of them is kept shorter than other lists.
-const OUTCOMES_A_BATCH: usize = 256;
-const GATHER_FOR: Duration = Duration::from_millis(5);
+const OUTCOMES_A_BATCH: usize = 1;
 
 #[derive(Debug, Default)]
 pub(super) struct Readiness {
     fired: VecDeque<(RecordId, SmallVec<[Watcher; 1]>)>,
     owed: Map<NodeId, VecDeque<RecordId>>,
     to_watch: Vec<RecordId>,
-    /// When what has been gathered is sent.
-    pub send_at: Option<Time>,
 }
 
 /// What a reader may do with an object just now.
@@ -48,11 +42,9 @@ pub(super) enum Readability {
 
 impl Readiness {
     pub fn has_work(&self, post: &Post) -> bool {
-        !self.fired.is_empty() || (self.send_at.is_none() && self.has_mail(post))
-    }
-
-    fn has_mail(&self, post: &Post) -> bool {
-        !self.to_watch.is_empty() || self.owed.keys().any(|&node| post.has_credit(node.into()))
+        !self.fired.is_empty()
+            || !self.to_watch.is_empty()
+            || self.owed.keys().any(|&node| post.has_credit(node.into()))
     }
 
     pub fn forget_subscriber(&mut self, party: Party) {
@@ -174,20 +166,7 @@ impl Owner {
         known.unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))
     }
 
-    /// The first piece of news starts the timer, and all that has gathered goes when it runs out.
-    pub(super) fn send_readiness_when_due(&mut self) {
-        if self.readiness.has_mail(&self.post)
-            && *self.readiness.send_at.get_or_insert(self.now + GATHER_FOR) <= self.now
-        {
-            self.send_subscriptions();
-            self.send_notifications();
-        }
-        if !self.readiness.has_mail(&self.post) {
-            self.readiness.send_at = None;
-        }
-    }
-
-    fn send_notifications(&mut self) {
+    pub(super) fn send_notifications(&mut self) {
         let mut budget = 2 * BUDGET;
         for (node, mut owed) in mem::take(&mut self.readiness.owed) {
             while !owed.is_empty() && budget > 0 && self.post.has_credit(node.into()) {
@@ -202,8 +181,8 @@ impl Owner {
         }
     }
 
-    fn send_subscriptions(&mut self) {
-        for records in mem::take(&mut self.readiness.to_watch).chunks(LIST_LIMIT) {
+    pub(super) fn send_subscriptions(&mut self) {
+        for records in mem::take(&mut self.readiness.to_watch).chunks(1) {
             self.tell_own_node(OwnerToNode::Watch(records.to_vec()));
         }
     }
