@@ -146,21 +146,12 @@ impl Channel {
 
     /// Makes one packet of whatever has piled up.
     fn pack(&mut self, now: Time) {
-        let (mut messages, mut bytes) = (Vec::new(), 0);
+        let (mut messages, mut bytes) = (Vec::with_capacity(self.waiting.len().min(1024)), 0);
         while bytes < PACKET_BYTES
             && let Some((message, weight)) = self.waiting.pop_front()
         {
-            use crate::message::{NodeToOwner, OwnerToNode};
-            let goes_alone = matches!(
-                message,
-                Message::OwnerToNode(OwnerToNode::Watch(_) | OwnerToNode::Outcomes(_))
-                    | Message::NodeToOwner(NodeToOwner::Subscribe(_) | NodeToOwner::Outcomes(_))
-            );
             messages.push(message);
             bytes += weight;
-            if goes_alone {
-                break;
-            }
         }
         if self.in_flight.is_empty() {
             self.quiet_since = now;

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::Node;
 use crate::Map;
 use crate::ids::{OwnerId, RecordId};
-use crate::message::NodeToOwner;
+use crate::message::{LIST_LIMIT, NodeToOwner};
 use crate::outcome::Outcome;
 
 /// The local processes that wait for each record of one owner, by serial and item.
@@ -46,7 +46,7 @@ impl Node {
 
     pub(super) fn send_subscriptions(&mut self) {
         for (owner, records) in mem::take(&mut self.subscriptions.unsent) {
-            for records in records.chunks(1) {
+            for records in records.chunks(LIST_LIMIT) {
                 self.tell_owner(owner, NodeToOwner::Subscribe(records.to_vec()));
             }
         }

@@ -16,12 +16,13 @@ use super::{Owner, Status};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, Party, RecordId};
 use crate::member::Health;
-use crate::message::OwnerToNode;
+use crate::message::{LIST_LIMIT, OwnerToNode};
 use crate::outcome::Outcome;
 use crate::post::Post;
 use crate::{BUDGET, Map};
 
-const OUTCOMES_A_BATCH: usize = 1;
+/// Outcomes may carry values, so a batch of them is kept shorter than other lists.
+const OUTCOMES_A_BATCH: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Readiness {
@@ -182,7 +183,7 @@ impl Owner {
     }
 
     pub(super) fn send_subscriptions(&mut self) {
-        for records in mem::take(&mut self.readiness.to_watch).chunks(1) {
+        for records in mem::take(&mut self.readiness.to_watch).chunks(LIST_LIMIT) {
             self.tell_own_node(OwnerToNode::Watch(records.to_vec()));
         }
     }
