@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
-from typing import Any, Literal, ParamSpec, Protocol, TypeVar, Unpack, overload
+from typing import Any, Literal, Never, ParamSpec, Protocol, TypeVar, Unpack, overload
 
 from treadle import _options
 from treadle._generator import ObjectRefGenerator
@@ -24,6 +24,8 @@ class _Decorator(Protocol):
     @overload
     def __call__(self, target: type[T], /) -> ActorClass[Callable[..., T], ActorHandle[T]]: ...  # type: ignore[overload-overlap]
     @overload
+    def __call__(self, target: Callable[P, Never], /) -> RemoteFunction[Callable[P, Any], ObjectRef[Any]]: ...  # type: ignore[overload-overlap]
+    @overload
     def __call__(  # type: ignore[overload-overlap]
         self, target: Callable[P, Iterator[T]], /
     ) -> RemoteFunction[Callable[P, Any], ObjectRefGenerator[T]]: ...
@@ -37,6 +39,8 @@ class _FunctionDecorator(Protocol[Out_co]):
 
 @overload
 def remote(target: type[T], /) -> ActorClass[Callable[..., T], ActorHandle[T]]: ...  # type: ignore[overload-overlap]
+@overload  # A result of unknown type fits `Never`, and would otherwise be taken for a generator's.
+def remote(target: Callable[P, Never], /) -> RemoteFunction[Callable[P, Any], ObjectRef[Any]]: ...  # type: ignore[overload-overlap]
 @overload
 def remote(target: Callable[P, Iterator[T]], /) -> RemoteFunction[Callable[P, Any], ObjectRefGenerator[T]]: ...  # type: ignore[overload-overlap]
 @overload
