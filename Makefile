@@ -1,6 +1,7 @@
 # make build   builds the daemon and the extension into python/treadle, for use through .venv
 # make test    checks both languages: format, lints, types, tests
 # make demo    runs the main job on a few local nodes
+# make docs    builds the documents as a site, in site/
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -12,7 +13,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python demo format clean
+.PHONY: build test lint test-rust test-python demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -23,7 +24,7 @@ $(BIN)/treadle: pyproject.toml packaging/develop.py
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/python packaging/develop.py
 
-test: lint test-rust test-python
+test: lint docs test-rust test-python
 
 lint: build
 	cargo fmt --all --check
@@ -42,10 +43,13 @@ test-python: build
 demo: build
 	$(BIN)/python examples/demo.py
 
+docs: $(BIN)/treadle
+	$(BIN)/zensical build --strict --clean
+
 format: $(BIN)/treadle
 	cargo fmt --all
 	$(BIN)/ruff check --fix-only --quiet
 	$(BIN)/ruff format
 
 clean:
-	rm -rf .venv target python/treadle/bin python/treadle/*.so
+	rm -rf .cache .venv site target python/treadle/bin python/treadle/*.so

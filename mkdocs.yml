@@ -1,0 +1,40 @@
+# For Zensical: `make docs`.
+site_name: Treadle
+site_description: Runs Python tasks and actors on a cluster, and hands back futures
+
+nav:
+  - Quick start: index.md
+  - Working on a cluster: working.md
+  - Coming from Ray: ray.md
+  - API reference: api.md
+
+theme:
+  name: material
+  font: false # The site loads nothing from elsewhere.
+  features: [content.code.copy, navigation.footer]
+  palette:
+    - media: "(prefers-color-scheme: light)"
+      scheme: default
+    - media: "(prefers-color-scheme: dark)"
+      scheme: slate
+
+markdown_extensions:
+  - pymdownx.highlight
+  - pymdownx.superfences
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python]
+          options:
+            heading_level: 3
+            show_root_heading: true
+            show_if_no_docstring: true
+            show_source: false
+            show_overloads: false
+            separate_signature: true
+            merge_init_into_class: true
+            members_order: source
+            filters: ["!^_"]
