@@ -1,6 +1,8 @@
 """Promises 1, 4 and 7 on real processes: every drill, small. `bench/faults.py` runs them large, and times the job."""
 
 import contextlib
+import os
+import sys
 
 import pytest
 
@@ -14,7 +16,10 @@ from drills import copies, losses  # noqa: E402
 from drills.faults import FAULTS  # noqa: E402
 from drills.main_job import drill  # noqa: E402
 from faultkit import Fleet, can_make_disks, can_make_networks  # noqa: E402
+from support import KIB, MIB  # noqa: E402
 from support.processes import driver  # noqa: E402
+from treadle import _daemon  # noqa: E402
+from treadle.exceptions import OutOfDiskError  # noqa: E402
 
 
 def need(networked=False, disk=False):
@@ -108,3 +113,24 @@ def test_a_driver_on_a_slow_link_is_not_taken_for_silent():
         with laptop.entered(), driver(SLOW_DRIVER.format(address=first.address), fleet.remote_environment()) as slow:
             assert slow.hear() == "True True"
             assert fleet.total("peers_suspected_total") == 0
+
+
+def test_a_detached_node_outlives_a_disk_too_full_for_its_log(monkeypatch):
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(16 * MIB)
+        monkeypatch.setenv("TREADLE_HOME", str(disk.path / "home"))
+        address = _daemon.run("up", "--cpus=1", "--object-store-memory=1MiB", f"--python={sys.executable}").split()[-1]
+        try:
+            treadle.init(address=address)
+            kept = treadle.put(bytes(200 * KIB))
+            treadle.wait([kept])
+            # A line fits as long as the log's last block has room.
+            os.truncate(next(disk.path.glob("home/*/node.log")), 0)
+            disk.fill()
+            with pytest.raises(OutOfDiskError):
+                treadle.get(treadle.put(bytes(2 * MIB)), timeout=30)
+            assert treadle.get(kept, timeout=30) == bytes(200 * KIB)
+        finally:
+            treadle.shutdown()
+            _daemon.run("down")

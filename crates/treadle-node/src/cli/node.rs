@@ -116,6 +116,8 @@ impl Node {
     fn start_log(&self, path: &Path) -> Result<(), Error> {
         let level = std::env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok());
         let logger = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO)).with_target(false);
+        // It would report a full disk on standard error, and panic if that is on the same disk.
+        let logger = logger.log_internal_errors(false);
         let Some(launcher) = self.launcher else {
             logger.with_writer(io::stderr).init();
             return Ok(());
