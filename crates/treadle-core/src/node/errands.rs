@@ -22,6 +22,8 @@ pub(super) struct Errands {
     /// Wants pile up during a turn, and go out together at its end.
     unsent: Map<Source, Vec<Want>>,
     open: Map<RequestId, Errand>,
+    /// When the disk should finish the first read that it was given after it last finished any.
+    disk_due_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,6 +92,9 @@ impl Node {
         let source = match mem::replace(&mut want.next, Next::Holders) {
             Next::Store => match self.store.find(want.version, want.index) {
                 Some(Extent::Memory(piece)) => return self.check_own_copy(want, Some(piece)),
+                Some(Extent::Disk { .. }) if self.disk_has_stalled() => {
+                    self.next_holder(&mut want).or(Some(Source::Disk))
+                }
                 Some(Extent::Disk { .. }) => Some(Source::Disk),
                 None => {
                     if want.holders.contains(&self.me.id) {
@@ -107,6 +112,11 @@ impl Node {
             Some(source) => self.errands.unsent.entry(source).or_default().push(want),
             None => self.settle(&want, None),
         }
+    }
+
+    /// Until it stirs, nobody who has another copy to read is made to wait for it.
+    pub(super) fn disk_has_stalled(&self) -> bool {
+        self.errands.disk_due_at.is_some_and(|at| at <= self.now)
     }
 
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
@@ -193,12 +203,14 @@ impl Node {
         }
         let has_other_holder = |want: &Want| want.holders.iter().any(|&node| node != self.me.id);
         let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { UNREACHABLE_AFTER };
-        let deadline = Some(self.now + disk_patience(bytes) + last_resort);
-        self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline });
+        let due_at = self.now + disk_patience(bytes);
+        self.errands.disk_due_at.get_or_insert(due_at);
+        self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline: Some(due_at + last_resort) });
         self.start_chore(Chore::Load(extents), Pending::Errand(id));
     }
 
     pub(super) fn on_loaded(&mut self, id: RequestId, pieces: Vec<Option<Bytes>>) {
+        self.errands.disk_due_at = None;
         let Some(errand) = self.errands.open.remove(&id) else { return };
         let mut pieces = pieces.into_iter();
         for want in errand.wants {

@@ -51,9 +51,14 @@ impl Node {
             return self.deliver(purpose, Ok(pieces));
         }
         let slot = self.gathering.open(purpose, pieces, manner.hurried.then(|| self.now + disk_patience(disk_bytes)));
+        let skip_disk = manner.hurried && self.disk_has_stalled();
         for position in elsewhere {
             let (version, index) = wanted[position];
-            self.pursue(Want::local(version, index, Some(slot(position)), manner.careful));
+            if skip_disk && matches!(self.store.find(version, index), Some(Extent::Disk { .. })) {
+                self.fill(slot(position), version.record.object(index), None);
+            } else {
+                self.pursue(Want::local(version, index, Some(slot(position)), manner.careful));
+            }
         }
     }
 }
