@@ -13,7 +13,7 @@ use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header};
 use treadle_core::wire;
 
 use super::view::View;
-use super::{DETACH_FROM_BYTES, Envelope, Tag};
+use super::{DETACH_FROM_BYTES, Envelope, Tag, array};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
 use crate::session::Session;
@@ -55,6 +55,7 @@ impl Checked {
             Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
             Tag::Bytes => PyBytes::new(py, &self.body).into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
+            Tag::Array => array::decode(py, &self.body)?,
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;

@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use pyo3::buffer::PyBuffer;
+use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
@@ -14,7 +14,7 @@ use treadle_core::owner::Hints;
 use treadle_core::piece::ALIGNMENT;
 use treadle_core::wire;
 
-use super::{Envelope, Tag};
+use super::{Envelope, Tag, array};
 use crate::hooks;
 use crate::refs::{ObjectRef, pickling};
 use crate::session::Session;
@@ -30,7 +30,7 @@ pub(super) enum Part {
     Owned(Vec<u8>),
     Bytes(PyBackedBytes),
     Str(PyBackedStr),
-    Buffer(PyBuffer<u8>),
+    Buffer(PyUntypedBuffer),
 }
 
 impl Part {
@@ -41,7 +41,7 @@ impl Part {
             Self::Bytes(bytes) => bytes,
             Self::Str(text) => text.as_bytes(),
             Self::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
-            // SAFETY: `PickleBuffer.raw` gives contiguous memory, which stays in place while we hold the export. We
+            // SAFETY: only contiguous memory is made a part, and it stays in place while we hold the export. We
             // only copy it and then sum the copy, so a thread that writes to it meanwhile spoils only its own value.
             Self::Buffer(buffer) => unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) },
         }
@@ -94,6 +94,9 @@ impl Encoded {
             static DUMPS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
             let pickle = DUMPS.import(value.py(), "pickle", "dumps")?.call1((value, PICKLE_PROTOCOL))?;
             return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
+        }
+        if let Some(parts) = array::encode(value) {
+            return Ok(Self { tag: Tag::Array, parts: parts.into_iter().collect(), nested: Nested::default() });
         }
         let (parts, refs) = pickling::collecting(|| cloudpickle(value));
         match parts? {
@@ -186,7 +189,7 @@ fn cloudpickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
     let pickle = hooks::call(py, "dumps", (value, buffers.getattr(intern!(py, "append"))?))?;
     let mut parts = vec![Part::Bytes(pickle.extract()?)];
     for buffer in buffers {
-        parts.push(Part::Buffer(PyBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));
+        parts.push(Part::Buffer(PyUntypedBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));
     }
     Ok(parts)
 }

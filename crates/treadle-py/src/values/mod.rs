@@ -2,6 +2,7 @@
 //! directly, and the rest are pickled.
 
 pub mod arguments;
+mod array;
 pub mod decode;
 pub mod encode;
 pub mod pack;
@@ -25,6 +26,8 @@ enum Tag {
     Float,
     Bytes,
     Str,
+    /// See [`array`].
+    Array,
     /// A list of nothing but refs, as an [`Envelope`].
     Refs,
     /// A pickle with no refs or buffers in it.

@@ -1,0 +1,52 @@
+//! NumPy arrays of plain numbers, without pickle, which costs a small one many times more than its bytes do.
+//!
+//! The body is a row of words (the type's letter, the number of dimensions, and each dimension), and then the items.
+
+use bytes::Bytes;
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyTuple, PyType};
+use treadle_core::piece::ALIGNMENT;
+
+use super::decode::malformed;
+use super::encode::Part;
+use super::view::View;
+
+/// Letters that mean the same to Python's buffers and to NumPy.
+const PLAIN_FORMATS: &[u8] = b"?bBhHiIlLqQefd";
+
+static NDARRAY: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+
+/// `None` unless the value is exactly an `ndarray`, in C order, that its letter and shape describe in full.
+pub(super) fn encode(value: &Bound<'_, PyAny>) -> Option<[Part; 2]> {
+    let py = value.py();
+    if !is_ndarray(&value.get_type()) {
+        return None;
+    }
+    let items = PyUntypedBuffer::get(value).ok().filter(PyUntypedBuffer::is_c_contiguous)?;
+    let &[letter] = items.format().to_bytes() else { return None };
+    let metadata = value.getattr(intern!(py, "dtype")).ok()?.getattr(intern!(py, "metadata")).ok()?;
+    if !PLAIN_FORMATS.contains(&letter) || !metadata.is_none() {
+        return None;
+    }
+    let words = [letter.into(), items.dimensions()].into_iter().chain(items.shape().iter().copied());
+    Some([Part::Owned(words.flat_map(|word| (word as u64).to_le_bytes()).collect()), Part::Buffer(items)])
+}
+
+/// Goes by the name at first, so that a program without arrays never imports NumPy.
+fn is_ndarray(class: &Bound<'_, PyType>) -> bool {
+    let py = class.py();
+    let may_be = NDARRAY.get(py).is_some() || class.name().is_ok_and(|name| name == "ndarray");
+    may_be && NDARRAY.import(py, "numpy", "ndarray").is_ok_and(|ndarray| ndarray.is(class))
+}
+
+/// A read-only array on the body's own bytes.
+pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
+    let [letter, dimensions, rest @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no shape")) };
+    let dimensions = u64::from_le_bytes(*dimensions) as usize;
+    let shape = PyTuple::new(py, rest[..dimensions].iter().map(|word| u64::from_le_bytes(*word)))?;
+    let items = View::new(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..));
+    NDARRAY.import(py, "numpy", "ndarray")?.call1((shape, char::from(letter[0]), items))
+}
