@@ -42,6 +42,37 @@ def test_a_value_at_the_edge_of_a_fast_path_is_unchanged(value):
     assert repr(treadle.get(treadle.put(value))) == repr(value)
 
 
+ARRAYS = [
+    *(np.arange(6).astype(kind).reshape(2, 3) for kind in [*"?bBhHiIlLqQefdgDO", ">i4", "M8[s]", "S1", "U1"]),
+    np.zeros(2, np.dtype(float, metadata={"unit": "m"})),
+    np.zeros(2, [("only", float)]),
+    np.array(7),
+    np.zeros((3, 0, 2)),
+    np.arange(24).reshape(2, 3, 4).T,
+    np.arange(9)[::2],
+    np.frombuffer(bytes(17), np.int64, offset=1),
+    np.ma.masked_array([1, 2], [True, False]),
+]
+
+
+@pytest.mark.parametrize("array", ARRAYS, ids=lambda array: f"{array.dtype.str}{array.shape}")
+def test_an_array_keeps_its_class_type_and_shape(array):
+    copied = treadle.get(treadle.put(array))
+    assert (type(copied), copied.dtype, copied.dtype.metadata) == (type(array), array.dtype, array.dtype.metadata)
+    assert (copied.shape, copied.tolist()) == (array.shape, array.tolist())
+    assert copied.flags.aligned
+
+
+def test_a_large_value_does_not_overwrite_one_that_was_freed_and_is_still_in_view():
+    kept = {}
+    for mark in range(12):
+        view = treadle.get(treadle.put(np.full(20 * MIB - mark, mark, np.uint8)))
+        assert view.min() == view.max() == mark
+        if mark % 3 == 0:
+            kept[mark] = view
+    assert all(view.min() == view.max() == mark for mark, view in kept.items())
+
+
 def test_a_container_may_hold_itself():
     value = []
     value.append(value)

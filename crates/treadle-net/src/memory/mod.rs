@@ -5,6 +5,7 @@ mod mapping;
 mod pool;
 mod ranges;
 mod shared;
+mod spares;
 
 use std::num::NonZero;
 use std::ops::{Deref, DerefMut, Range};
@@ -62,6 +63,15 @@ impl Buffer {
         }
     }
 
+    /// As [`Self::shared`], for a process that makes values: a large one may take the pages of an earlier one, which
+    /// are kept for a moment to that end. A store should not use this, since it could not count them.
+    pub fn recycled(len: usize) -> io::Result<Self> {
+        match spares::SIZES.contains(&len).then(|| shared::Draft::recycled(len)).flatten() {
+            Some(draft) => Ok(Self { backing: Backing::Shared(draft), len }),
+            None => Self::shared(len),
+        }
+    }
+
     /// Has the kernel supply the pages for a range in one go, which costs less than one fault for each.
     pub fn prepare(&self, range: Range<usize>) {
         if matches!(self.backing, Backing::Shared(_) | Backing::Pooled(pool::Lease { is_cold: true, .. })) {
@@ -75,7 +85,7 @@ impl Buffer {
 
     pub fn freeze(self) -> Bytes {
         match self.backing {
-            Backing::Shared(draft) => draft.freeze(),
+            Backing::Shared(draft) => draft.freeze().slice(..self.len),
             _ => Bytes::from_owner(self),
         }
     }

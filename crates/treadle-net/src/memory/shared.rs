@@ -12,6 +12,7 @@ use rustix::param::page_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::mapping::{Mapping, pointer};
+use super::spares;
 
 /// Freeing takes the kernel about 0.1 ms a MiB. From this size on, whoever drops a view is not made to wait for it.
 const FREE_ASIDE_FROM_BYTES: usize = 16 << 20;
@@ -65,14 +66,15 @@ pub(crate) fn map(file: OwnedFd, offset: u64, len: usize, to_pass_on: bool) -> i
     let offset = offset - lead as u64;
     let mapping = Mapping::of_file(file.as_fd(), offset, lead + len, ProtFlags::READ)?;
     let place = (to_pass_on && has_room()).then(|| Place { file: Arc::new(file), offset });
-    Ok(View::publish(mapping, place).slice(lead..))
+    Ok(View::publish(Arc::new(mapping), place).slice(lead..))
 }
 
 /// A memory file that is still being written.
 #[derive(Debug)]
 pub(super) struct Draft {
     file: OwnedFd,
-    mapping: Mapping,
+    mapping: Arc<Mapping>,
+    becomes_a_spare: bool,
 }
 
 impl Draft {
@@ -83,7 +85,13 @@ impl Draft {
         let mapping = Mapping::of_file(file.as_fd(), 0, len, ProtFlags::READ | ProtFlags::WRITE).ok()?;
         // From here on, our mapping is the only way to change the file.
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE).ok()?;
-        Some(Self { file, mapping })
+        Some(Self { file, mapping: Arc::new(mapping), becomes_a_spare: false })
+    }
+
+    /// It may be a little longer than `len`.
+    pub fn recycled(len: usize) -> Option<Self> {
+        let (file, mapping) = spares::take(len).or_else(|| Self::new(len).map(|new| (new.file, new.mapping)))?;
+        Some(Self { file, mapping, becomes_a_spare: true })
     }
 
     pub fn start(&self) -> *mut u8 {
@@ -91,15 +99,16 @@ impl Draft {
     }
 
     pub fn freeze(self) -> Bytes {
-        View::publish(self.mapping, Some(Place { file: Arc::new(self.file), offset: 0 }))
+        let file = if self.becomes_a_spare { spares::keep(self.file, &self.mapping) } else { self.file };
+        View::publish(self.mapping, Some(Place { file: Arc::new(file), offset: 0 }))
     }
 }
 
 /// A mapping that nobody writes to any more. `None` only while it is dropped.
-struct View(Option<Mapping>);
+struct View(Option<Arc<Mapping>>);
 
 impl View {
-    fn publish(mapping: Mapping, place: Option<Place>) -> Bytes {
+    fn publish(mapping: Arc<Mapping>, place: Option<Place>) -> Bytes {
         if let Some(place) = place {
             registry().insert(mapping.addresses.start, (mapping.addresses.end, place));
         }
@@ -120,8 +129,12 @@ impl Drop for View {
         let Some(mapping) = self.0.take() else { return };
         let entry = registry().remove(&mapping.addresses.start);
         if mapping.addresses.len() >= FREE_ASIDE_FROM_BYTES {
-            // If no thread can be started, the closure is dropped here, to the same effect.
-            let _ = thread::Builder::new().name("treadle-free".into()).spawn(move || drop((mapping, entry)));
+            drop_aside((mapping, entry));
         }
     }
+}
+
+pub(super) fn drop_aside(memory: impl Send + 'static) {
+    // If no thread can be started, the closure is dropped here, to the same effect.
+    let _ = thread::Builder::new().name("treadle-free".into()).spawn(move || drop(memory));
 }
