@@ -1,5 +1,6 @@
 //! Who and what: one type for each kind of name.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Range;
 
@@ -8,8 +9,23 @@ use serde::{Deserialize, Serialize};
 /// One run of one node. A node that restarts has a new id, so nothing said of the old one is believed of the new.
 ///
 /// The top bits name the machine, so that anyone can tell from two ids whether they fail together.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeId([u8; 8]);
+
+/// The order of its bytes, without the call to `memcmp` that deriving it would cost.
+impl Ord for NodeId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bits().cmp(&other.bits())
+    }
+}
+
+impl PartialOrd for NodeId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl NodeId {
     /// Takes 24 bits of `machine` and 40 of `random`.
@@ -141,6 +157,7 @@ impl Span {
     }
 
     /// Appends `object` to a list of spans, keeping its order.
+    #[inline]
     pub fn push(spans: &mut Vec<Span>, object: ObjectId) {
         match spans.last_mut() {
             Some(last) if last.end == object.index && last.record == object.record => last.end += 1,
