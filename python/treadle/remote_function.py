@@ -18,7 +18,7 @@ _MOST_VARIANTS = 1024
 
 
 class RemoteFunction(Submitter[Target_co, Out_co]):
-    def __init__(self, definition: Definition, options: Options) -> None:
+    def __init__(self, definition: Definition, options: Options, signature: Signature | None = None) -> None:
         function = definition.target
         self._name = self.__name__ = getattr(function, "__name__", type(function).__name__)
         self.__doc__ = function.__doc__
@@ -28,6 +28,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             raise ValueError(f"num_returns='streaming' needs a generator function, and {self._name} is not one.")
         self._definition = definition
         self._options = options
+        self._signature = signature or Signature(self._name, function)
         self._variants: dict[Hashable, RemoteFunction[Any, Any]] = {}
 
     @overload
@@ -51,7 +52,8 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         if variant is None:
             if len(self._variants) >= _MOST_VARIANTS:
                 self._variants.clear()
-            variant = self._variants[key] = RemoteFunction(self._definition, _options.merged(self._options, options))
+            merged = _options.merged(self._options, options)
+            variant = self._variants[key] = RemoteFunction(self._definition, merged, self._signature)
         return variant
 
     def _prepare(self) -> Callable[..., Any]:
@@ -65,7 +67,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             # Libraries rarely give GPU memory back before their process ends.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             timeout=options.get("timeout"),
-            check=Signature(self._name, function).check,
+            check=self._signature.check,
             **_templates.placement(options, default_cpus=1),
             **_templates.calling(options, yields(function)),
         )
