@@ -15,6 +15,7 @@ mod key;
 mod link;
 pub mod memory;
 mod socket;
+mod spin;
 mod tls;
 
 pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix};
@@ -23,6 +24,7 @@ pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
 pub use link::{Arrival, Endpoint, Link};
 pub use socket::listen;
+pub use spin::Spin;
 
 use rustix::time::{ClockId, clock_gettime};
 use treadle_core::time::Time;

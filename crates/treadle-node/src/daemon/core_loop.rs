@@ -4,13 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::ids::Party;
 use treadle_core::node::{Effect, Event, Node};
 use treadle_core::time::Time;
-use treadle_net::{now, random};
+use treadle_net::{Spin, now, random};
 
 use super::admin::{Reply, Request};
 use super::chores::Chores;
@@ -59,6 +60,8 @@ impl CoreLoop {
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
         let (mut batch, mut effects) = (Vec::new(), Vec::new());
         let mut alarm = pin!(sleep(Duration::ZERO));
+        // With several threads, another is asleep on the sockets, and must be woken whatever this one does.
+        let mut spin = (Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread).then(Spin::default);
         loop {
             let rest = self.turn(&mut batch, &mut effects);
             if self.left {
@@ -74,11 +77,16 @@ impl CoreLoop {
             if alarm.is_elapsed() || wake < alarm.deadline() {
                 alarm.as_mut().reset(wake);
             }
+            let awake_until = spin.as_mut().map_or(Time(0), |spin| spin.begin(now()));
+            while inputs.is_empty() && now() < awake_until {
+                yield_now().await; // The runtime looks at its sockets meanwhile.
+            }
             tokio::select! {
                 biased;
                 _ = inputs.recv_many(&mut batch, inbox::CAPACITY) => {}
                 () = &mut alarm => {}
             }
+            spin.iter_mut().for_each(|spin| spin.end(now()));
         }
         drop(inputs);
         // Those who do not get their goodbye in time will find out from the silence.

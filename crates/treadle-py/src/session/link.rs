@@ -12,7 +12,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{self, EventfdFlags, PollFd, PollFlags};
 use treadle_core::frame::Frame;
-use treadle_net::{Receiver, Sender};
+use treadle_net::{Receiver, Sender, Spin};
 
 use super::turnstile::Turnstile;
 use crate::clock::{self, Alarm};
@@ -33,6 +33,8 @@ pub struct Link {
     epoll: OwnedFd,
     /// Wakes the leader.
     doorbell: OwnedFd,
+    /// The leader's.
+    spin: Mutex<Spin>,
 }
 
 #[derive(Debug)]
@@ -74,6 +76,7 @@ impl Link {
             watch: Mutex::new(Watch { socket: Some(socket), led: false, stalled: false }),
             epoll,
             doorbell,
+            spin: Mutex::default(),
         })
     }
 
@@ -192,11 +195,26 @@ impl Lead<'_> {
         let doorbell = self.0.doorbell.as_fd();
         let mut watched = [doorbell, socket.as_ref().map_or(doorbell, AsFd::as_fd)]
             .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-        event::poll(&mut watched, Some(&clock::timespec(timeout))).ok()?;
+        self.poll(&mut watched, timeout).ok()?;
         if !watched[0].revents().is_empty() {
             let _already_quiet = rustix::io::read(doorbell, &mut [0; 8]);
         }
         Some(socket.is_some() && !watched[1].revents().is_empty())
+    }
+
+    fn poll(&self, watched: &mut [PollFd<'_>], timeout: Duration) -> io::Result<()> {
+        let (mut spin, mut now) = (lock(&self.0.spin), clock::now());
+        let (deadline, awake_until) = (now + timeout, spin.begin(now));
+        loop {
+            let sleeps = now >= awake_until.min(deadline);
+            let rest = if sleeps { deadline - now } else { Duration::ZERO };
+            let events = event::poll(watched, Some(&clock::timespec(rest)))?;
+            now = clock::now();
+            if sleeps || events > 0 {
+                spin.end(now);
+                return Ok(());
+            }
+        }
     }
 }
 
