@@ -7,19 +7,18 @@ import sys
 import pytest
 
 import treadle
+from support import KIB, MIB, ON_RAY
+from support.processes import driver
 
-pytestmark = pytest.mark.treadle_only("the faults are those of Treadle's own nodes")
-if treadle.__name__ == "ray":
-    pytest.skip(pytestmark.args[0], allow_module_level=True)
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
-from drills import copies, losses  # noqa: E402
-from drills.faults import FAULTS  # noqa: E402
-from drills.main_job import drill  # noqa: E402
-from faultkit import Fleet, can_make_disks, can_make_networks  # noqa: E402
-from support import KIB, MIB  # noqa: E402
-from support.processes import driver  # noqa: E402
-from treadle import _daemon  # noqa: E402
-from treadle.exceptions import OutOfDiskError  # noqa: E402
+from drills import copies, losses
+from drills.faults import FAULTS
+from drills.main_job import drill
+from faultkit import Fleet, can_make_disks, can_make_networks
+from treadle import _daemon
+from treadle.exceptions import OutOfDiskError
 
 
 def need(networked=False, disk=False):

@@ -1,0 +1,88 @@
+"""Promise 1 where it is hardest: a copy is spoiled, stale or gone, and no reader may see other bytes."""
+
+import os
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from treadle.exceptions import ObjectLostError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills.copies import fingerprint
+from drills.waiters import PROMISE_S, get_first, pinned
+from faultkit import Fleet, flip_in_memory, flip_on_disk
+
+
+@pytest.fixture
+def fleet():
+    with Fleet() as fleet:
+        treadle.init(address=fleet.start()[0].address)
+        yield fleet
+        treadle.shutdown()
+
+
+def only_copy_on(node, function, *arguments, **options):
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    ref = treadle.remote(function).options(scheduling_strategy=there, copies=1, **options).remote(*arguments)
+    treadle.wait([ref], fetch_local=False)
+    assert node.metrics()["stored_parts"]
+    return ref
+
+
+def start_small(fleet):
+    """A node whose store is too small to keep a MiB in memory."""
+    [node] = fleet.start(object_store_memory=MIB + 100 * KIB)
+    eventually(lambda: len(treadle.nodes()) == 2)
+    return node
+
+
+def test_a_lost_result_is_computed_again_through_inputs_that_were_freed(fleet):
+    node = start_small(fleet)
+    ref = only_copy_on(node, lambda: b"warp" * MIB)
+    for _ in range(3):
+        ref = only_copy_on(node, lambda value: value + b"weft", ref)
+    fleet.kill(node)
+    assert treadle.get(ref, timeout=PROMISE_S) == b"warp" * MIB + b"weft" * 3
+
+
+def test_a_rerun_that_gives_other_bytes_is_refused(fleet, log):
+    node = start_small(fleet)
+    ref = only_copy_on(node, lambda: os.urandom(MIB + log.add()))
+    fleet.kill(node)
+    with pytest.raises(ObjectLostError, match=ref.hex()):
+        treadle.get(ref, timeout=PROMISE_S)
+    assert len(log.lines()) == 2
+
+
+@pytest.mark.parametrize("backup", [False, True], ids=["its old folder", "a copy of it"])
+def test_a_restarted_node_answers_nothing_from(fleet, backup):
+    node = start_small(fleet)
+    ref = only_copy_on(node, lambda: os.urandom(MIB), max_retries=0)
+    eventually(lambda: node.metrics()["store_spilled_bytes"])
+    reborn = fleet.restart(node, node.copy_folder(fleet.folder / "backup") if backup else "old")
+    with pytest.raises(ObjectLostError, match=ref.hex()):
+        treadle.get(ref, timeout=PROMISE_S)
+    assert treadle.get(pinned(get_first, reborn).remote([treadle.put("new")])) == "new"
+
+
+@pytest.mark.parametrize("where", ["memory", "disk"])
+def test_the_other_copy_of_a_put_serves_and_replaces_a_spoiled_one(fleet, where):
+    [node] = fleet.start() if where == "memory" else [start_small(fleet)]
+    eventually(lambda: len(treadle.nodes()) == 2)
+    value = os.urandom(MIB - KIB)
+    ref = treadle.put(value)
+    treadle.wait([ref])
+    if where == "memory":
+        assert flip_in_memory(node.pid, value[:32])
+    else:
+        eventually(lambda: node.metrics()["store_spilled_bytes"])
+        assert flip_on_disk(node.folder, value[:32])
+    assert treadle.get(pinned(treadle.remote(fingerprint), node).remote(ref), timeout=PROMISE_S) == fingerprint(value)
+    assert node.metrics()["corrupt_copies_total"] == 1
+    eventually(lambda: node.metrics()["stored_parts"] == 1)
+    fleet.kill(fleet.members[0])
+    assert treadle.get(ref, timeout=PROMISE_S) == value
