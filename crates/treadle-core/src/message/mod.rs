@@ -28,6 +28,8 @@ use crate::wire::{Blob, Blobs};
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;
+/// A subscription this short is somebody's get, not part of a flood, and may overtake longer ones.
+pub(crate) const SHORT_LIST: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

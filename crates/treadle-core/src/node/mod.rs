@@ -149,9 +149,8 @@ impl Node {
         }
         self.act_on_verdicts();
         self.make_room();
-        let wakes = [self.run_what_can_run(), self.send_rumours()];
+        let wakes = [self.run_what_can_run(), self.send_rumours(), self.tend_subscriptions()];
         self.send_errands();
-        self.send_subscriptions();
         self.send_packets();
         self.finish_leaving();
         effects.append(&mut self.effects);

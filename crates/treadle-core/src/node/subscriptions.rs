@@ -1,14 +1,16 @@
 //! A node subscribes to a record once, however many of its processes wait for it, and fans the outcome out itself.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use smallvec::SmallVec;
 
 use super::Node;
-use crate::Map;
 use crate::ids::{OwnerId, RecordId};
-use crate::message::{LIST_LIMIT, NodeToOwner};
+use crate::message::{LIST_LIMIT, NodeToOwner, SHORT_LIST};
 use crate::outcome::Outcome;
+use crate::time::Time;
+use crate::{BUDGET, Map};
 
 /// The local processes that wait for each record of one owner, by serial and item.
 type Watchers = Map<(u64, u32), SmallVec<[OwnerId; 1]>>;
@@ -17,6 +19,8 @@ type Watchers = Map<(u64, u32), SmallVec<[OwnerId; 1]>>;
 pub(super) struct Subscriptions {
     by_owner: Map<OwnerId, Watchers>,
     unsent: Map<OwnerId, Vec<RecordId>>,
+    /// Not yet taken in. There are no more of them than the refs that local processes wait for.
+    long_lists: VecDeque<(OwnerId, Vec<RecordId>)>,
 }
 
 impl Subscriptions {
@@ -32,6 +36,27 @@ impl Subscriptions {
 
 impl Node {
     pub(super) fn on_watch(&mut self, watcher: OwnerId, records: Vec<RecordId>) {
+        if records.len() <= SHORT_LIST {
+            self.add_watcher(watcher, records);
+        } else {
+            self.subscriptions.long_lists.push_back((watcher, records));
+        }
+    }
+
+    /// Returns when to look again.
+    pub(super) fn tend_subscriptions(&mut self) -> Option<Time> {
+        // Short lists go by themselves, so that their owners can tell them from a flood too.
+        self.send_subscriptions();
+        let mut taken = 0;
+        while let Some((watcher, records)) = self.subscriptions.long_lists.pop_front_if(|_| taken < BUDGET) {
+            taken += records.len();
+            self.add_watcher(watcher, records);
+        }
+        self.send_subscriptions();
+        (!self.subscriptions.long_lists.is_empty()).then_some(self.now)
+    }
+
+    fn add_watcher(&mut self, watcher: OwnerId, records: Vec<RecordId>) {
         for record in records.into_iter().filter(|record| !self.post.is_dead(record.owner.into())) {
             let of_owner = self.subscriptions.by_owner.entry(record.owner).or_default();
             let watchers = of_owner.entry((record.serial, record.item)).or_default();
@@ -44,7 +69,7 @@ impl Node {
         }
     }
 
-    pub(super) fn send_subscriptions(&mut self) {
+    fn send_subscriptions(&mut self) {
         for (owner, records) in mem::take(&mut self.subscriptions.unsent) {
             for records in records.chunks(LIST_LIMIT) {
                 self.tell_owner(owner, NodeToOwner::Subscribe(records.to_vec()));

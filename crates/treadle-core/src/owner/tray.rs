@@ -6,14 +6,12 @@ use std::collections::VecDeque;
 
 use crate::ids::{OwnerId, Party};
 use crate::member::Health;
-use crate::message::{Message, NodeToOwner};
+use crate::message::{Message, NodeToOwner, SHORT_LIST};
 
 /// How much mail is dealt with for each poll, by weight: about as much work as the poll itself may do.
 const ALLOWANCE: usize = 256 << 10;
 /// Beyond this, mail is dealt with as it comes, and the link's credit holds back its senders.
 const CAPACITY: usize = 256 << 20;
-/// A subscription this short is somebody's get, not part of a flood.
-const SHORT_LIST: usize = 16;
 
 /// News of a party waits its turn too, so that its last messages are heard before its death.
 #[derive(Debug)]
