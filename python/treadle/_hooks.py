@@ -36,6 +36,7 @@ _PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
     "backpressure": exceptions.BackpressureError,
     "stale_ref": exceptions.StaleReferenceError,
     "disconnected": exceptions.RaySystemError,
+    "stopped": exceptions.JobStoppedError,
     "corrupt": exceptions.ObjectLostError,
     "unreachable": exceptions.ClusterUnreachableError,
     "refused": exceptions.AuthenticationError,

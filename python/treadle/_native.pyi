@@ -37,6 +37,7 @@ _Problem: TypeAlias = Literal[
     "backpressure",  # The backlog stayed full for ten seconds. Nothing was submitted.
     "stale_ref",  # The ref is nil, or comes from another cluster, an ended session, or the parent of a fork.
     "disconnected",  # The session ended during the call.
+    "stopped",  # The cluster has ended this job. Every call raises this, until `disconnect`.
     "corrupt",  # No copy of a value passes its checksum.
     "unreachable",  # `connect_driver` found no node, or could not reach it.
     "refused",  # The key is missing or wrong, or the node speaks another protocol version.

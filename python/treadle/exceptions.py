@@ -209,6 +209,10 @@ class RaySystemError(RayError):
     """Treadle itself could not do what was asked."""
 
 
+class JobStoppedError(RaySystemError):
+    """Someone ended this job with `treadle stop`."""
+
+
 class RuntimeEnvSetupError(RayError):
     """A worker could not take on the driver's environment."""
 

@@ -23,7 +23,7 @@ pub enum Frame {
     /// Either way between a driver and its node, once a beat: your bytes are arriving. On a slow link, answers can be
     /// stuck behind a long frame for minutes, and this stands in for them.
     Receiving,
-    /// From a driver to its node: the job is over.
+    /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
 }
 

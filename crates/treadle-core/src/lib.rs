@@ -8,6 +8,7 @@ mod channel;
 pub mod failure;
 pub mod frame;
 pub mod ids;
+pub mod job;
 pub mod member;
 pub mod message;
 pub mod node;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{FunctionId, JobId, NodeId};
+use crate::job::Origin;
 use crate::resources::Resources;
 use crate::wire::Blob;
 
@@ -78,6 +79,7 @@ pub struct Function {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
     pub id: JobId,
+    pub origin: Origin,
     /// What a worker needs before its first task, such as the driver's module path. Only Python reads it.
     pub setup: Blob,
 }

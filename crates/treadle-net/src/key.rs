@@ -20,6 +20,7 @@ pub(crate) enum Purpose {
     Answerer,
     Heartbeat,
     Fingerprint,
+    Token,
 }
 
 #[derive(Clone, Debug)]

@@ -17,6 +17,7 @@ pub mod memory;
 mod socket;
 mod spin;
 mod tls;
+pub mod token;
 
 pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix};
 pub use error::{Error, Result};

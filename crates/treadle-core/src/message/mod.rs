@@ -15,6 +15,7 @@ pub use self::sources::{Picks, Sources};
 pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Order, Product, Whereabouts};
 use crate::failure::Loss;
 use crate::ids::{Attempt, FunctionId, JobId, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Ticket, Version};
+use crate::job::Score;
 use crate::member::Listing;
 use crate::node::Report;
 use crate::outcome::Outcome;
@@ -132,6 +133,8 @@ pub enum OwnerToNode {
     },
     /// Answered by `Roster`, now and whenever it changes.
     FollowRoster,
+    /// Once a tick at most.
+    Score(Score),
     /// From a worker: how a task went, or an item that it yielded.
     Ended(Ended),
     Blocked(bool),

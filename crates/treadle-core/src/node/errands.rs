@@ -138,6 +138,7 @@ impl Node {
 
     pub(super) fn drop_spoiled_copy(&mut self, version: Version, is_spoiled: impl Fn(&Part) -> bool) {
         self.counters.corrupt_copies += 1;
+        self.note(super::Incident::CorruptCopy);
         let spoiled = self.store.parts_of(version).iter().find(|part| is_spoiled(part));
         if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
             self.store.remove_where(version, |part| part.stamp == stamp);

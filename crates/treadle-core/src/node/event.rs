@@ -51,6 +51,8 @@ pub enum Event {
     },
     /// The machine is short of memory: retire idle workers.
     MemoryPressure,
+    /// End this job on every node, and tell its driver so.
+    StopJob(JobId),
     /// Take no more work, have the copies moved, and then leave.
     Drain,
     /// Tell the neighbours that this node is going, now.
@@ -128,10 +130,14 @@ pub struct Report {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
     pub tasks_finished: u64,
+    pub tasks_failed: u64,
     pub workers_started: u64,
     pub peers_suspected: u64,
     pub peers_given_up: u64,
+    /// Nodes that this one found dead, or was the first to call silent.
+    pub peers_lost: u64,
     pub corrupt_copies: u64,
+    pub spills_failed: u64,
     pub bytes_pushed: u64,
     pub bytes_fetched: u64,
 }

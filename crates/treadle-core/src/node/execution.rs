@@ -105,6 +105,7 @@ impl Node {
             }
         }
         self.counters.tasks_finished += 1;
+        self.note_fate(version, &ended.fate);
         self.remember_run(job, id, &template.name, &mut ended);
         self.remove_task(version);
         self.report_result(ended, storage);
@@ -137,6 +138,7 @@ impl Node {
                 }
                 _ => crash.clone(),
             };
+            self.note_fate(version, &fate);
             self.remove_task(version);
             self.report_ended(Ended { borrower: Some(id), ..Ended::new(version, fate) });
         }

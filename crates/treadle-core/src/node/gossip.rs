@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Effect, Node};
+use super::{Effect, Incident, Node};
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Health, Listing, Member, Standing};
 use crate::message::{NodeToNode, NodeToOwner, Rumour};
@@ -107,7 +107,12 @@ impl Node {
                     self.on_death(listing.member.id.into());
                 }
             }
-            Rumour::Driver { owner, at: None, .. } => self.on_death(owner.into()),
+            Rumour::Driver { owner, at: None, .. } => {
+                if self.links.is_attached(owner) {
+                    self.dismiss_driver(owner);
+                }
+                self.on_death(owner.into());
+            }
             Rumour::Driver { owner, moves, at } => {
                 self.links.moved_on(owner, moves);
                 if at != Some(self.me.id) {
@@ -131,6 +136,7 @@ impl Node {
     }
 
     pub(super) fn publish_death(&mut self, node: NodeId) {
+        self.note_loss_of(node, Incident::NodeDied);
         self.publish_standing(node, Standing::Dead);
     }
 

@@ -46,6 +46,7 @@ impl Node {
             Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),
             Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
             FollowRoster => self.gossip.add_follower(owner),
+            Score(score) => self.on_score(owner, score),
             Ended(ended) => self.on_worker_report(owner, ended),
             Blocked(blocked) => self.on_blocked(owner, blocked),
             Reread { id, version } => self.on_reread(owner, id, version),

@@ -13,6 +13,7 @@ mod gossip;
 mod grid;
 mod history;
 mod inbox;
+mod incidents;
 mod liveness;
 mod queues;
 mod replicate;
@@ -20,6 +21,7 @@ mod roster;
 mod routing;
 mod sealing;
 mod serve;
+mod shares;
 mod slots;
 mod store;
 mod subscriptions;
@@ -31,6 +33,7 @@ mod workers;
 use std::sync::Arc;
 
 pub use self::event::*;
+pub use self::incidents::Incident;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::{Listing, Member};
@@ -53,6 +56,7 @@ pub struct Node {
     last_id: u64,
     effects: Vec<Effect>,
     counters: Counters,
+    incidents: Vec<(Incident, u64)>,
 
     post: Post,
     links: routing::Links,
@@ -93,6 +97,7 @@ impl Node {
             last_id: 0,
             effects: Vec::new(),
             counters: Counters::default(),
+            incidents: Vec::new(),
             post: Post::new(me.id.into()),
             links: Default::default(),
             roster: roster::Roster::new(me.clone()),
@@ -135,6 +140,7 @@ impl Node {
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
             Event::ChoreDone { id, result } => self.on_chore_done(id, result),
             Event::MemoryPressure => self.relieve_memory(),
+            Event::StopJob(job) => self.stop_job(job),
             Event::Drain => self.start_draining(),
             Event::Leave => self.leave(),
         }

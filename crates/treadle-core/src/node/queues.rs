@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::history::History;
+use super::shares::Scores;
 use crate::ids::{OwnerId, Version};
 use crate::resources::Resources;
 use crate::task::Job;
@@ -28,6 +29,7 @@ pub(super) struct JobQueues {
     /// Orders jobs by when they last got a slot.
     pub last_turn: u64,
     pub history: History,
+    pub scores: Scores,
 }
 
 impl JobQueues {
@@ -40,6 +42,7 @@ impl JobQueues {
             unsealed_bytes: 0,
             last_turn: 0,
             history: History::default(),
+            scores: Scores::default(),
         }
     }
 

@@ -93,6 +93,10 @@ impl Roster {
         }
     }
 
+    pub fn has_ended(&self, driver: OwnerId) -> bool {
+        self.entries.get(&driver.into()).is_some_and(|entry| matches!(entry.rumour, Rumour::Driver { at: None, .. }))
+    }
+
     pub fn forget_old_deaths(&mut self, now: Time) {
         self.entries.retain(|&subject, entry| {
             let dead = match &entry.rumour {

@@ -165,6 +165,9 @@ impl Node {
     }
 
     pub(super) fn on_attached(&mut self, owner: OwnerId, moves: u32) {
+        if self.roster.has_ended(owner) {
+            return self.dismiss_driver(owner);
+        }
         if self.post.is_dead(owner.into()) {
             return self
                 .effects

@@ -219,6 +219,7 @@ impl Node {
 
     /// For an attempt that no worker will report on.
     pub(super) fn end_task(&mut self, version: Version, fate: Fate) {
+        self.note_fate(version, &fate);
         if self.remove_task(version).is_some() {
             self.report_ended(Ended::new(version, fate));
         }

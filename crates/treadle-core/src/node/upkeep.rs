@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::store::{Place, Stamp};
-use super::{Chore, ChoreFailed, ChoreId, Effect, FileId, Node};
+use super::{Chore, ChoreFailed, ChoreId, Effect, FileId, Incident, Node};
 use crate::ids::{NodeId, OwnerId, Version};
 use crate::message::{LIST_LIMIT, NodeToNode, NodeToOwner, Reception, RequestId};
 use crate::segment::{Contents, Segment};
@@ -163,7 +163,11 @@ impl Node {
                 match result {
                     Ok(_) if unchanged => _ = self.store.replace(version, stamp, contents, Place::Disk(file)),
                     Ok(_) => self.effects.push(Effect::Delete(file)),
-                    Err(ChoreFailed) => self.upkeep.disk_failed_at = Some(self.now),
+                    Err(ChoreFailed) => {
+                        self.upkeep.disk_failed_at = Some(self.now);
+                        self.counters.spills_failed += 1;
+                        self.note(Incident::SpillFailed);
+                    }
                 }
             }
             Pending::Compact { version, stamp, contents } => {

@@ -1,6 +1,6 @@
 //! What a node does about silence and death, and how its processes learn of them.
 
-use super::{Effect, Node};
+use super::{Effect, Incident, Node};
 use crate::Set;
 use crate::frame::{Frame, Verdicts};
 use crate::ids::{JobId, OwnerId, Party};
@@ -71,6 +71,9 @@ impl Node {
                 (Health::GivenUp, Party::Owner(_)) => self.counters.peers_given_up += 1,
                 (Health::GivenUp, Party::Node(node)) => {
                     self.counters.peers_given_up += 1;
+                    if self.roster.standing(node) < Standing::Silent {
+                        self.note_loss_of(node, Incident::NodeSilent);
+                    }
                     self.publish_standing(node, Standing::Silent);
                 }
                 // An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
@@ -105,6 +108,7 @@ impl Node {
             self.store.remove_owner(owner);
             self.subscriptions.remove_owner(owner);
             self.end_actors_of(owner);
+            self.close_score(owner);
             self.drop_client(owner);
             if owner.is_driver() {
                 self.end_job(JobId { driver: owner });

@@ -30,6 +30,8 @@ pub enum Effect {
     Warn(String),
     /// This driver's node is silent. Attach to one of these, best first, and call `reattached`. Repeated until then.
     Reattach(Vec<Arc<Member>>),
+    /// The cluster has ended this driver's job. Nothing that it waits for will come.
+    Stopped,
     /// This worker is no longer needed: let go of what it holds, call `leave`, send what is left, and exit.
     Exit,
 }

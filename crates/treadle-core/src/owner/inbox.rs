@@ -1,7 +1,7 @@
 //! Which part of the owner each frame and message is for.
 
 use super::tray::Mail;
-use super::{Answer, Owner};
+use super::{Answer, Effect, Owner};
 use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToOwner, OwnerToOwner};
@@ -23,7 +23,8 @@ impl Owner {
             Frame::Receiving => {}
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
-            Frame::Pulse { .. } | Frame::Goodbye => debug_assert!(false, "a node sent an owner {frame:?}"),
+            Frame::Goodbye => self.effects.push(Effect::Stopped),
+            Frame::Pulse { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
         }
         self.on_sign_of_life(answer);
     }

@@ -148,13 +148,15 @@ impl Owner {
         }
     }
 
-    fn introduce(&mut self, id: RecordId, node: NodeId) {
+    pub(super) fn introduce_job(&mut self, node: NodeId) {
         if self.launches.knows_job.insert(node) {
-            self.tell_node(
-                node,
-                OwnerToNode::Job(self.job.clone().expect("a worker runs nothing before it has a job")),
-            );
+            let job = self.job.clone().expect("a worker runs nothing before it has a job");
+            self.tell_node(node, OwnerToNode::Job(job));
         }
+    }
+
+    fn introduce(&mut self, id: RecordId, node: NodeId) {
+        self.introduce_job(node);
         let task = self.records[&id].task.as_ref().expect("it is queued");
         let table = task.table();
         if let Target::Function(function) = &task.target {

@@ -88,6 +88,7 @@ impl Owner {
         self.post.resend(|_| true);
         self.view.following = false;
         self.follow_roster();
+        self.scoring.tell_again();
         self.watch_again();
         self.read_again();
         self.put_again();

@@ -26,6 +26,7 @@ mod readiness;
 mod record;
 mod recovery;
 mod repair;
+mod score;
 mod streams;
 mod submit;
 mod tables;
@@ -89,6 +90,7 @@ pub struct Owner {
     names: names::Names,
     work: work::Work,
     printing: printing::Printing,
+    scoring: score::Scoring,
 }
 
 impl Owner {
@@ -134,6 +136,7 @@ impl Owner {
             names: Default::default(),
             work: Default::default(),
             printing: Default::default(),
+            scoring: Default::default(),
         }
     }
 
@@ -216,6 +219,7 @@ impl Owner {
     fn tick(&mut self) {
         self.post.tick(self.now);
         self.tend_link();
+        self.tend_score();
         self.tend_holds();
         self.tend_loans();
         self.tend_recovery();
@@ -239,6 +243,7 @@ impl Owner {
             || !self.loans.is_empty()
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()
+            || self.scoring.has_news()
             || self.work.is_retiring()
     }
 

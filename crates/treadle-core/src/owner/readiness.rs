@@ -109,6 +109,11 @@ impl Owner {
         self.set_state(id, state);
         self.fire_watchers(id);
         let record = &self.records[&id];
+        match (&record.task, &record.state) {
+            (None, _) => {}
+            (Some(_), State::Failed(_)) => self.scoring.score.failed += 1,
+            (Some(_), _) => self.scoring.score.succeeded += 1,
+        }
         let pieces = match &record.state {
             State::Stored(seal) => seal.pieces,
             State::Pieces(pieces) => pieces.len() as u32,

@@ -134,6 +134,7 @@ impl Owner {
     pub(super) fn start(&mut self, id: RecordId, submission: Submission) {
         let Submission { template, target, arguments, inputs, nested, parent } = submission;
         self.follow_roster();
+        self.scoring.score.submitted += 1;
         let inputs = (!inputs.is_empty()).then(|| {
             let table = self.mention_table(inputs.iter().map(|input| input.record).collect());
             (table, Picks::of(inputs.iter().map(|input| input.index)))

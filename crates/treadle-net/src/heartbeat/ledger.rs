@@ -90,6 +90,7 @@ impl Ledger {
         watched.settled = stamp;
         self.awaited -= usize::from(stamp == watched.asked);
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
+        self.metrics.slowest.observe(now, now - stamp);
         if now - stamp < STALE_AFTER {
             self.answered.push(node);
             self.report_by.get_or_insert(now + GATHER_FOR);

@@ -4,6 +4,7 @@
 
 mod beat;
 mod ledger;
+mod slowest;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -20,6 +21,7 @@ use treadle_core::time::{SUSPECT_AFTER, Time};
 
 use self::beat::{Beat, Kind};
 use self::ledger::Ledger;
+pub use self::slowest::Slowest;
 use crate::{ClusterKey, now};
 
 const NICENESS: i32 = -10;
@@ -33,12 +35,13 @@ pub struct Metrics {
     pub round_trips: Histogram,
     /// Heartbeats that had no answer when the next was due.
     pub missed: Counter,
+    pub slowest: Slowest,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let buckets = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
-        Self { round_trips: Histogram::new(buckets), missed: Counter::default() }
+        Self { round_trips: Histogram::new(buckets), missed: Counter::default(), slowest: Slowest::default() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The process's one session: starting it, finding it, ending it, and leaving it behind at a fork.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Condvar, Mutex, Once};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use treadle_net::{ClusterKey, Connection, Error, Hello};
 use super::link::Link;
 use super::reattach::Reattachment;
 use super::turnstile::Turnstile;
-use super::{Session, State, background};
+use super::{Session, State, background, origin};
 use crate::calls::cluster::parse_node_id;
 use crate::hooks::{self, Problem};
 use crate::refs::ledger::Ledger;
@@ -49,7 +49,7 @@ pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, 
         || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
     let (connection, key) = py.detach(dial).map_err(|error| explain(address, &error))?;
     let driver = connection.welcome.owner.ok_or_else(|| explain(address, &Error::NotTreadle))?;
-    let job = Job { id: JobId { driver }, setup: setup.into() };
+    let job = Job { id: JobId { driver }, origin: origin::of_this_process(py), setup: setup.into() };
     let owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
     start(owner, connection, key)
 }
@@ -98,6 +98,7 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
         state: Turnstile::new(State::new(owner)),
         printed: Condvar::new(),
         last_sent: AtomicU64::new(0),
+        stopped: AtomicBool::new(false),
         reattachment: (!is_worker).then(|| Reattachment::new(key)),
     });
     background::start(Arc::clone(&session))?;
@@ -118,8 +119,10 @@ fn watch_for_forks() {
 #[pyfunction]
 pub fn disconnect(py: Python<'_>) -> PyResult<()> {
     let Some(session) = existing() else { return Ok(()) };
-    session.take_in_drops()?;
-    session.with(Owner::leave)?;
+    if !session.is_stopped() {
+        session.take_in_drops()?;
+        session.with(Owner::leave)?;
+    }
     session.ledger.close();
     lock(&CURRENT).take();
     py.detach(|| {
@@ -127,8 +130,7 @@ pub fn disconnect(py: Python<'_>) -> PyResult<()> {
         while session.turn().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
         session.link.close(deadline);
         session.ledger.alarm.ring_by(clock::now());
-        let sleepers = session.state.lock().sleepers.take_all();
-        sleepers.iter().for_each(|sleeper| sleeper.wake(&session.link));
+        session.wake_everyone();
     });
     Ok(())
 }
@@ -140,7 +142,12 @@ pub fn is_connected() -> bool {
 
 #[pyfunction]
 pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
-    let (id, job, node) = current(py)?.with(|owner| (owner.id(), owner.job().cloned(), Arc::clone(owner.node())))?;
+    let session = current(py)?;
+    // Even a stopped job knows who it is.
+    let (id, job, node) = {
+        let owner = &session.state.lock().owner;
+        (owner.id(), owner.job().cloned(), Arc::clone(owner.node()))
+    };
     let dict = PyDict::new(py);
     dict.set_item("owner_id", id.to_string())?;
     dict.set_item("job_id", job.map(|job| job.id.driver.to_string()))?;

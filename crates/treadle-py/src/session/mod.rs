@@ -7,13 +7,14 @@
 pub mod background;
 pub mod connect;
 mod link;
+mod origin;
 mod reattach;
 mod sleepers;
 mod turnstile;
 pub mod waiting;
 
 use std::io::{self, Write};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct Session {
     printed: Condvar,
     link: Link,
     last_sent: AtomicU64,
+    /// The cluster has ended the job. The session stays until `shutdown`, so that no call quietly starts another.
+    stopped: AtomicBool,
     /// `None` for a worker, which never outlives its node.
     reattachment: Option<Reattachment>,
 }
@@ -112,10 +115,24 @@ impl Session {
     }
 
     fn check_open(&self) -> PyResult<()> {
-        if self.ledger.is_open() {
-            return Ok(());
+        if !self.ledger.is_open() {
+            return Err(
+                Problem::Disconnected.error("Treadle was shut down, or this process was forked. Call init() again.")
+            );
         }
-        Err(Problem::Disconnected.error("Treadle was shut down, or this process was forked. Call init() again."))
+        if self.is_stopped() {
+            return Err(Problem::Stopped.error("This job was stopped, and its tasks, actors and objects are gone. To start another, call shutdown() and init()."));
+        }
+        Ok(())
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stopped.load(Ordering::SeqCst)
+    }
+
+    fn wake_everyone(&self) {
+        let sleepers = self.state.lock().sleepers.take_all();
+        sleepers.iter().for_each(|sleeper| sleeper.wake(&self.link));
     }
 
     /// Tells the owner of every ref dropped so far.
@@ -170,6 +187,9 @@ impl Session {
     fn turn(&self) -> Option<Time> {
         // Holding this from the poll to the write keeps frames in order, and leaves the owner free during the write.
         let mut outbound = self.link.outbound();
+        if self.is_stopped() {
+            return None;
+        }
         let mut effects = Vec::new();
         let mut state = self.state.lock();
         let now = clock::now();
@@ -189,6 +209,10 @@ impl Session {
                 Effect::Send(frame) => sent |= outbound.queue(&frame),
                 Effect::Warn(warning) => warn(&warning),
                 Effect::Reattach(nodes) => self.reattachment.iter().for_each(|driver| driver.request(&nodes, self)),
+                Effect::Stopped => {
+                    self.stopped.store(true, Ordering::SeqCst);
+                    self.wake_everyone();
+                }
                 Effect::Wake(_) | Effect::TaskArrived | Effect::Interrupt(_) | Effect::Exit => {}
             }
         }
@@ -255,7 +279,7 @@ impl State {
                 self.running.get(task)?.ask();
                 self.newly_cancelled.push(*task);
             }
-            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) => return None,
+            Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) | Effect::Stopped => return None,
         }
         Some(Bell::Work)
     }

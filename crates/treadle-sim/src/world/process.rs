@@ -38,7 +38,7 @@ impl World {
         let id = OwnerId::driver(member.id, nth);
         let remote = !self.plan.loopback && self.chance.one_in(4);
         let site = if remote { self.geography.add_site() } else { self.daemons[&member.id].site };
-        let job = Job { id: JobId { driver: id }, setup: Default::default() };
+        let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
         let owner = Owner::driver(job, member, self.chance.bits(), self.now() + self.geography.uptime(site));
         let python = Interpreter::driver(self.chance.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);
         self.ledger.born(id.into(), site);
@@ -147,7 +147,7 @@ impl World {
             Effect::Wake(ticket) => python.wake(ticket),
             Effect::TaskArrived => python.task_arrived(),
             Effect::Interrupt(task) => python.interrupt(task),
-            Effect::Warn(_) => {}
+            Effect::Warn(_) | Effect::Stopped => {}
             Effect::Reattach(candidates) => self.reattach(id, candidates),
             Effect::Exit => python.exit(),
         }

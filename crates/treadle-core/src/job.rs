@@ -1,0 +1,54 @@
+//! A job as people see it. Nothing here bears on any decision.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::JobId;
+
+/// Who started a job, in the driver's own words.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub name: String,
+    pub user: String,
+    pub host: String,
+    pub pid: u32,
+    /// Seconds since 1970.
+    pub started: u64,
+}
+
+/// How many tasks and actor calls were submitted, and how they have ended. Retries and reruns do not count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Score {
+    pub submitted: u64,
+    pub succeeded: u64,
+    pub failed: u64,
+}
+
+impl Score {
+    pub fn ended(self) -> u64 {
+        self.succeeded + self.failed
+    }
+}
+
+impl AddAssign for Score {
+    fn add_assign(&mut self, other: Self) {
+        self.submitted += other.submitted;
+        self.succeeded += other.succeeded;
+        self.failed += other.failed;
+    }
+}
+
+/// One node's part in one job. The parts add up to the whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub job: JobId,
+    /// Only from the node that the driver is attached to.
+    pub origin: Option<Origin>,
+    /// Of the tasks that this node's processes submitted, wherever they ran.
+    pub score: Score,
+    /// In [`crate::resources::UNIT`]s.
+    pub cpu: u64,
+    pub workers: usize,
+    pub tasks_running: usize,
+}

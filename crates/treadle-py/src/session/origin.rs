@@ -1,0 +1,29 @@
+//! How this driver's job appears in `treadle jobs` and on the dashboard.
+
+use std::path::Path;
+use std::time::SystemTime;
+use std::{env, process};
+
+use pyo3::prelude::*;
+use treadle_core::job::Origin;
+use treadle_net::discovery::host_name;
+
+const LONGEST_TEXT: usize = 80;
+
+pub fn of_this_process(py: Python<'_>) -> Origin {
+    let name = env::var("TREADLE_JOB_NAME").ok().filter(|name| !name.is_empty()).or_else(|| script(py));
+    let user = py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract());
+    let shortened = |text: String| text.chars().take(LONGEST_TEXT).collect();
+    Origin {
+        name: shortened(name.unwrap_or_else(|| "python".to_owned())),
+        user: shortened(user.unwrap_or_else(|_| "unknown".to_owned())),
+        host: host_name(),
+        pid: process::id(),
+        started: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+    }
+}
+
+fn script(py: Python<'_>) -> Option<String> {
+    let first: String = py.import("sys").and_then(|sys| sys.getattr("argv")?.get_item(0)?.extract()).ok()?;
+    Some(Path::new(&first).file_name()?.to_str()?.to_owned()).filter(|name| !name.starts_with('-'))
+}
