@@ -25,11 +25,15 @@ pub struct Member {
 
 impl Member {
     pub fn address(&self) -> String {
-        if self.host.contains(':') {
-            format!("[{}]:{}", self.host, self.port)
-        } else {
-            format!("{}:{}", self.host, self.port)
-        }
+        self.at(self.port)
+    }
+
+    pub fn http_address(&self) -> String {
+        self.at(self.http_port)
+    }
+
+    fn at(&self, port: u16) -> String {
+        if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
     }
 }
 

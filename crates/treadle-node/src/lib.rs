@@ -1,3 +1,6 @@
 //! The daemon that runs one node. The `treadle` program starts it, and talks to it as [`daemon::admin`] describes.
 
 pub mod daemon;
+pub mod logs;
+pub mod memory;
+pub mod overview;

@@ -4,15 +4,19 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use treadle_core::member::{Listing, Member};
-use treadle_core::node::Report;
+use treadle_core::ids::JobId;
+use treadle_core::member::{Listing, Member, Standing};
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
-use treadle_node::daemon::admin::{Reply, Request};
+use treadle_node::daemon::admin::{Account, Reply, Request};
+use treadle_node::logs::{Log, Mark, Tail};
+use treadle_node::overview::Overview;
 
 use super::Error;
 
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// When every node is asked, and the answer is of use without some.
+pub const PATIENCE_FOR_EACH: Duration = Duration::from_secs(2);
 
 /// Which cluster a command is about.
 #[derive(Debug, clap::Args)]
@@ -32,10 +36,25 @@ impl ClusterOptions {
         Admin::new(address, connection, PATIENCE)
     }
 
+    pub fn key(&self) -> Result<ClusterKey, Error> {
+        Ok(ClusterKey::load(&Home::open()?.locate(&self.address, self.key_file.as_deref())?.key_file)?)
+    }
+
     pub fn directory(&self) -> Result<Directory, Error> {
-        let home = Home::open()?;
-        let key = ClusterKey::load(&home.locate(&self.address, self.key_file.as_deref())?.key_file)?;
-        Ok(Directory::new(key, home.live()?))
+        Ok(Directory::new(self.key()?, Home::open()?.live()?))
+    }
+
+    /// Asks each node that `first` lists as alive.
+    pub fn survey(&self, first: &mut Admin) -> Result<Overview, Error> {
+        let (roster, directory) = (first.roster()?, self.directory()?);
+        let ask = |Listing { member, standing, .. }: &Listing| {
+            let node = (*standing <= Standing::Draining)
+                .then(|| directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH));
+            // Another node may have started at its address since.
+            Some((member.id, node?.ok().filter(|node| node.member().id == member.id)?.account().ok()?))
+        };
+        let accounts = in_parallel(&roster, ask).into_iter().flatten().collect();
+        Ok(Overview::new(roster, &accounts))
     }
 }
 
@@ -86,9 +105,19 @@ impl Admin {
         Ok(roster)
     }
 
-    pub fn report(&mut self) -> Result<Report, Error> {
-        let Reply::Report(report) = self.ask(Request::Report)? else { return Err(self.wrong_reply()) };
-        Ok(*report)
+    pub fn account(&mut self) -> Result<Account, Error> {
+        let Reply::Account(account) = self.ask(Request::Account)? else { return Err(self.wrong_reply()) };
+        Ok(*account)
+    }
+
+    pub fn log(&mut self, log: Log, after: Option<Mark>) -> Result<Tail, Error> {
+        let Reply::Log(tail) = self.ask(Request::Log(log, after))? else { return Err(self.wrong_reply()) };
+        tail.map_err(|cause| Error::Log { address: self.member().address(), cause })
+    }
+
+    pub fn stop_job(&mut self, job: JobId) -> Result<(), Error> {
+        let Reply::Accepted = self.ask(Request::StopJob(job))? else { return Err(self.wrong_reply()) };
+        Ok(())
     }
 
     pub fn drain(&mut self) -> Result<(), Error> {

@@ -28,7 +28,7 @@ impl Drain {
         node.drain()?;
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
         while Instant::now() < deadline {
-            match node.report() {
+            match node.account() {
                 Ok(_) | Err(Error::Ask { cause: TimedOut, .. }) => sleep(POLL),
                 Err(Error::Ask { cause: Closed, .. }) => return say(format_args!("The node at {address} has left.")),
                 Err(error) => return Err(error),

@@ -22,7 +22,7 @@ pub enum Error {
     FolderTooLong(PathBuf),
     #[error("cannot find the program {0}. Give --python a Python that has Treadle installed")]
     NoPython(PathBuf),
-    #[error("{nodes} ports from {first} would pass 65535. Choose a lower --port")]
+    #[error("{nodes} ports from {first} would pass 65535. Choose a lower --port or --http-port")]
     TooFewPorts { first: u16, nodes: u16 },
     #[error("cannot launch a node: {0}. Try fewer nodes, or raise the limits on processes and files (ulimit -a)")]
     Launch(io::Error),
@@ -46,6 +46,14 @@ pub enum Error {
     NoSuchNode(String),
     #[error("the node at {0} is still draining, and will leave when it is done. `treadle status` shows what it holds")]
     StillDraining(String),
+    #[error("the node at {address} cannot read its log: {cause}")]
+    Log { address: String, cause: String },
+    #[error("the cluster has no job {0}. `treadle jobs` lists those that it has")]
+    NoSuchJob(String),
+    #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs` lists it")]
+    SeveralJobs { name: String, count: usize },
+    #[error("some nodes have not yet heard that job {0} is stopped. They will when the others can reach them")]
+    StillStopping(String),
     #[error("process {0} survived SIGKILL. It may be stuck on a disk; run `treadle down` again once it has gone")]
     Unkillable(u32),
     #[error("cannot write to standard output: {0}")]

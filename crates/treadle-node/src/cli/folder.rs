@@ -1,4 +1,4 @@
-//! A node's folder: its socket, its copy of the key, its log and what it spills.
+//! A node's folder: its socket, its copy of the key, its logs and what it spills.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
@@ -6,12 +6,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use treadle_net::discovery::Home;
+use treadle_node::logs::Log;
 
 use super::Error;
 
 pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
-pub const LOG: &str = "node.log";
 pub const SPILL: &str = "spill";
 /// Where workers unpack the code that drivers send.
 const CODE: &str = "code";
@@ -63,7 +63,8 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        let files = [SOCKET, KEY, LOG].map(|name| fs::remove_file(self.path.join(name)));
+        let logs = Log::ALL.into_iter().flat_map(|log| log.files(&self.path));
+        let files: Vec<_> = logs.chain([SOCKET, KEY].map(|name| self.path.join(name))).map(fs::remove_file).collect();
         let rest =
             if self.made_by_us { vec![self.path.clone()] } else { vec![self.path.join(SPILL), self.path.join(CODE)] };
         for error in files.into_iter().chain(rest.iter().map(fs::remove_dir_all)).filter_map(Result::err) {

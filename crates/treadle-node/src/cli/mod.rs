@@ -5,12 +5,17 @@ mod down;
 mod drain;
 mod error;
 mod folder;
+mod jobs;
+mod links;
+mod logging;
+mod logs;
 mod machine;
 mod node;
 mod options;
 mod processes;
 mod status;
 mod tether;
+mod text;
 mod up;
 
 use std::io::{Write, stdout};
@@ -32,10 +37,16 @@ On several, each with a copy of the key:
   treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400
   treadle up --key-file cluster.key --listen 0.0.0.0 --port 7400 --join FIRST:7400
 
+When something is stuck:
+  treadle jobs
+  treadle logs --job JOB
+  treadle stop JOB
+
 Environment:
   TREADLE_HOME      where nodes keep their files [default: /tmp/treadle-$UID]
   TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
   TREADLE_KEY_FILE  the key of a cluster that is not on this machine
+  TREADLE_JOB_NAME  what a driver calls its job [default: the name of its script]
   TREADLE_LOG       how much nodes log: error, warn, info or debug [default: info]";
 
 /// Runs Python tasks and actors on a cluster
@@ -46,8 +57,18 @@ pub enum Command {
     Up(up::Up),
     /// Run one node in the foreground. Ctrl-C stops it, and SIGTERM drains it
     Node(node::Node),
-    /// List a cluster's nodes and what they are doing
+    /// List a cluster's nodes, what they are doing, and what has lately gone wrong
     Status(status::Status),
+    /// List the jobs that are running, with their progress and their share of the CPUs
+    Jobs(jobs::Jobs),
+    /// End a job's tasks and actors, and free its objects. Its driver gets an error, and is not signalled
+    Stop(jobs::Stop),
+    /// Print the nodes' logs
+    Logs(logs::Logs),
+    /// Print a link to a live page of the cluster, which any node serves
+    Dashboard(links::Dashboard),
+    /// Print the configuration with which Prometheus finds and scrapes every node
+    Prometheus(links::Prometheus),
     /// Have a node take no more work, move its objects to others, and leave
     Drain(drain::Drain),
     /// Stop your nodes on this machine, and remove their files
@@ -69,6 +90,11 @@ impl Command {
             Self::Up(up) => up.run(),
             Self::Node(node) => node.run(),
             Self::Status(status) => status.run(),
+            Self::Jobs(jobs) => jobs.run(),
+            Self::Stop(stop) => stop.run(),
+            Self::Logs(logs) => logs.run(),
+            Self::Dashboard(dashboard) => dashboard.run(),
+            Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
             Self::Down(down) => down.run(),
             Self::Key { file } => {

@@ -1,19 +1,18 @@
 //! `treadle node`: gives a daemon its folder, key, log and entry, and takes them away when it has left.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::SystemTime;
 
-use tracing_subscriber::filter::LevelFilter;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{self, AUTO, Entry, Home, Registration};
 use treadle_node::daemon::{Config, Daemon};
 
 use super::folder::{self, Folder};
+use super::logging::{self, Logging};
 use super::options::NodeOptions;
 use super::tether::Tether;
 use super::{Error, say};
@@ -42,6 +41,7 @@ struct Started {
     daemon: Daemon,
     entry: Entry,
     _registration: Registration,
+    _logging: Logging,
     _folder: Folder,
 }
 
@@ -66,7 +66,13 @@ impl Node {
     fn start(&self) -> Result<Started, Error> {
         let home = Home::open()?;
         let folder = Folder::create(&home, self.dir.as_deref())?;
-        self.start_log(&folder.path().join(folder::LOG))?;
+        let logging = logging::start(folder.path(), self.launcher.is_none()).map_err(Error::file(folder.path()))?;
+        if self.launcher.is_some() {
+            logging::capture_output(folder.path()).map_err(Error::file(folder.path()))?;
+        }
+        if self.launcher == Some(Launcher::Up) {
+            logging::detach().map_err(Error::Launch)?;
+        }
         let config = self.config(&home, folder.path())?;
         let daemon = Daemon::start(config.clone())?;
         let entry = Entry {
@@ -81,25 +87,28 @@ impl Node {
             embedded: self.launcher == Some(Launcher::Driver),
             started: SystemTime::now(),
         };
-        Ok(Started { _registration: home.register(&entry)?, daemon, entry, _folder: folder })
+        Ok(Started { _registration: home.register(&entry)?, daemon, entry, _logging: logging, _folder: folder })
     }
 
     fn config(&self, home: &Home, folder: &Path) -> Result<Config, Error> {
         let options = &self.options;
         let (socket, key_file) = (folder.join(folder::SOCKET), folder.join(folder::KEY));
         SocketAddr::from_pathname(&socket).map_err(|_| Error::FolderTooLong(folder.to_owned()))?;
-        let (join, seed_key) = match &options.join {
+        let (join, seed_key) = match &options.join[..] {
             // With a key in hand there is no need to search the state folder, which a thousand nodes would each do.
-            Some(address) if options.key_file.is_none() || address == AUTO => {
+            [address] if options.key_file.is_none() || address == AUTO => {
                 home.locate(address, None).map(|seed| (vec![seed.address], Some(seed.key_file)))?
             }
-            Some(address) => discovery::split_address(address).map(|_| (vec![address.clone()], None))?,
-            None => (Vec::new(), None),
+            addresses => {
+                addresses.iter().try_for_each(|address| discovery::split_address(address).map(drop))?;
+                (addresses.to_vec(), None)
+            }
         };
         let source = options.key_file.clone().or(seed_key).or_else(discovery::key_file_from_env);
         install_key(source.as_deref(), &key_file)?;
         Ok(Config {
             listen: (options.listen(), options.port.unwrap_or(0)).into(),
+            http_port: options.http_port.unwrap_or(0),
             advertise: options.advertise(),
             join,
             key_file,
@@ -107,34 +116,11 @@ impl Node {
             store_bytes: options.store_bytes(),
             socket,
             spill: folder.join(folder::SPILL),
+            logs: folder.to_owned(),
             python: which::which(&options.python).map_err(|_| Error::NoPython(options.python.clone()))?,
             environment: vec![(folder::MARK.to_owned(), folder.to_owned())],
         })
     }
-
-    /// Only a node in the foreground logs to the terminal. What workers print goes to standard output, so that is the log too.
-    fn start_log(&self, path: &Path) -> Result<(), Error> {
-        let level = std::env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok());
-        let logger = tracing_subscriber::fmt().with_max_level(level.unwrap_or(LevelFilter::INFO)).with_target(false);
-        // It would report a full disk on standard error, and panic if that is on the same disk.
-        let logger = logger.log_internal_errors(false);
-        let Some(launcher) = self.launcher else {
-            logger.with_writer(io::stderr).init();
-            return Ok(());
-        };
-        let log = File::options().append(true).create(true).open(path).map_err(Error::file(path))?;
-        rustix::stdio::dup2_stdout(&log).map_err(|error| Error::Launch(error.into()))?;
-        if launcher == Launcher::Up {
-            detach(&log).map_err(Error::Launch)?;
-        }
-        logger.with_writer(Arc::new(log)).init();
-        Ok(())
-    }
-}
-
-fn detach(log: &File) -> io::Result<()> {
-    rustix::process::setsid()?;
-    Ok(rustix::stdio::dup2_stderr(log)?)
 }
 
 /// Every node keeps its own copy, so the cluster stays joinable whichever nodes leave, and nobody's original is touched.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use treadle_core::resources::{CPU, GPU, Resources};
 use treadle_net::discovery;
+use treadle_node::memory;
 
 use super::machine;
 
@@ -32,15 +33,19 @@ pub struct NodeOptions {
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
     #[arg(long, value_name = "SIZE", value_parser = store_bytes)]
     pub object_store_memory: Option<u64>,
-    /// Join the cluster of the node at this address, instead of starting a new one
-    #[arg(long, value_name = "HOST:PORT")]
-    pub join: Option<String>,
+    /// Join the cluster of the node at this address, instead of starting a new one. Of several, separated by commas,
+    /// one that answers is enough, and the node's own is passed over
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub join: Vec<String>,
     /// The IP address to listen on [default: 127.0.0.1, or the one that faces --join]
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,
     /// The first node's port, for both TCP and UDP; further nodes count up from it [default: any free]
     #[arg(long, visible_alias = "first-port")]
     pub port: Option<u16>,
+    /// The first node's port for metrics and the dashboard; further nodes count up from it [default: any free]
+    #[arg(long, value_name = "PORT")]
+    pub http_port: Option<u16>,
     /// The name by which other machines reach this one [default: the listen address; for 0.0.0.0, the host name]
     #[arg(long, value_name = "HOST", value_parser = host)]
     pub advertise: Option<String>,
@@ -76,7 +81,7 @@ impl NodeOptions {
     }
 
     pub fn listen(&self) -> IpAddr {
-        self.listen.or_else(|| machine::address_facing(self.join.as_ref()?)).unwrap_or(Ipv4Addr::LOCALHOST.into())
+        self.listen.or_else(|| machine::address_facing(self.join.first()?)).unwrap_or(Ipv4Addr::LOCALHOST.into())
     }
 
     pub fn advertise(&self) -> String {
@@ -97,9 +102,10 @@ impl NodeOptions {
             flag("gpus", self.gpus),
             flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
             flag("object-store-memory", self.object_store_memory),
-            flag("join", self.join.as_ref()),
+            flag("join", (!self.join.is_empty()).then(|| self.join.join(","))),
             flag("listen", self.listen),
             flag("port", self.port),
+            flag("http-port", self.http_port),
             flag("advertise", self.advertise.as_ref()),
             flag("key-file", self.key_file.as_ref().map(|path| path.display())),
             flag("python", Some(self.python.display())),
@@ -109,7 +115,7 @@ impl NodeOptions {
 }
 
 fn default_store(nodes: u16) -> u64 {
-    (machine::memory_bytes() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
+    (memory::limit_bytes() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
 }
 
 fn amount(text: &str) -> Result<f64, String> {
@@ -132,7 +138,7 @@ fn amounts(text: &str) -> Result<Amounts, String> {
 
 fn store_bytes(text: &str) -> Result<u64, String> {
     let bytes = match text.strip_suffix('%') {
-        Some(percent) => amount(percent).ok().map(|percent| (machine::memory_bytes() as f64 * percent / 100.0) as u64),
+        Some(percent) => amount(percent).ok().map(|percent| (memory::limit_bytes() as f64 * percent / 100.0) as u64),
         None => text.parse().ok().map(|size: ByteSize| size.as_u64()),
     };
     let bytes = bytes.filter(|&bytes| bytes >= SMALLEST_STORE.as_u64());
@@ -163,7 +169,7 @@ mod tests {
     fn a_store_is_a_size_or_a_share() {
         assert_eq!(store_bytes("2GiB"), Ok(2 << 30));
         assert_eq!(store_bytes("78643200"), Ok(75 << 20));
-        assert_eq!(store_bytes("100%"), Ok(machine::memory_bytes()));
+        assert_eq!(store_bytes("100%"), Ok(memory::limit_bytes()));
         assert!(store_bytes("12").is_err() && store_bytes("plenty").is_err());
     }
 }

@@ -32,7 +32,11 @@ impl Up {
     pub fn run(self) -> Result<(), Error> {
         let home = Home::open()?;
         let options = self.options.shared_among(self.nodes);
-        if let Some(first) = options.port.filter(|first| first.checked_add(self.nodes - 1).is_none()) {
+        if let Some(first) = [options.port, options.http_port]
+            .into_iter()
+            .flatten()
+            .find(|first| first.checked_add(self.nodes - 1).is_none())
+        {
             return Err(Error::TooFewPorts { first, nodes: self.nodes });
         }
         let mut launched = Vec::new();
@@ -41,8 +45,8 @@ impl Up {
         let (resources, store) = (options.resources(), ByteSize(options.store_bytes()));
         let offer: String = resources.amounts().map(|(name, amount)| format!("{name}={amount}, ")).collect();
         say(format_args!("Started {}, each with {offer}store={store}.", count_nodes(self.nodes.into())))?;
-        say(format_args!("Logs are under {}. Stop with `treadle down`.", home.path().display()))?;
-        if !first.listen.is_loopback() && options.key_file.is_none() && options.join.is_none() {
+        say("Watch with `treadle status`, `treadle logs` or `treadle dashboard`. Stop with `treadle down`.")?;
+        if !first.listen.is_loopback() && options.key_file.is_none() && options.join.is_empty() {
             say(format_args!("Other machines join with a copy of {}.", first.key_file.display()))?;
         }
         say(first.address)
@@ -54,11 +58,13 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     launched.push(Launched::spawn(options)?);
     let first = launched[0].await_start()?;
     for nth in 1..nodes {
+        let count_up = |first: Option<u16>| first.filter(|&port| port != 0).map(|port| port + nth);
         launched.push(Launched::spawn(&NodeOptions {
-            join: Some(first.address.clone()),
+            join: vec![first.address.clone()],
             key_file: Some(first.key_file.clone()),
             listen: Some(first.listen),
-            port: options.port.filter(|&port| port != 0).map(|port| port + nth),
+            port: count_up(options.port),
+            http_port: count_up(options.http_port),
             ..options.clone()
         })?);
     }

@@ -1,7 +1,6 @@
 //! Answering callers. Until one has proved the key it has a bounded time, and a place in a bounded line.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -11,10 +10,10 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use treadle_core::ids::OwnerId;
-use treadle_net::{Arrival, Error, Hello, Link, Welcome};
+use treadle_net::{Arrival, Error, Hello, Welcome};
 
-use super::Context;
-use super::inbox::{Inbox, Input};
+use super::inbox::Input;
+use super::{Context, admin};
 
 /// Generous, because giving up on a handshake that is merely slow only adds another to the load.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -88,7 +87,7 @@ impl Door {
             (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
                 inbox.send(Input::PeerLinked { member: Arc::new(member), lane, link }).await;
             }
-            (Hello::Admin, _) => drop(tokio::spawn(serve_admin(*link, inbox.clone()))),
+            (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, inbox.clone()))),
             // It was looking for another node, and our welcome has told it so.
             _ => {}
         }
@@ -103,19 +102,6 @@ impl Door {
             Hello::Driver { returning } => Some(returning.unwrap_or_else(new_driver)),
             Hello::Worker { number } => Some((OwnerId { home, number }, 0)),
             Hello::Node { .. } | Hello::Admin => None,
-        }
-    }
-}
-
-async fn serve_admin(mut link: Link, inbox: Inbox) -> Option<()> {
-    let mut requests = Vec::new();
-    loop {
-        poll_fn(|cx| link.poll_receive(cx, &mut requests)).await.ok()?;
-        for request in requests.drain(..) {
-            link.queue(&inbox.ask(request).await?);
-            while !link.is_flushed() {
-                poll_fn(|cx| link.poll_send(cx)).await.ok()?;
-            }
         }
     }
 }

@@ -11,6 +11,8 @@ use treadle_core::resources::Resources;
 pub struct Config {
     /// For TCP and UDP alike. Port 0 picks a free one.
     pub listen: SocketAddr,
+    /// For metrics and the dashboard, on the same address.
+    pub http_port: u16,
     /// The name or address by which other nodes reach this one.
     pub advertise: String,
     /// Nodes of the cluster to join, as `HOST:PORT`. One that answers is enough. With none, this is a new cluster.
@@ -23,6 +25,8 @@ pub struct Config {
     pub socket: PathBuf,
     /// A folder for spill files. Whatever is in it is deleted.
     pub spill: PathBuf,
+    /// The folder of the logs that it may be asked for.
+    pub logs: PathBuf,
     pub python: PathBuf,
     /// Added to the workers' environment.
     pub environment: Vec<(String, PathBuf)>,
@@ -30,7 +34,7 @@ pub struct Config {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{0} is already in use. Choose another port with --port, or stop what is using it")]
+    #[error("{0} is already in use. Choose another port with --port or --http-port, or stop what is using it")]
     PortInUse(SocketAddr),
     #[error("cannot listen on {address}: {cause}. Give --listen an address of this machine")]
     Listen { address: SocketAddr, cause: io::Error },

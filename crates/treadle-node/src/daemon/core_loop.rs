@@ -1,20 +1,23 @@
 //! The one task that owns the node: a batch of inputs, one poll, and then the effects.
 
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::yield_now;
+use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::ids::Party;
 use treadle_core::node::{Effect, Event, Node};
 use treadle_core::time::Time;
+use treadle_net::heartbeat::Slowest;
 use treadle_net::{Spin, now, random};
 
-use super::admin::{Reply, Request};
+use super::admin::{Account, Reply, Request};
 use super::chores::Chores;
+use super::history::{self, History};
 use super::housekeeping::Housekeeping;
 use super::inbox::{self, Input};
 use super::owners::Owners;
@@ -22,6 +25,7 @@ use super::peers::Peers;
 use super::watch::Watch;
 use super::zygote::Zygote;
 use super::{Config, Context, Error};
+use crate::logs::Tail;
 
 /// Even an idle loop turns this often, because its turns are what heartbeats vouch for.
 const LONGEST_REST: Duration = Duration::from_secs(1);
@@ -35,6 +39,9 @@ pub struct CoreLoop {
     chores: Chores,
     watch: Watch,
     housekeeping: Housekeeping,
+    history: History,
+    slowest_heartbeat: Slowest,
+    logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
 }
@@ -51,6 +58,9 @@ impl CoreLoop {
             zygote: Zygote::start(config, context.member.id, context.inbox.clone()),
             watch,
             housekeeping: Housekeeping::default(),
+            history: History::default(),
+            slowest_heartbeat: context.heartbeats.slowest.clone(),
+            logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
         };
@@ -105,6 +115,7 @@ impl CoreLoop {
         batch.drain(..).for_each(|input| self.take(now, input));
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
+        self.history.turn(now, &mut self.node);
         (wake - now).min(LONGEST_REST)
     }
 
@@ -121,26 +132,42 @@ impl CoreLoop {
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
             Input::DriverUnlinked { owner, moves, closed } => self.owners.detach(owner, moves, closed),
             Input::WorkerEnded { owner, reason } => self.owners.worker_ended(owner, reason),
-            Input::Admin(request, reply) => return drop(reply.send(self.answer(now, request))),
+            Input::Admin(request, reply) => self.answer(now, request, reply),
         };
         if let Some(event) = event {
-            if let Event::Exited { owner, reason } = &event {
-                tracing::debug!(?owner, reason, "exited");
+            history::log(&event);
+            if let Event::Exited { owner, .. } = &event {
                 self.owners.forget(*owner);
             }
             self.node.handle(now, event);
         }
     }
 
-    fn answer(&mut self, now: Time, request: Request) -> Reply {
-        let event = match request {
-            Request::Roster => return Reply::Roster(self.node.roster()),
-            Request::Report => return Reply::Report(Box::new(self.node.report())),
-            Request::Drain => Event::Drain,
-            Request::Shutdown => Event::Leave,
+    fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
+        let (reply, event) = match request {
+            Request::Roster => (Reply::Roster(self.node.roster()), None),
+            Request::Account => (Reply::Account(Box::new(self.account(now))), None),
+            Request::Log(log, after) => {
+                let folder = self.logs.clone();
+                let read = move || Tail::read(log, &folder, after).map_err(|error| error.to_string());
+                spawn_blocking(move || drop(to.send(Reply::Log(read()))));
+                return None;
+            }
+            Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
+            Request::Drain => (Reply::Accepted, Some(Event::Drain)),
+            Request::Shutdown => (Reply::Accepted, Some(Event::Leave)),
         };
-        self.node.handle(now, event);
-        Reply::Accepted
+        let _ = to.send(reply);
+        event
+    }
+
+    fn account(&self, now: Time) -> Account {
+        Account {
+            report: self.node.report(),
+            shares: self.node.shares(),
+            incidents: self.history.recent(now),
+            slowest_heartbeat: self.slowest_heartbeat.get(now),
+        }
     }
 
     fn carry_out(&mut self, effect: Effect) {

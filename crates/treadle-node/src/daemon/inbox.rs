@@ -6,11 +6,11 @@ use rustix::process::Pid;
 use tokio::sync::{mpsc, oneshot};
 use treadle_core::frame::{Frame, Lane};
 use treadle_core::ids::{OwnerId, Party};
-use treadle_core::member::Member;
+use treadle_core::member::{Listing, Member};
 use treadle_core::node::Event;
 use treadle_net::Link;
 
-use super::admin::{Reply, Request};
+use super::admin::{Account, Reply, Request};
 
 /// Small, so that a link that floods cannot get far ahead of the others.
 pub const CAPACITY: usize = 64;
@@ -79,5 +79,13 @@ impl Inbox {
         let (reply, replied) = oneshot::channel();
         self.send(Input::Admin(request, reply)).await;
         replied.await.ok()
+    }
+
+    pub async fn roster(&self) -> Option<Vec<Listing>> {
+        if let Reply::Roster(roster) = self.ask(Request::Roster).await? { Some(roster) } else { None }
+    }
+
+    pub async fn account(&self) -> Option<Account> {
+        if let Reply::Account(account) = self.ask(Request::Account).await? { Some(*account) } else { None }
     }
 }

@@ -8,10 +8,11 @@ pub mod admin;
 mod chores;
 mod config;
 mod core_loop;
+mod history;
 mod housekeeping;
+mod http;
 mod inbox;
 mod join;
-mod metrics;
 mod owners;
 mod peers;
 mod pump;
@@ -57,7 +58,9 @@ pub struct Daemon {
 #[derive(Debug)]
 struct Context {
     member: Member,
+    key: ClusterKey,
     endpoint: Endpoint,
+    heartbeats: heartbeat::Metrics,
     inbox: Inbox,
 }
 
@@ -97,16 +100,16 @@ async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error>
         python: zygote::python_version(&config.python).await,
     };
     let (inbox, inputs) = inbox::channel();
-    let context = Arc::new(Context { member, endpoint: Endpoint::new(key.clone()), inbox });
-    let heartbeat_metrics = heartbeat::Metrics::default();
-    let watch = Watch::start(sockets.udp, key, heartbeat_metrics.clone(), &context)?;
+    let (endpoint, heartbeats) = (Endpoint::new(key.clone()), heartbeat::Metrics::default());
+    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox });
+    let watch = Watch::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
     obey_signals(context.inbox.clone())?;
     accept::start(sockets.tcp, sockets.unix, context.clone());
-    tokio::spawn(metrics::serve(sockets.http, heartbeat_metrics, context.inbox.clone()));
+    tokio::spawn(http::serve(sockets.http, context.clone()));
     join::join(config.join, &context, joined).await?;
-    tracing::info!(node = %context.member.id, address = context.member.address(), "started");
+    tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
     Ok((context, core_loop))
 }
 

@@ -20,14 +20,17 @@ pub struct Sockets {
 impl Sockets {
     pub fn bind(config: &Config) -> Result<Self, Error> {
         let address = config.listen;
-        let cannot_listen = |cause: io::Error| match cause.kind() {
-            io::ErrorKind::AddrInUse => Error::PortInUse(address),
-            _ => Error::Listen { address, cause },
+        let cannot_listen = |address| {
+            move |cause: io::Error| match cause.kind() {
+                io::ErrorKind::AddrInUse => Error::PortInUse(address),
+                _ => Error::Listen { address, cause },
+            }
         };
         let retries = if address.port() == 0 { MOST_TRIES_AT_A_PORT } else { 0 };
         let pair = (0..retries).fold(bind_pair(address), |pair, _| pair.or_else(|_| bind_pair(address)));
-        let (tcp, udp) = pair.map_err(cannot_listen)?;
-        let http = treadle_net::listen(SocketAddr::new(address.ip(), 0)).map_err(cannot_listen)?;
+        let (tcp, udp) = pair.map_err(cannot_listen(address))?;
+        let http = SocketAddr::new(address.ip(), config.http_port);
+        let http = treadle_net::listen(http).map_err(cannot_listen(http))?;
         // An earlier node may have left its socket here. If it cannot be removed, binding says so.
         let _ = fs::remove_file(&config.socket);
         let unix =

@@ -14,8 +14,7 @@ use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::node::Event;
 use treadle_core::time::Time;
-use treadle_net::ClusterKey;
-use treadle_net::heartbeat::{Heartbeats, Metrics};
+use treadle_net::heartbeat::Heartbeats;
 
 use super::Context;
 
@@ -31,10 +30,11 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn start(socket: UdpSocket, key: ClusterKey, metrics: Metrics, context: &Context) -> io::Result<Self> {
+    pub fn start(socket: UdpSocket, context: &Context) -> io::Result<Self> {
         let local = socket.local_addr()?;
         let (answers, mut answered) = mpsc::channel(MOST_BATCHES);
         let report = move |nodes| drop(answers.try_send(nodes));
+        let (key, metrics) = (context.key.clone(), context.heartbeats.clone());
         let heartbeats = Arc::new(Heartbeats::start(socket, key, context.member.id, metrics, report)?);
         let inbox = context.inbox.clone();
         tokio::spawn(async move {

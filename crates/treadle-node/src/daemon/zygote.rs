@@ -180,10 +180,22 @@ mod tests {
     async fn every_worker_is_reported_once_whatever_becomes_of_the_zygote() {
         let folder = tempfile::tempdir().unwrap();
         let python = folder.path().join("python");
-        let (listen, store_bytes) = (([127, 0, 0, 1], 0).into(), 0);
+        let (listen, http_port, store_bytes, logs) = (([127, 0, 0, 1], 0).into(), 0, 0, folder.path().into());
         let (advertise, join, key_file, resources, socket, spill, environment) = Default::default();
-        let config =
-            Config { listen, advertise, join, key_file, resources, store_bytes, socket, spill, python, environment };
+        let config = Config {
+            listen,
+            http_port,
+            logs,
+            advertise,
+            join,
+            key_file,
+            resources,
+            store_bytes,
+            socket,
+            spill,
+            python,
+            environment,
+        };
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
         let zygote = Zygote::start(&config, node, inbox);
         let mut expect = async |number, words| match inputs.recv().await.unwrap() {

@@ -132,6 +132,7 @@ impl Session {
 
     fn wake_everyone(&self) {
         let sleepers = self.state.lock().sleepers.take_all();
+        self.printed.notify_all();
         sleepers.iter().for_each(|sleeper| sleeper.wake(&self.link));
     }
 

@@ -1,30 +1,26 @@
 //! `/metrics`, in Prometheus's text format. It needs no key, so it tells only amounts.
 
-use axum::Router;
-use axum::http::StatusCode;
+use std::sync::Arc;
+
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::routing::get;
+use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use treadle_core::member::Standing;
 use treadle_core::node::{Counters, Report};
+use treadle_core::resources::UNIT;
 use treadle_net::heartbeat;
 
-use super::admin::{Reply, Request};
-use super::inbox::Inbox;
+use super::{Context, Denial};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub async fn serve(listener: TcpListener, heartbeats: heartbeat::Metrics, inbox: Inbox) {
-    let scrape = async move || match inbox.ask(Request::Report).await {
-        Some(Reply::Report(report)) => Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(heartbeats, &report))),
-        _ => Err(StatusCode::SERVICE_UNAVAILABLE),
-    };
-    if let Err(error) = axum::serve(listener, Router::new().route("/metrics", get(scrape))).await {
-        tracing::error!(%error, "stopped serving metrics");
-    }
+pub async fn scrape(State(context): State<Arc<Context>>) -> Result<impl IntoResponse, Denial> {
+    let account = context.inbox.account().await.ok_or(Denial::Leaving)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(context.heartbeats.clone(), &account.report)))
 }
 
 fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
@@ -35,6 +31,12 @@ fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
         heartbeats.round_trips,
     );
     registry.register("heartbeats_missed", "Heartbeats unanswered when the next was due", heartbeats.missed);
+    let cpus = report.listing.member.resources.cpu;
+    for (name, help, cpu) in
+        [("cpus", "CPUs on offer", cpus), ("cpus_busy", "CPUs in use", cpus - report.available.cpu)]
+    {
+        registry.register(name, help, ConstGauge::new(cpu as f64 / UNIT as f64));
+    }
     for (name, help, value) in gauges(report) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
@@ -50,6 +52,7 @@ type Sample = (&'static str, &'static str, u64);
 
 fn gauges(report: &Report) -> Vec<Sample> {
     vec![
+        ("draining", "1 while the node drains", u64::from(report.listing.standing == Standing::Draining)),
         ("workers", "Worker processes", report.workers as u64),
         ("jobs", "Jobs that have something here", report.jobs.len() as u64),
         ("tasks_queued", "Tasks waiting for inputs or a slot", report.tasks_queued as u64),
@@ -65,9 +68,12 @@ fn gauges(report: &Report) -> Vec<Sample> {
 fn counters(counters: &Counters) -> Vec<Sample> {
     vec![
         ("tasks_finished", "Tasks that ran here to their end", counters.tasks_finished),
+        ("tasks_failed", "Attempts that raised, crashed or timed out here", counters.tasks_failed),
         ("workers_started", "Workers forked", counters.workers_started),
         ("peers_suspected", "Times that a peer fell silent", counters.peers_suspected),
         ("peers_given_up", "Times that a peer was given up on", counters.peers_given_up),
+        ("peers_lost", "Nodes that this one found dead, or was the first to call silent", counters.peers_lost),
+        ("spills_failed", "Writes that the disk refused", counters.spills_failed),
         ("corrupt_copies", "Copies that failed their checksum", counters.corrupt_copies),
         ("pushed_bytes", "Bytes sent as second copies", counters.bytes_pushed),
         ("fetched_bytes", "Bytes fetched from other nodes", counters.bytes_fetched),

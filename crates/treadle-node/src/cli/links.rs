@@ -1,0 +1,52 @@
+//! `treadle dashboard` and `treadle prometheus`: a way in for those who should see the cluster and not hold its key.
+
+use std::time::SystemTime;
+
+use treadle_core::member::Standing;
+use treadle_net::token::Scope;
+
+use super::cluster::ClusterOptions;
+use super::{Error, say};
+
+/// Prometheus asks each for the list of nodes, so that it needs no particular one.
+const SOURCES: usize = 3;
+
+#[derive(Debug, clap::Args)]
+pub struct Dashboard {
+    /// How long the link works. Its token is good at every node, and lets its holder look but change nothing
+    #[arg(long, value_name = "N", default_value_t = 24)]
+    hours: u32,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Dashboard {
+    pub fn run(self) -> Result<(), Error> {
+        let address = self.cluster.connect(&self.cluster.address)?.member().http_address();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let token = Scope::Dashboard.issue(&self.cluster.key()?, now + u64::from(self.hours) * 3600);
+        say(format_args!("http://{address}/?token={token}"))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Prometheus {
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Prometheus {
+    pub fn run(self) -> Result<(), Error> {
+        let mut roster = self.cluster.connect(&self.cluster.address)?.roster()?;
+        roster.retain(|listing| listing.standing == Standing::Alive);
+        roster.sort_by_key(|listing| listing.member.address());
+        let token = Scope::Targets.issue(&self.cluster.key()?, u64::MAX);
+        say("scrape_configs:\n  - job_name: treadle\n    http_sd_configs:")?;
+        // Far apart in the list, and so on different machines if there are several.
+        for listing in roster.iter().step_by(roster.len().div_ceil(SOURCES).max(1)) {
+            say(format_args!("      - url: http://{}/targets", listing.member.http_address()))?;
+            say(format_args!("        refresh_interval: 15s\n        authorization: {{credentials: {token}}}"))?;
+        }
+        Ok(())
+    }
+}

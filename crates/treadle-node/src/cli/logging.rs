@@ -1,0 +1,82 @@
+//! Where a node's words go. A thread does the writing and lines are dropped if it falls behind, because a disk that
+//! stalls must not stall the node.
+
+use std::io::{self, IsTerminal, Read, Write};
+use std::path::Path;
+use std::{env, panic, thread};
+
+use tracing::Subscriber;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::Layer;
+use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::{self, MakeWriter};
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::registry::LookupSpan;
+use tracing_subscriber::util::SubscriberInitExt;
+use treadle_node::logs::{Log, Rotating};
+
+const MOST_WAITING_LINES: usize = 512;
+
+/// Dropping it writes what is waiting.
+#[derive(Debug)]
+pub struct Logging {
+    _writers: Vec<WorkerGuard>,
+}
+
+/// A node in the foreground also logs to standard error: in prose to a terminal, and as JSON to a supervisor.
+pub fn start(folder: &Path, foreground: bool) -> io::Result<Logging> {
+    let (file, guard) = in_background(Rotating::open(Log::Events, folder)?);
+    let (mut layers, mut writers) = (vec![json(file)], vec![guard]);
+    if foreground {
+        let (stderr, guard) = in_background(io::stderr());
+        let prose = fmt::layer().with_target(false).with_writer(stderr.clone()).boxed();
+        layers.push(if io::stderr().is_terminal() { prose } else { json(stderr) });
+        writers.push(guard);
+    }
+    let level = env::var("TREADLE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(LevelFilter::INFO);
+    tracing_subscriber::registry().with(layers).with(level).init();
+    log_panics(folder);
+    Ok(Logging { _writers: writers })
+}
+
+fn in_background(writer: impl Write + Send + 'static) -> (NonBlocking, WorkerGuard) {
+    NonBlockingBuilder::default().buffered_lines_limit(MOST_WAITING_LINES).thread_name("log").finish(writer)
+}
+
+fn json<S>(writer: impl for<'w> MakeWriter<'w> + Send + Sync + 'static) -> Box<dyn Layer<S> + Send + Sync>
+where
+    S: Subscriber + for<'s> LookupSpan<'s>,
+{
+    fmt::layer().json().flatten_event(true).with_target(false).with_writer(writer).boxed()
+}
+
+/// A panic ends the process at once, so it cannot be left to a thread.
+fn log_panics(folder: &Path) {
+    let (report, folder) = (panic::take_hook(), folder.to_owned());
+    panic::set_hook(Box::new(move |panic| {
+        if let Ok(log) = Rotating::open(Log::Events, &folder) {
+            let direct = tracing_subscriber::registry().with(json(std::sync::Mutex::new(log)));
+            tracing::subscriber::with_default(direct, || tracing::error!("{panic}"));
+        }
+        report(panic);
+    }));
+}
+
+/// Workers copy what they print to the node's standard output, which from now on is the output log.
+pub fn capture_output(folder: &Path) -> io::Result<()> {
+    let (mut log, (mut pipe, far_end)) = (Rotating::open(Log::Output, folder)?, io::pipe()?);
+    thread::Builder::new().name("output".into()).spawn(move || {
+        let mut buffer = [0; 4096];
+        while let Ok(count @ 1..) = pipe.read(&mut buffer) {
+            // With the disk full, the pipe must still be emptied, or a task that prints would hang.
+            let _ = log.write(&buffer[..count]);
+        }
+    })?;
+    Ok(rustix::stdio::dup2_stdout(&far_end)?)
+}
+
+/// Leaves the terminal.
+pub fn detach() -> io::Result<()> {
+    rustix::process::setsid()?;
+    Ok(rustix::stdio::dup2_stderr(io::stdout())?)
+}

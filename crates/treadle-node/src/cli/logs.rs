@@ -1,0 +1,150 @@
+//! `treadle logs`: the end of one node's log, or of them all in order of time.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::{Map, Value};
+use treadle_core::member::Standing;
+use treadle_net::discovery::Home;
+use treadle_node::logs::{Log, Mark, Tail};
+
+use super::cluster::{Admin, ClusterOptions, Directory, PATIENCE_FOR_EACH, in_parallel};
+use super::{Error, say, text};
+
+const POLL: Duration = Duration::from_secs(1);
+
+/// One line of a log, and "node".
+type Line = Map<String, Value>;
+
+#[derive(Debug, clap::Args)]
+pub struct Logs {
+    /// A node's address or id. One that was killed on this machine can still be read [default: every node]
+    node: Option<String>,
+    /// How many of the latest lines to print. Only the last 256 KiB of each log is read
+    #[arg(short = 'n', long, value_name = "N", default_value_t = 100)]
+    lines: usize,
+    /// Go on printing lines as they are written, by the nodes that are there now
+    #[arg(short, long)]
+    follow: bool,
+    /// Only the lines about the job with this id
+    #[arg(long, value_name = "JOB", conflicts_with = "output")]
+    job: Option<String>,
+    /// Instead, what workers printed. A node in the foreground leaves that on its own standard output
+    #[arg(long)]
+    output: bool,
+    /// Print a JSON object on each line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+#[derive(Debug)]
+struct Source {
+    node_id: String,
+    address: String,
+    /// Of a node that was killed on this machine.
+    remains: Option<PathBuf>,
+    reader: Mutex<Reader>,
+}
+
+#[derive(Debug, Default)]
+struct Reader {
+    link: Option<Admin>,
+    mark: Option<Mark>,
+    failing: bool,
+}
+
+impl Logs {
+    pub fn run(self) -> Result<(), Error> {
+        let (sources, directory) = self.sources()?;
+        let mut most = self.lines;
+        loop {
+            let read = in_parallel(&sources, |source| self.read(source, directory.as_ref(), most));
+            let mut lines = Vec::new();
+            for result in read {
+                match result {
+                    Ok(more) => lines.extend(more),
+                    Err(error) if self.node.is_some() && !self.follow => return Err(error),
+                    Err(error) => eprintln!("warning: {error}"),
+                }
+            }
+            lines.sort_by(|a, b| field(a, "timestamp").cmp(field(b, "timestamp")));
+            lines.drain(lines.len().saturating_sub(most)..).try_for_each(|line| self.print(line))?;
+            if !self.follow {
+                return Ok(());
+            }
+            most = usize::MAX;
+            sleep(POLL);
+        }
+    }
+
+    fn sources(&self) -> Result<(Vec<Source>, Option<Directory>), Error> {
+        let source = |node_id, address, remains| Source { node_id, address, remains, reader: Mutex::default() };
+        let is_named =
+            |source: &Source| self.node.iter().any(|name| [&source.node_id, &source.address].contains(&name));
+        let ask_cluster = || {
+            let mut roster = self.cluster.connect(&self.cluster.address)?.roster()?;
+            roster.retain(|listing| listing.standing != Standing::Dead);
+            let all = roster.iter().map(|it| source(it.member.id.to_string(), it.member.address(), None));
+            let chosen: Vec<_> = all.filter(|source| self.node.is_none() || is_named(source)).collect();
+            match &self.node {
+                Some(name) if chosen.is_empty() => Err(Error::NoSuchNode(name.clone())),
+                _ => Ok((chosen, Some(self.cluster.directory()?))),
+            }
+        };
+        let home = Home::open()?;
+        let restarted = home.live()?.iter().any(|entry| self.node.as_ref() == Some(&entry.address));
+        let mut killed = home.stale()?.into_iter().map(|it| source(it.node_id, it.address, Some(it.folder)));
+        killed.find(|source| is_named(source) && !restarted).map_or_else(ask_cluster, |source| Ok((vec![source], None)))
+    }
+
+    /// The last `most` of the new lines. Of several failures in a row, only the first is reported.
+    fn read(&self, source: &Source, directory: Option<&Directory>, most: usize) -> Result<Vec<Line>, Error> {
+        let mut reader = source.reader.lock().expect("reading a log does not panic");
+        let tail = self.fetch(source, directory, &mut reader);
+        let was_failing = std::mem::replace(&mut reader.failing, tail.is_err());
+        let Tail { text, mark } = tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
+        reader.mark = mark.or(reader.mark);
+
+        let parse = |text: &str| {
+            let event = if self.output { None } else { serde_json::from_str(text).ok() };
+            let mut line = event.unwrap_or_else(|| Line::from_iter([("message".to_owned(), text.into())]));
+            line.insert("node".to_owned(), source.address.as_str().into());
+            line
+        };
+        let wanted = |line: &Line| self.job.as_ref().is_none_or(|job| field(line, "job") == job);
+        let mut lines: Vec<_> = text.lines().rev().map(parse).filter(wanted).take(most).collect();
+        lines.reverse();
+        Ok(lines)
+    }
+
+    fn fetch(&self, source: &Source, directory: Option<&Directory>, reader: &mut Reader) -> Result<Tail, Error> {
+        let log = if self.output { Log::Output } else { Log::Events };
+        let mut link = match (&source.remains, reader.link.take(), directory) {
+            (Some(folder), ..) => return Tail::read(log, folder, reader.mark).map_err(Error::file(folder)),
+            (_, Some(link), _) => link,
+            (.., Some(directory)) => directory.connect(&source.node_id, &source.address, PATIENCE_FOR_EACH)?,
+            (.., None) => unreachable!("a node that runs was found through its cluster"),
+        };
+        let tail = link.log(log, reader.mark)?;
+        reader.link = self.follow.then_some(link);
+        Ok(tail)
+    }
+
+    fn print(&self, mut line: Line) -> Result<(), Error> {
+        if self.json {
+            return say(Value::Object(line));
+        }
+        let words = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        let leading = ["timestamp", "level", "node", "message"].map(|name| line.remove(name).map(words));
+        let rest = line.into_iter().map(|(name, value)| format!("{name}={}", words(value)));
+        say(text::harmless(&leading.into_iter().flatten().chain(rest).collect::<Vec<_>>().join("  ")))
+    }
+}
+
+fn field<'l>(line: &'l Line, name: &str) -> &'l str {
+    line.get(name).and_then(Value::as_str).unwrap_or_default()
+}

@@ -1,0 +1,54 @@
+//! The node's latest incidents. Each is logged once a second at most, however often it happens.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use treadle_core::node::{Event, Incident, Node};
+use treadle_core::time::Time;
+
+use super::admin::Recent;
+
+const PERIOD: Duration = Duration::from_secs(1);
+const MOST_KEPT: usize = 16;
+const KEPT_FOR: Duration = Duration::from_secs(3600);
+
+#[derive(Debug, Default)]
+pub struct History {
+    /// With its count and its last time, the latest first.
+    incidents: VecDeque<(Incident, u64, Time)>,
+    next_turn: Time,
+}
+
+impl History {
+    pub fn turn(&mut self, now: Time, node: &mut Node) {
+        if now < self.next_turn {
+            return;
+        }
+        self.incidents.retain(|(.., at)| now - *at < KEPT_FOR);
+        for (incident, count) in node.take_incidents() {
+            self.next_turn = now + PERIOD;
+            tracing::warn!(job = incident.job().map(|job| job.driver.to_string()), count, "{incident}");
+            let place = self.incidents.iter().position(|(known, ..)| *known == incident);
+            let before = place.and_then(|place| self.incidents.remove(place)).map_or(0, |(_, count, _)| count);
+            self.incidents.push_front((incident, before + count, now));
+            self.incidents.truncate(MOST_KEPT);
+        }
+    }
+
+    pub fn recent(&self, now: Time) -> Vec<Recent> {
+        let recent = |(incident, count, at)| Recent { incident, count, age: now - at };
+        self.incidents.iter().cloned().map(recent).collect()
+    }
+}
+
+/// Logs the events that an operator would want to find afterwards.
+pub fn log(event: &Event) {
+    match event {
+        Event::Attached { owner, moves } if owner.is_driver() => tracing::info!(job = %owner, moves, "driver attached"),
+        Event::Exited { owner, reason } if owner.is_driver() => tracing::info!(job = %owner, reason, "driver exited"),
+        Event::Exited { owner, reason } => tracing::debug!(worker = %owner, reason, "worker exited"),
+        Event::StopJob(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
+        Event::Drain => tracing::info!("draining"),
+        _ => {}
+    }
+}

@@ -1,0 +1,84 @@
+//! What a node serves over HTTP: its metrics, the list of nodes for Prometheus, and the dashboard. All of it only reads.
+//!
+//! Anyone may connect, so each caller has a bounded time, a bounded buffer and a place in a bounded line.
+
+mod dashboard;
+mod metrics;
+mod survey;
+mod targets;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+use treadle_net::token::{Refusal, Scope};
+
+use super::Context;
+
+/// Beyond this the oldest is dropped, so callers that say nothing can neither keep others out nor use up descriptors.
+const MOST_CONNECTIONS: usize = 128;
+const LONGEST_REQUEST: usize = 16 << 10;
+const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub async fn serve(listener: TcpListener, context: Arc<Context>) {
+    let routes = Router::new()
+        .route("/metrics", get(metrics::scrape))
+        .route("/targets", get(targets::list))
+        .with_state(context.clone())
+        .merge(dashboard::routes(context))
+        .fallback((StatusCode::NOT_FOUND, "Nothing is here. `treadle dashboard` prints a link to the dashboard.\n"));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(TIME_FOR_A_REQUEST).max_buf_size(LONGEST_REQUEST);
+    let mut connections = VecDeque::<AbortHandle>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(PAUSE_AFTER_FAILURE).await;
+            continue;
+        };
+        let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes.clone()));
+        connections.retain(|connection| !connection.is_finished());
+        connections.push_back(tokio::spawn(connection).abort_handle());
+        if connections.len() > MOST_CONNECTIONS {
+            connections.pop_front().inspect(|oldest| oldest.abort());
+        }
+    }
+}
+
+#[derive(Debug)]
+enum Denial {
+    Token(Scope, Refusal),
+    Leaving,
+}
+
+impl IntoResponse for Denial {
+    fn into_response(self) -> Response {
+        let Self::Token(scope, refusal) = self else {
+            return (StatusCode::SERVICE_UNAVAILABLE, "This node is leaving. Try another.\n").into_response();
+        };
+        let advice = match scope {
+            Scope::Dashboard => "`treadle dashboard` prints a link with a new one",
+            Scope::Targets => "`treadle prometheus` prints a configuration with a new one",
+        };
+        (StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Bearer")], format!("{refusal}. {advice}.\n")).into_response()
+    }
+}
+
+/// The token is a bearer's, or else in the query.
+fn admit(context: &Context, scope: Scope, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
+    let borne = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let token = borne.or_else(|| uri.query()?.split('&').find_map(|pair| pair.strip_prefix("token=")));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    scope.check(&context.key, token.unwrap_or_default(), now).map_err(|refusal| Denial::Token(scope, refusal))
+}

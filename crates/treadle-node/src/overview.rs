@@ -1,0 +1,185 @@
+//! The whole cluster at a glance, added up from each node's account of itself. No node keeps such a view: whoever
+//! wants one asks them all. This is also the JSON that the commands print and the dashboard draws.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use serde::Serialize;
+use treadle_core::Map;
+use treadle_core::ids::{JobId, NodeId};
+use treadle_core::job::{Origin, Score};
+use treadle_core::member::{Listing, Standing};
+use treadle_core::node::{Counters, Incident};
+use treadle_core::resources::{Resources, UNIT};
+
+use crate::daemon::admin::Account;
+
+const MOST_FAILURES: usize = 50;
+
+#[derive(Debug, Serialize)]
+pub struct Overview {
+    pub nodes: Vec<NodeRow>,
+    /// The oldest first.
+    pub jobs: Vec<JobRow>,
+    /// The latest first.
+    pub failures: Vec<FailureRow>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeRow {
+    pub node_id: String,
+    pub address: String,
+    pub pid: u32,
+    pub alive: bool,
+    pub state: &'static str,
+    pub resources: BTreeMap<String, f64>,
+    pub store_bytes: u64,
+    pub metrics_url: String,
+    /// None if it was not asked, or did not answer.
+    pub usage: Option<Usage>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Usage {
+    pub available: BTreeMap<String, f64>,
+    pub jobs: usize,
+    pub workers: usize,
+    pub tasks_queued: usize,
+    pub tasks_running: usize,
+    pub stored_parts: usize,
+    pub memory_bytes: u64,
+    pub spilled_bytes: u64,
+    pub subscriptions: usize,
+    pub slowest_heartbeat_s: Option<f64>,
+    pub counters: Counters,
+}
+
+#[derive(Debug, Serialize)]
+pub struct JobRow {
+    #[serde(skip)]
+    pub id: JobId,
+    pub job_id: String,
+    /// None if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
+    pub driver: Option<Origin>,
+    pub age_s: Option<u64>,
+    pub tasks: Score,
+    pub tasks_running: usize,
+    pub workers: usize,
+    pub cpus: f64,
+    /// Of the CPUs of the nodes that answered, from 0 to 1.
+    pub share: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FailureRow {
+    pub age_s: u64,
+    pub what: String,
+    pub count: u64,
+    pub job_id: Option<String>,
+    /// The node that told of it last.
+    pub seen_at: String,
+}
+
+impl Overview {
+    pub fn new(mut roster: Vec<Listing>, accounts: &Map<NodeId, Account>) -> Self {
+        roster.sort_by_key(|listing| (listing.standing, listing.member.host.clone(), listing.member.port));
+        let nodes = roster.iter().map(|listing| node(listing, accounts.get(&listing.member.id))).collect();
+        Self { nodes, jobs: jobs(accounts), failures: failures(accounts) }
+    }
+}
+
+fn node(Listing { member, standing, .. }: &Listing, account: Option<&Account>) -> NodeRow {
+    NodeRow {
+        node_id: member.id.to_string(),
+        address: member.address(),
+        pid: member.pid,
+        alive: *standing <= Standing::Draining,
+        state: match standing {
+            Standing::Alive => "alive",
+            Standing::Draining => "draining",
+            Standing::Silent => "silent",
+            Standing::Dead => "dead",
+        },
+        resources: amounts(&member.resources),
+        store_bytes: member.store_bytes,
+        metrics_url: format!("http://{}/metrics", member.http_address()),
+        usage: account.map(usage),
+    }
+}
+
+fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
+    Usage {
+        available: amounts(&report.available),
+        jobs: report.jobs.len(),
+        workers: report.workers,
+        tasks_queued: report.tasks_queued,
+        tasks_running: report.tasks_running,
+        stored_parts: report.stored_parts,
+        memory_bytes: report.memory_bytes,
+        spilled_bytes: report.spilled_bytes,
+        subscriptions: report.subscriptions,
+        slowest_heartbeat_s: slowest_heartbeat.map(|slowest| slowest.as_secs_f64()),
+        counters: report.counters.clone(),
+    }
+}
+
+fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
+    let all_cpu: u64 = accounts.values().map(|account| account.report.listing.member.resources.cpu).sum();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let mut shares = Map::<JobId, Vec<_>>::default();
+    for share in accounts.values().flat_map(|account| &account.shares) {
+        shares.entry(share.job).or_default().push(share);
+    }
+    let mut rows = Vec::new();
+    for (id, shares) in shares {
+        let driver = shares.iter().find_map(|share| share.origin.clone());
+        let cpu: u64 = shares.iter().map(|share| share.cpu).sum();
+        let mut tasks = Score::default();
+        shares.iter().for_each(|share| tasks += share.score);
+        rows.push(JobRow {
+            id,
+            job_id: id.driver.to_string(),
+            age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
+            driver,
+            tasks,
+            tasks_running: shares.iter().map(|share| share.tasks_running).sum(),
+            workers: shares.iter().map(|share| share.workers).sum(),
+            cpus: cpu as f64 / UNIT as f64,
+            share: (cpu as f64 / all_cpu.max(1) as f64).min(1.0),
+        });
+    }
+    rows.sort_by_key(|row| (std::cmp::Reverse(row.age_s), row.id));
+    rows
+}
+
+fn failures(accounts: &Map<NodeId, Account>) -> Vec<FailureRow> {
+    let mut told: Vec<_> = accounts
+        .values()
+        .flat_map(|account| account.incidents.iter().map(move |recent| (recent, &account.report.listing.member)))
+        .collect();
+    told.sort_by_key(|(recent, _)| recent.age);
+    let (mut rows, mut places) = (Vec::<FailureRow>::new(), Map::<&Incident, usize>::default());
+    for (recent, member) in told {
+        let incident = &recent.incident;
+        match places.get(incident) {
+            Some(_) if incident.is_about_a_peer() => {}
+            Some(&place) => rows[place].count += recent.count,
+            None if rows.len() == MOST_FAILURES => {}
+            None => {
+                places.insert(incident, rows.len());
+                rows.push(FailureRow {
+                    age_s: recent.age.as_secs(),
+                    what: incident.to_string(),
+                    count: recent.count,
+                    job_id: incident.job().map(|job| job.driver.to_string()),
+                    seen_at: member.address(),
+                });
+            }
+        }
+    }
+    rows
+}
+
+fn amounts(resources: &Resources) -> BTreeMap<String, f64> {
+    resources.amounts().map(|(name, amount)| (name.to_owned(), amount)).collect()
+}

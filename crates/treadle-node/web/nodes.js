@@ -1,0 +1,74 @@
+// The map: a tile for each node, as large as their number allows, and the names of those that are unwell.
+
+import { byId, bytes, count, element, milliseconds, percent, ratio, show } from "./draw.js";
+
+// The most nodes for each size of tile.
+const SIZES = [[24, "cards"], [150, "large"], [500, "medium"], [Infinity, "small"]];
+const MOST_NAMED = 12;
+const WORDS = { alive: "alive", draining: "draining", silent: "not answering", dead: "gone" };
+const byAddress = new Intl.Collator("en", { numeric: true });
+
+let shown = [];
+let pointedAt = null;
+
+export const cpus = (node) => node.resources.CPU ?? 0;
+export const busy = (node) => cpus(node) - (node.usage.available.CPU ?? 0);
+export const health = (node) => (node.alive && !node.usage ? "silent" : node.state);
+
+// One for each address, in an order that stays put: a node that has been replaced is of no more interest.
+export function current(nodes) {
+  const latest = new Map(nodes.toReversed().map((node) => [node.address, node]));
+  return [...latest.values()].sort((a, b) => byAddress.compare(a.address, b.address));
+}
+
+export function drawNodes(nodes) {
+  shown = nodes;
+  const size = SIZES.find(([most]) => nodes.length <= most)[1];
+  byId("map").className = size;
+  show(byId("map"), nodes.map((node) => tile(node, size === "cards")));
+
+  const order = ["silent", "draining", "dead"];
+  const unwell = size === "cards" ? [] : order.flatMap((state) => nodes.filter((node) => health(node) === state));
+  const named = unwell.slice(0, MOST_NAMED).map((node) => {
+    return element("li", "", element("i", `swatch ${health(node)}`), `${node.address} ${WORDS[health(node)]}`);
+  });
+  const rest = unwell.length > MOST_NAMED ? [element("li", "", `and ${count(unwell.length - MOST_NAMED)} more`)] : [];
+  show(byId("unwell"), [...named, ...rest]);
+  drawDetail();
+}
+
+function tile(node, labelled) {
+  const made = element("div", `tile ${health(node)}`);
+  made.dataset.address = node.address;
+  if (node.usage) {
+    made.style.setProperty("--busy", percent(ratio(busy(node), cpus(node))));
+    made.style.setProperty("--stored", percent(ratio(node.usage.memory_bytes, node.store_bytes)));
+  }
+  if (labelled) {
+    const use = health(node) === "alive" && `${count(busy(node))} of ${count(cpus(node))} CPUs · ${bytes(node.usage.memory_bytes)}`;
+    made.append(element("b", "", node.address), element("span", "", use || WORDS[health(node)]));
+  }
+  return made;
+}
+
+function drawDetail() {
+  const node = shown.find((node) => node.address === pointedAt);
+  const facts = node ? [node.address, WORDS[health(node)], `id ${node.node_id}`] : ["Point at a node for its details."];
+  const usage = node?.usage;
+  if (usage) {
+    facts.push(
+      `${count(busy(node))} of ${count(cpus(node))} CPUs`,
+      `${count(usage.workers)} workers`,
+      `${count(usage.tasks_queued)} queued`,
+      `store ${bytes(usage.memory_bytes)} of ${bytes(node.store_bytes)}`,
+      `${bytes(usage.spilled_bytes)} spilled`,
+    );
+    if (usage.slowest_heartbeat_s !== null) facts.push(`heartbeat ${milliseconds(usage.slowest_heartbeat_s)}`);
+  }
+  show(byId("detail"), [new Text(facts.join(" · "))]);
+}
+
+byId("map").addEventListener("pointerover", ({ target }) => {
+  pointedAt = target.closest(".tile")?.dataset.address ?? pointedAt;
+  drawDetail();
+});
