@@ -23,7 +23,7 @@ def speak(text, end="\n"):
 
 
 def log_of(node):
-    return (node.folder / "node.log").read_text()
+    return (node.folder / "output.log").read_text()
 
 
 def test_lines_are_labelled_and_have_been_shown_by_the_time_the_job_ends(job, shared_cluster, capsys):

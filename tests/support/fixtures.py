@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import treadle
-from support import MIB, ON_RAY, leaks
+from support import MIB, ON_RAY, command, leaks
 from support.signals import Gate, Log
 from treadle.cluster_utils import Cluster
 
@@ -61,6 +61,14 @@ def cluster() -> Iterator[Cluster]:
     yield cluster
     treadle.shutdown()
     cluster.shutdown()
+
+
+@pytest.fixture
+def down() -> Iterator[None]:
+    """Stops the nodes that the test starts with the command line."""
+    yield
+    treadle.shutdown()
+    command.run("down")
 
 
 @pytest.fixture

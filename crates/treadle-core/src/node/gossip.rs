@@ -107,8 +107,8 @@ impl Node {
                     self.on_death(listing.member.id.into());
                 }
             }
-            Rumour::Driver { owner, at: None, .. } => {
-                if self.links.is_attached(owner) {
+            Rumour::Driver { owner, moves, at: None } => {
+                if moves == Rumour::STOPPED && self.links.is_attached(owner) {
                     self.dismiss_driver(owner);
                 }
                 self.on_death(owner.into());

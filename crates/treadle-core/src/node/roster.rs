@@ -93,8 +93,10 @@ impl Roster {
         }
     }
 
-    pub fn has_ended(&self, driver: OwnerId) -> bool {
-        self.entries.get(&driver.into()).is_some_and(|entry| matches!(entry.rumour, Rumour::Driver { at: None, .. }))
+    pub fn was_stopped(&self, driver: OwnerId) -> bool {
+        self.entries
+            .get(&driver.into())
+            .is_some_and(|entry| matches!(entry.rumour, Rumour::Driver { moves: Rumour::STOPPED, .. }))
     }
 
     pub fn forget_old_deaths(&mut self, now: Time) {
@@ -110,6 +112,10 @@ impl Roster {
 }
 
 impl Rumour {
+    /// A driver's last two counts of moves, which supersede any other.
+    pub(super) const ENDED: u32 = u32::MAX - 1;
+    pub(super) const STOPPED: u32 = u32::MAX;
+
     pub(super) fn listing(&self) -> Option<&Listing> {
         match self {
             Rumour::Node(listing) => Some(listing),

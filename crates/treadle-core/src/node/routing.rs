@@ -165,7 +165,7 @@ impl Node {
     }
 
     pub(super) fn on_attached(&mut self, owner: OwnerId, moves: u32) {
-        if self.roster.has_ended(owner) {
+        if self.roster.was_stopped(owner) {
             return self.dismiss_driver(owner);
         }
         if self.post.is_dead(owner.into()) {
@@ -192,7 +192,7 @@ impl Node {
     pub(super) fn on_exited(&mut self, owner: OwnerId, reason: &str) {
         self.on_worker_exited(owner, reason);
         if self.roster.driver(owner).is_some() {
-            self.hear(Rumour::Driver { owner, moves: u32::MAX, at: None }, None);
+            self.hear(Rumour::Driver { owner, moves: Rumour::ENDED, at: None }, None);
         }
         self.on_death(owner.into());
     }

@@ -1,7 +1,7 @@
 //! What this node can say of each job, and stopping one.
 
-use super::Node;
 use super::tasks::Stage;
+use super::{Effect, Node};
 use crate::Map;
 use crate::frame::Frame;
 use crate::ids::{JobId, OwnerId};
@@ -54,11 +54,11 @@ impl Node {
 
     /// Every node hears that the driver has ended, and acts as if it had. So a job stops even if its driver is frozen.
     pub(super) fn stop_job(&mut self, job: JobId) {
-        self.hear(Rumour::Driver { owner: job.driver, moves: u32::MAX, at: None }, None);
+        self.hear(Rumour::Driver { owner: job.driver, moves: Rumour::STOPPED, at: None }, None);
     }
 
-    /// For a driver that is still running, though its job has ended.
+    /// For a driver that is still running, though its job was stopped.
     pub(super) fn dismiss_driver(&mut self, driver: OwnerId) {
-        self.effects.push(super::Effect::Send { link: driver.into(), frame: Frame::Goodbye });
+        self.effects.push(Effect::Send { link: driver.into(), frame: Frame::Goodbye });
     }
 }

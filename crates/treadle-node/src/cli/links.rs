@@ -45,7 +45,9 @@ impl Prometheus {
         // Far apart in the list, and so on different machines if there are several.
         for listing in roster.iter().step_by(roster.len().div_ceil(SOURCES).max(1)) {
             say(format_args!("      - url: http://{}/targets", listing.member.http_address()))?;
-            say(format_args!("        refresh_interval: 15s\n        authorization: {{credentials: {token}}}"))?;
+            say(format_args!(
+                "        refresh_interval: 15s\n        authorization: {{type: Bearer, credentials: {token}}}"
+            ))?;
         }
         Ok(())
     }

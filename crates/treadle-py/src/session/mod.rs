@@ -121,7 +121,7 @@ impl Session {
             );
         }
         if self.is_stopped() {
-            return Err(Problem::Stopped.error("This job was stopped, and its tasks, actors and objects are gone. To start another, call shutdown() and init()."));
+            return Err(Problem::Stopped.error("This job was stopped. To start another, call shutdown() and init()."));
         }
         Ok(())
     }

@@ -1,0 +1,85 @@
+# treadle key cluster.key && kubectl create secret generic treadle --from-file cluster.key
+# kubectl apply --filename treadle.yaml
+#
+# A driver in another pod needs the same secret as TREADLE_KEY_FILE, and TREADLE_ADDRESS=treadle:7400.
+apiVersion: v1
+kind: Service
+metadata:
+  name: treadle
+spec:
+  clusterIP: None
+  # The first pods join each other, so they need names before any is ready.
+  publishNotReadyAddresses: true
+  selector: {app: treadle}
+  ports:
+    - {name: links, port: 7400}
+    - {name: heartbeats, port: 7400, protocol: UDP}
+    - {name: http, port: 7401}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: treadle
+spec:
+  serviceName: treadle
+  replicas: 4 # Two or more.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: treadle}
+  template:
+    metadata:
+      labels: {app: treadle}
+    spec:
+      # SIGTERM drains the node: this is how long it has to move its copies.
+      terminationGracePeriodSeconds: 600
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000}
+      # Pods on one machine look like two machines, and so may hold both copies of an object.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: treadle}
+      containers:
+        - name: node
+          image: treadle # Built from deploy/Containerfile, and pushed to your registry.
+          args:
+            - node
+            - --listen=$(POD_IP)
+            - --port=7400
+            - --http-port=7401
+            - --join=treadle-0.treadle:7400,treadle-1.treadle:7400,treadle-2.treadle:7400
+            - --dir=/state/node
+          env:
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: TREADLE_HOME, value: /state/home}
+            - {name: TREADLE_KEY_FILE, value: /key/cluster.key}
+          ports:
+            - {name: links, containerPort: 7400}
+            - {name: heartbeats, containerPort: 7400, protocol: UDP}
+            - {name: http, containerPort: 7401}
+          # The node sizes its slots and its store from these.
+          resources:
+            limits: {cpu: "4", memory: 16Gi}
+          readinessProbe:
+            httpGet: {path: /metrics, port: http}
+            timeoutSeconds: 5
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: key, mountPath: /key, readOnly: true}
+            - {name: state, mountPath: /state}
+      volumes:
+        - {name: key, secret: {secretName: treadle, defaultMode: 0440}}
+        # A node believes nothing on an old disk, so none needs to outlive its pod.
+        - {name: state, emptyDir: {}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: treadle
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: treadle}

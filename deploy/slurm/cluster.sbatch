@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Starts a Treadle node on each machine of a Slurm job.
+#
+#   sbatch --nodes 40 --exclusive cluster.sbatch python nightly.py   runs a program on the cluster, and ends with it
+#   sbatch --nodes 40 --exclusive cluster.sbatch                     keeps the cluster until the job is cancelled
+#
+# `treadle` must be on PATH on every machine, and they must share the folder from which you submit.
+#
+#SBATCH --job-name=treadle
+#SBATCH --ntasks-per-node=1
+#SBATCH --no-kill
+set -euo pipefail
+
+shared=$(mktemp --directory "$PWD/treadle-$SLURM_JOB_ID.XXXX")
+export TREADLE_KEY_FILE=$shared/cluster.key
+# Ending srun would kill the nodes. Interrupted, they clear their files.
+trap 'scancel --quiet --signal=INT "$SLURM_JOB_ID" || true; wait; rm -r "$shared"' EXIT
+treadle key "$TREADLE_KEY_FILE" >/dev/null
+
+# Runs on each machine. Every node takes any free port and prints its address, so clusters can share machines.
+node() {
+    local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE")
+    if ((SLURM_NODEID > 0)); then
+        until [[ -s $1/address-0 ]]; do sleep 0.2; done
+        options+=(--join "$(head -n 1 "$1/address-0")")
+    fi
+    exec treadle node "${options[@]}" >"$1/address-$SLURM_NODEID"
+}
+export -f node
+# No machine is special once it has joined, so the others carry on when one fails.
+srun --whole --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL bash -c 'node "$0"' "$shared" &
+
+until (($(find "$shared" -name 'address-*' -size +0 | wc -l) == SLURM_JOB_NUM_NODES)); do
+    if ((SECONDS > 120)) || [[ -z $(jobs -rp) ]]; then
+        echo "Not every node started. Their errors are above." >&2
+        exit 1
+    fi
+    sleep 0.2
+done
+TREADLE_ADDRESS=$(head -n 1 "$shared/address-0")
+export TREADLE_ADDRESS
+echo "export TREADLE_ADDRESS=$TREADLE_ADDRESS TREADLE_KEY_FILE=$TREADLE_KEY_FILE"
+
+if (($# > 0)); then "$@"; else wait; fi

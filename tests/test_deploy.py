@@ -1,0 +1,131 @@
+"""The files in deploy/. The Slurm script runs under Slurm. The others are validated, and their commands run by hand."""
+
+import contextlib
+import os
+import re
+import subprocess
+
+import numpy
+import pytest
+import yaml
+
+import treadle
+from support import eventually
+from support.command import COMMAND, alive, free_ports, run
+from support.tools import DEPLOY, PATH, check, running, tool
+
+pytestmark = [pytest.mark.treadle_only("Treadle's own files"), pytest.mark.usefixtures("down")]
+
+UNIT = DEPLOY / "systemd" / "treadle.service"
+MANIFEST = DEPLOY / "kubernetes" / "treadle.yaml"
+
+SLURM_CONF = """
+ClusterName=test
+SlurmctldHost=localhost
+AuthType=auth/none
+CredType=cred/none
+ProctrackType=proctrack/linuxproc
+MpiDefault=none
+SelectType=select/cons_tres
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0
+StateSaveLocation={folder}
+SlurmctldPidFile={folder}/controller.pid
+SlurmdSpoolDir={folder}/%n
+SlurmdPidFile={folder}/%n.pid
+NodeName=m[1-3] NodeHostname=localhost Port=[7001-7003] CPUs=2
+PartitionName=all Nodes=ALL Default=YES
+"""
+# Has a network, a host name and processes of its own, so Slurm is open to nobody and nothing outlives the script.
+BOX = ["unshare", "--net", "--uts", "--pid", "--fork", "--kill-child", "--mount-proc"]
+SLURM_SESSION = """
+hostname localhost; ip link set lo up
+ip address add 192.0.2.1 dev lo # Slurm resolves no name on a machine that has only 127.0.0.1.
+slurmctld -D 2>controller.log &
+for machine in m1 m2 m3; do slurmd -D -N $machine 2>$machine.log & done
+until [ "$(sinfo --noheader --states idle --format %D)" = 3 ]; do sleep 0.1; done
+sbatch --nodes 3 --exclusive --output job.log "$@"
+until [ -z "$(squeue --noheader)" ]; do sleep 0.1; done
+scontrol show job
+"""
+SLURM_PROGRAM = """
+import os, treadle
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as On
+where = treadle.remote(lambda: os.environ["SLURMD_NODENAME"])
+refs = [where.options(scheduling_strategy=On(node["NodeID"], False)).remote() for node in treadle.nodes()]
+print("ran on", *sorted(treadle.get(refs)), "with", treadle.cluster_resources()["CPU"])
+raise SystemExit(7)
+"""
+
+
+def test_one_sbatch_script_runs_a_program_on_a_whole_cluster_and_leaves_nothing(tmp_path, home):
+    for name in ("slurmctld", "slurmd", "sbatch", "ip"):
+        tool(name)
+    if subprocess.run([*BOX, "true"], capture_output=True).returncode != 0:
+        pytest.skip("only root can give Slurm namespaces of its own")
+    (tmp_path / "slurm.conf").write_text(SLURM_CONF.format(folder=tmp_path))
+    environment = os.environ | {"PATH": PATH, "SLURM_CONF": str(tmp_path / "slurm.conf")}
+    job = [DEPLOY / "slurm" / "cluster.sbatch", "python", "-c", SLURM_PROGRAM]
+    with running(
+        *BOX, "sh", "-ec", SLURM_SESSION, "sh", *job, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True
+    ) as slurm:
+        record, _ = slurm.communicate(timeout=25)
+    assert "ran on m1 m2 m3 with 6.0" in (tmp_path / "job.log").read_text()
+    assert "ExitCode=7:0" in record
+    assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
+
+
+def test_systemd_accepts_the_unit(tmp_path):
+    (tmp_path / UNIT.name).write_text(UNIT.read_text().replace("/opt/treadle/bin/treadle", str(COMMAND)))
+    assert UNIT.name not in check("systemd-analyze", "verify", tmp_path / UNIT.name)
+
+
+def test_the_container_file_and_the_manifest_are_valid():
+    check("hadolint", DEPLOY / "Containerfile")
+    assert check("kubernetes-validate", "--strict", MANIFEST).count("passed") == 3
+
+
+def unit_arguments(host, seeds, folder):
+    command = re.search(r"^ExecStart=\S+ (.*)", UNIT.read_text().replace("\\\n", ""), re.MULTILINE)[1]
+    values = {"%d/key": os.environ["TREADLE_KEY_FILE"], "%S": folder, "${JOIN}": ",".join(f"{it}:7400" for it in seeds)}
+    for name, value in (values | {"0.0.0.0": host, "$OPTIONS": ""}).items():
+        command = command.replace(name, str(value))
+    return command
+
+
+def pod_arguments(host, seeds, folder):
+    [pods] = [item for item in yaml.safe_load_all(MANIFEST.read_text()) if item["kind"] == "StatefulSet"]
+    command = " ".join(pods["spec"]["template"]["spec"]["containers"][0]["args"])
+    command = re.sub(r"treadle-(\d)\.treadle", lambda name: seeds[int(name[1])], command)
+    return command.replace("$(POD_IP)", host).replace("/state", str(folder))
+
+
+@pytest.mark.parametrize("arguments", [unit_arguments, pod_arguments])
+def test_machines_with_one_command_form_a_cluster_that_survives_a_rolling_restart(
+    arguments, tmp_path_factory, monkeypatch
+):
+    folder, port = tmp_path_factory.mktemp("up"), free_ports(2)
+    hosts = [f"127.0.0.{nth}" for nth in (2, 3, 4)]
+    monkeypatch.setenv("TREADLE_KEY_FILE", str(folder / "key"))
+    run("key", folder / "key")
+
+    with contextlib.ExitStack() as stack:
+
+        def start(host):
+            words = re.sub(
+                r"\b740([01])\b", lambda it: str(port + int(it[1])), arguments(host, hosts, folder / host[-1])
+            )
+            return stack.enter_context(running(COMMAND, *words.split(), "--cpus=1", stdout=subprocess.PIPE))
+
+        nodes = [start(host) for host in hosts]
+        assert all(node.stdout.readline() for node in nodes)
+        eventually(lambda: len(alive()) == 3)
+        treadle.init()
+        kept = treadle.put(numpy.arange(1 << 20))
+        for host, node in zip(hosts, nodes, strict=True):
+            node.terminate()
+            assert node.wait() == 0
+            assert start(host).stdout.readline()
+            eventually(lambda host=host: len(alive(f"{host}:{port}")) == 3)
+        assert numpy.array_equal(treadle.get(kept), numpy.arange(1 << 20))
+        treadle.shutdown()
