@@ -114,7 +114,8 @@ impl Node {
         self.client(owner).job = Some(job.id);
         if !self.post.is_dead(job.id.driver.into()) {
             self.make_contact(job.id.driver);
-            self.jobs.entry(job.id).or_insert_with(|| JobQueues::new(job));
+            let amend = |known: &mut JobQueues| known.job = job.clone();
+            self.jobs.entry(job.id).and_modify(amend).or_insert_with(|| JobQueues::new(job));
         }
     }
 

@@ -36,7 +36,7 @@ pub(super) struct Launches {
     pub flights: Map<u64, SmallVec<[Flight; 1]>>,
     flights_by_node: Map<NodeId, usize>,
     unsent: Map<NodeId, Vec<Run>>,
-    knows_job: Set<NodeId>,
+    pub knows_job: Set<NodeId>,
     functions: Map<FunctionId, (Arc<Function>, Set<NodeId>)>,
     estimates: Map<FunctionId, Duration>,
     pub backups: u64,

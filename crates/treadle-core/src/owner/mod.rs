@@ -41,7 +41,7 @@ use std::sync::Arc;
 
 pub use self::api::*;
 use crate::frame::Frame;
-use crate::ids::{JobId, NodeId, OwnerId, RecordId};
+use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::member::Member;
 use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
 use crate::post::Post;
@@ -152,7 +152,9 @@ impl Owner {
     /// Replaces the job's setup, for a driver that has had to store things that the setup names.
     pub fn amend_setup(&mut self, setup: Blob) {
         assert!(self.id.is_driver(), "only a driver sets up a job");
-        self.job = Some(Arc::new(Job { id: JobId { driver: self.id }, setup }));
+        self.job = self.job.as_deref().map(|job| Arc::new(Job { setup, ..job.clone() }));
+        // Our own node may have been told of the job already, so that it could list it.
+        self.launches.knows_job.clear();
     }
 
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
