@@ -10,11 +10,11 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
-from treadle._echo import Echo
 from treadle._job import Setup
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 
 if TYPE_CHECKING:
+    from treadle._echo import Echo
     from treadle._embedded import EmbeddedNode
     from treadle._shipping import Packed
 
@@ -131,6 +131,8 @@ def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
 
 
 def _begin_job(setup: Setup, packed: list[Packed]) -> None:
+    from treadle._echo import Echo
+
     try:
         # Until it has the roster, a driver whose node dies also knows of no other to move to.
         setup.check_nodes(_native.roster())
