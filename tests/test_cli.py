@@ -158,3 +158,17 @@ def test_drain_returns_when_the_node_has_left(name):
 
 def test_completions_know_the_options():
     assert "--object-store-memory" in run("completions", "bash")
+
+
+def test_of_several_nodes_to_join_one_that_answers_is_enough(home):
+    address = up()
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        up("--join", f"127.0.0.1:{mute.getsockname()[1]},{address}", "--key-file", next(home.glob("*/node.key")))
+    assert len(alive()) == 2
+
+
+def test_status_says_which_node_does_not_answer():
+    asked, frozen = alive(up("--nodes=2"))
+    os.kill(frozen["pid"], signal.SIGSTOP)
+    assert f"{frozen['address']}  no answer" in run("status", "--address", asked["address"])
+    os.kill(frozen["pid"], signal.SIGCONT)

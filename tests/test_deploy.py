@@ -11,7 +11,7 @@ import yaml
 
 import treadle
 from support import eventually
-from support.command import COMMAND, alive, free_ports, run
+from support.command import COMMAND, alive, ask, free_ports, run
 from support.tools import DEPLOY, PATH, check, running, tool
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own files"), pytest.mark.usefixtures("down")]
@@ -45,6 +45,7 @@ slurmctld -D 2>controller.log &
 for machine in m1 m2 m3; do slurmd -D -N $machine 2>$machine.log & done
 until [ "$(sinfo --noheader --states idle --format %D)" = 3 ]; do sleep 0.1; done
 sbatch --nodes 3 --exclusive --output job.log "$@"
+eval "$0"
 until [ -z "$(squeue --noheader)" ]; do sleep 0.1; done
 scontrol show job
 """
@@ -58,20 +59,30 @@ raise SystemExit(7)
 """
 
 
-def test_one_sbatch_script_runs_a_program_on_a_whole_cluster_and_leaves_nothing(tmp_path, home):
+def slurm(folder, *program, meanwhile=":"):
+    """Submits the script, and returns what the session printed once the job has ended."""
     for name in ("slurmctld", "slurmd", "sbatch", "ip"):
         tool(name)
     if subprocess.run([*BOX, "true"], capture_output=True).returncode != 0:
         pytest.skip("only root can give Slurm namespaces of its own")
-    (tmp_path / "slurm.conf").write_text(SLURM_CONF.format(folder=tmp_path))
-    environment = os.environ | {"PATH": PATH, "SLURM_CONF": str(tmp_path / "slurm.conf")}
-    job = [DEPLOY / "slurm" / "cluster.sbatch", "python", "-c", SLURM_PROGRAM]
-    with running(
-        *BOX, "sh", "-ec", SLURM_SESSION, "sh", *job, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True
-    ) as slurm:
-        record, _ = slurm.communicate(timeout=25)
+    (folder / "slurm.conf").write_text(SLURM_CONF.format(folder=folder))
+    environment = os.environ | {"PATH": PATH, "SLURM_CONF": str(folder / "slurm.conf")}
+    session = [*BOX, "sh", "-ec", SLURM_SESSION, meanwhile, DEPLOY / "slurm" / "cluster.sbatch", *program]
+    return subprocess.check_output(session, cwd=folder, env=environment, text=True, timeout=100)
+
+
+def test_one_sbatch_script_runs_a_program_on_a_whole_cluster_and_leaves_nothing(tmp_path, home):
+    assert "ExitCode=7:0" in slurm(tmp_path, "python", "-c", SLURM_PROGRAM)
     assert "ran on m1 m2 m3 with 6.0" in (tmp_path / "job.log").read_text()
-    assert "ExitCode=7:0" in record
+    assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
+
+
+def test_with_no_program_the_cluster_stays_until_its_job_is_cancelled(tmp_path, home):
+    visit = (
+        'until grep -qs ^export job.log; do sleep 0.1; done; eval "$(grep ^export job.log)"; treadle status; scancel 1'
+    )
+    printed = slurm(tmp_path, meanwhile=visit)
+    assert "3 nodes alive" in printed and "JobState=CANCELLED" in printed
     assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
 
 
@@ -128,4 +139,5 @@ def test_machines_with_one_command_form_a_cluster_that_survives_a_rolling_restar
             assert start(host).stdout.readline()
             eventually(lambda host=host: len(alive(f"{host}:{port}")) == 3)
         assert numpy.array_equal(treadle.get(kept), numpy.arange(1 << 20))
+        assert ask("status")["failures"] == []
         treadle.shutdown()

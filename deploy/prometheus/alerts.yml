@@ -26,7 +26,8 @@ groups:
         # A heartbeat that was never answered counts as slow.
         expr: >
           sum by (instance) (rate(treadle_heartbeat_rtt_seconds_bucket{le="0.1"}[5m]))
-          / sum by (instance) (rate(treadle_heartbeat_rtt_seconds_count[5m]) + rate(treadle_heartbeats_missed_total[5m]))
+          / sum by (instance)
+            (rate(treadle_heartbeat_rtt_seconds_count[5m]) + rate(treadle_heartbeats_missed_total[5m]))
           < 0.99
         for: 10m
         labels: {severity: warning}

@@ -35,6 +35,7 @@ export const sum = (items, amount) => items.reduce((total, item) => total + amou
 export const ratio = (part, whole) => (whole > 0 ? Math.min(part / whole, 1) : 0);
 export const percent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
 export const count = (number) => number.toLocaleString("en", { maximumFractionDigits: 1 });
+export const workers = (number) => `${count(number)} worker${number === 1 ? "" : "s"}`;
 export const milliseconds = (seconds) => `${count(seconds < 0.01 ? seconds * 1000 : Math.round(seconds * 1000))} ms`;
 
 export function bytes(number) {

@@ -32,9 +32,10 @@ export function drawHeartbeats(nodes) {
     label(right, bottom + 16, "end", times.length ? "now" : "No node has heard from another lately."),
   ];
   const last = samples.at(-1);
+  const labelY = last && { median: y(last.median), worst: Math.min(y(last.worst), y(last.median) - 13) };
   const lines = (last ? ["median", "worst"] : []).flatMap((name) => [
     shape("polyline", { class: name, points: samples.map((sample) => [x(sample.at), y(sample[name])]).join(" ") }),
-    label(right + 6, Math.min(y(last[name]), name === "worst" ? y(last.median) - 13 : bottom), "start", milliseconds(last[name])),
+    label(right + 6, labelY[name], "start", milliseconds(last[name])),
   ]);
   show(chart, [...grid, ...axis, ...lines]);
 }

@@ -32,7 +32,8 @@ export function drawFailures(failures, jobs) {
   const items = failures.map(({ age_s, what, count: times, job_id, seen_at }) => {
     const where = [job_id && `in ${names.get(job_id) ?? `job ${job_id}`}`, `seen at ${seen_at}`];
     const note = [times > 1 && `${count(times)} times`, ...where].filter(Boolean).join(" · ");
-    return element("li", "", element("time", "", `${duration(age_s)} ago`), element("p", "", what, element("small", "", note)));
+    const words = element("p", "", what, element("small", "", note));
+    return element("li", "", element("time", "", `${duration(age_s)} ago`), words);
   });
   show(byId("failures"), items.length ? items : [element("li", "quiet", "None in the last hour.")]);
 }

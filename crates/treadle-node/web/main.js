@@ -1,6 +1,6 @@
 // Asks this node for the overview while the page can be seen. A hidden page asks nothing, so the survey can end.
 
-import { byId, bytes, count, element, show, sum } from "./draw.js";
+import { byId, bytes, count, element, show, sum, workers } from "./draw.js";
 import { drawHeartbeats } from "./heartbeats.js";
 import { drawFailures, drawJobs } from "./jobs.js";
 import { busy, cpus, current, drawNodes, health } from "./nodes.js";
@@ -29,14 +29,14 @@ function drawTotals(nodes, answering, jobs) {
   const spilled = total((node) => node.usage.spilled_bytes);
   const pending = sum(jobs, ({ tasks }) => tasks.submitted - tasks.succeeded - tasks.failed);
   const totals = [
-    ["Nodes", count(answering.length), silent ? element("span", "bad", `${count(silent)} not answering`) : "all answering"],
+    ["Nodes", count(answering.length), silent ? element("span", "bad", `${count(silent)} not answering`) : "answering"],
     ["CPUs busy", count(total(busy)), `of ${count(total(cpus))}`],
     [
       "Store",
       bytes(total((node) => node.usage.memory_bytes)),
       `of ${bytes(total((node) => node.store_bytes))}${spilled ? `, ${bytes(spilled)} spilled` : ""}`,
     ],
-    ["Jobs", count(jobs.length), `with ${count(total((node) => node.usage.workers))} workers`],
+    ["Jobs", count(jobs.length), `with ${workers(total((node) => node.usage.workers))}`],
     ["Tasks pending", count(pending), `${count(total((node) => node.usage.tasks_running))} running`],
   ];
   const item = ([name, value, note]) => {

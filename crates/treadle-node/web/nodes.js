@@ -1,6 +1,6 @@
 // The map: a tile for each node, as large as their number allows, and the names of those that are unwell.
 
-import { byId, bytes, count, element, milliseconds, percent, ratio, show } from "./draw.js";
+import { byId, bytes, count, element, milliseconds, percent, ratio, show, workers } from "./draw.js";
 
 // The most nodes for each size of tile.
 const SIZES = [[24, "cards"], [150, "large"], [500, "medium"], [Infinity, "small"]];
@@ -13,6 +13,7 @@ let pointedAt = null;
 
 export const cpus = (node) => node.resources.CPU ?? 0;
 export const busy = (node) => cpus(node) - (node.usage.available.CPU ?? 0);
+const slots = (node) => `${count(busy(node))} of ${count(cpus(node))} CPUs`;
 export const health = (node) => (node.alive && !node.usage ? "silent" : node.state);
 
 // One for each address, in an order that stays put: a node that has been replaced is of no more interest.
@@ -45,7 +46,7 @@ function tile(node, labelled) {
     made.style.setProperty("--stored", percent(ratio(node.usage.memory_bytes, node.store_bytes)));
   }
   if (labelled) {
-    const use = health(node) === "alive" && `${count(busy(node))} of ${count(cpus(node))} CPUs · ${bytes(node.usage.memory_bytes)}`;
+    const use = health(node) === "alive" && `${slots(node)} · ${bytes(node.usage.memory_bytes)}`;
     made.append(element("b", "", node.address), element("span", "", use || WORDS[health(node)]));
   }
   return made;
@@ -57,8 +58,8 @@ function drawDetail() {
   const usage = node?.usage;
   if (usage) {
     facts.push(
-      `${count(busy(node))} of ${count(cpus(node))} CPUs`,
-      `${count(usage.workers)} workers`,
+      slots(node),
+      workers(usage.workers),
       `${count(usage.tasks_queued)} queued`,
       `store ${bytes(usage.memory_bytes)} of ${bytes(node.store_bytes)}`,
       `${bytes(usage.spilled_bytes)} spilled`,

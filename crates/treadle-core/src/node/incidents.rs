@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::failure::Failure;
 use crate::ids::{JobId, NodeId, Version};
+use crate::member::Standing;
 use crate::message::Fate;
 
 /// How many different ones are kept until the next `take_incidents`.
@@ -66,8 +67,10 @@ impl Node {
         }
     }
 
+    /// A node that was draining is expected to go, and may be found gone before its goodbye arrives.
     pub(super) fn note_loss_of(&mut self, node: NodeId, incident: fn(String) -> Incident) {
-        if let Some(member) = self.member(node).filter(|_| !self.post.is_dead(node.into())) {
+        let unexpected = matches!(self.roster.standing(node), Standing::Alive | Standing::Silent);
+        if let Some(member) = self.member(node).filter(|_| unexpected) {
             self.note(incident(member.address()));
             self.counters.peers_lost += 1;
         }

@@ -49,7 +49,7 @@ impl Status {
                 serde_json::json!({ "address": address, "nodes": nodes, "failures": failures })
             ));
         }
-        say(text::table(HEADINGS, nodes.iter().map(cells)))?;
+        say(text::table(HEADINGS, nodes.iter().map(|row| cells(row, !self.brief))))?;
         if !failures.is_empty() {
             let rows = failures.iter().take(FAILURES_SHOWN).map(failure_cells);
             say(format_args!("\n{}", text::table(["AGO", "TIMES", "JOB", "RECENT FAILURE"], rows)))?;
@@ -60,7 +60,7 @@ impl Status {
     }
 }
 
-fn cells(row: &NodeRow) -> [String; HEADINGS.len()] {
+fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
     let known = |cell: &dyn Fn(&Usage) -> String| row.usage.as_ref().map_or("-".to_owned(), cell);
     let total = row.resources.get(CPU).unwrap_or(&0.0);
     let busy = known(&|usage| text::amount(total - usage.available.get(CPU).unwrap_or(&0.0)));
@@ -69,7 +69,7 @@ fn cells(row: &NodeRow) -> [String; HEADINGS.len()] {
     [
         row.node_id.clone(),
         row.address.clone(),
-        row.state.to_owned(),
+        if asked && row.alive && row.usage.is_none() { "no answer" } else { row.state }.to_owned(),
         row.pid.to_string(),
         format!("{busy} of {total}"),
         known(&|usage| usage.workers.to_string()),

@@ -35,6 +35,7 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
     let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
     let give_up = Instant::now() + KEEP_TRYING_FOR;
+    let mut failure = None;
     while !addresses.is_empty() {
         let address = addresses.remove(0);
         match in_time(context.endpoint.dial(&address, &hello)).await {
@@ -45,14 +46,14 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 context.inbox.send(Event::JoinThrough(member)).await;
                 return Ok(Some(address));
             }
-            Err(cause) if cause.is_mismatch() || Instant::now() > give_up => {
-                return Err(Error::Join { address, cause });
-            }
+            Err(cause) if cause.is_mismatch() => return Err(Error::Join { address, cause }),
+            // One that swallows calls can use up all the time, and the others must still get their turn.
+            Err(cause) if Instant::now() > give_up => failure = Some(Error::Join { address, cause }),
             Err(_) => {
                 addresses.push(address);
                 sleep(PAUSE).await;
             }
         }
     }
-    Ok(None)
+    failure.map_or(Ok(None), Err)
 }

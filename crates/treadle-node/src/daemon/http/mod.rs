@@ -1,4 +1,4 @@
-//! What a node serves over HTTP: its metrics, the list of nodes for Prometheus, and the dashboard. All of it only reads.
+//! What a node serves over HTTP: its metrics, the list of nodes for Prometheus, and the dashboard. It only reads.
 //!
 //! Anyone may connect, so each caller has a bounded time, a bounded buffer and a place in a bounded line.
 

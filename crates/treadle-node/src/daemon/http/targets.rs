@@ -21,6 +21,9 @@ pub async fn list(
     let roster = context.inbox.roster().await.ok_or(Denial::Leaving)?;
     // A silent node stays, so that Prometheus finds it down and raises the alarm.
     let staying = roster.iter().filter(|listing| listing.standing != Standing::Dead);
-    let group = |Listing { member, .. }: &Listing| json!({ "targets": [member.http_address()], "labels": { "instance": member.address() } });
     Ok(([(CONTENT_TYPE, "application/json")], staying.map(group).collect::<Value>().to_string()))
+}
+
+fn group(Listing { member, .. }: &Listing) -> Value {
+    json!({ "targets": [member.http_address()], "labels": { "instance": member.address() } })
 }
