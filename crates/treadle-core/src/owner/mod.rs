@@ -19,6 +19,7 @@ mod lifetime;
 mod link;
 mod loans;
 mod names;
+mod offers;
 mod placement;
 mod printing;
 mod puts;
