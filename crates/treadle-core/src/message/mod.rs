@@ -60,11 +60,6 @@ pub enum OwnerToNode {
         batch: Arc<Batch>,
         orders: Vec<Order>,
     },
-    /// Whether there are tasks to ask for. Also ends the answer to an `Ask`.
-    Offer {
-        demand: Resources,
-        has_tasks: bool,
-    },
     /// Hand back up to `most` tasks that have not started. Answered by `Recalled`.
     Recall {
         demand: Resources,
@@ -153,11 +148,6 @@ pub enum OwnerToNode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToOwner {
     Ended(Ended),
-    /// Answered by any `Run`s, and then an `Offer`.
-    Ask {
-        demand: Resources,
-        slots: u32,
-    },
     /// This task has given up its slot to wait, so there is room for another.
     Blocked(Version),
     /// Your tasks are waiting for these resources here. `Free` follows when the resources are going spare.

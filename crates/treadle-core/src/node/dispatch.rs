@@ -8,13 +8,12 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
-use super::asking::Offer;
 use super::queues::{JobQueues, Rank};
 use super::tasks::{Stage, Task};
 use crate::ids::{JobId, OwnerId, Version};
 use crate::message::{Fate, NodeToOwner};
 use crate::resources::{Resources, UNIT};
-use crate::task::{Kind, Returns, Strategy};
+use crate::task::{Kind, Returns};
 use crate::time::{TICK, Time};
 use crate::{BUDGET, Map};
 
@@ -34,7 +33,6 @@ pub(super) struct Dispatch {
     waits: VecDeque<(Time, Version)>,
     told_full: Map<(OwnerId, Resources), Time>,
     pub prefetched_bytes: u64,
-    pub offers: Vec<Offer>,
 }
 
 impl Dispatch {
@@ -65,13 +63,12 @@ impl Node {
             self.grant_slots();
             self.report_free();
         }
-        let ask_at = self.ask_for_tasks();
         self.feed_workers();
         self.feed_actors();
         self.report_full();
         let waits = self.dispatch.waits.front().map(|(at, _)| *at);
         let again = self.dispatch.stirred.then_some(self.now);
-        [again, ask_at, waits, self.dispatch.overdraw_at, self.workers.next_deadline()].into_iter().flatten().min()
+        [again, waits, self.dispatch.overdraw_at, self.workers.next_deadline()].into_iter().flatten().min()
     }
 
     fn grant_slots(&mut self) {
@@ -108,10 +105,7 @@ impl Node {
             if self.slots.fits(demand) {
                 return true;
             }
-            // A task that we asked for has done its waiting as an offer.
-            let was_asked_for =
-                task.batch.template.kind == Kind::Function && task.batch.template.strategy == Strategy::Default;
-            let due = if was_asked_for { task.arrived_at } else { task.arrived_at + OVERDRAW_AFTER };
+            let due = task.arrived_at + OVERDRAW_AFTER;
             let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
             if may_overdraw && due > self.now {
                 *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));

@@ -23,7 +23,6 @@ impl Node {
             Table { id, sources } => self.client(owner).set_table(id, &sources),
             ForgetTable(id) => self.client(owner).forget_table(id),
             Run { batch, orders } => self.on_run(owner, batch, orders),
-            Offer { demand, has_tasks } => self.on_offer(owner, demand, has_tasks),
             Recall { demand, most } => self.on_recall(owner, demand, most),
             Cancel { version, force, children } => self.on_cancel(version, force, children),
             StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),

@@ -2,7 +2,6 @@
 //! It decides nothing about any future; all of that is its owner's business.
 
 mod actors;
-mod asking;
 mod cache;
 mod dispatch;
 mod drain;

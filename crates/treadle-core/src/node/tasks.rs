@@ -253,7 +253,6 @@ impl Node {
 
     /// Nobody is left to hear how a dead owner's tasks went. Calls that it made to actors still run, if they can.
     pub(super) fn drop_client(&mut self, owner: OwnerId) {
-        self.dispatch.offers.retain(|offer| offer.owner != owner);
         if self.clients.remove(&owner).is_some() {
             let orphans = self.tasks.iter().filter(|(id, task)| id.record.owner == owner && task.batch.call.is_none());
             for version in orphans.map(|(version, _)| *version).collect::<Vec<_>>() {

@@ -65,10 +65,6 @@ pub(super) struct Seat {
     /// The node has said that our tasks wait there, and has not yet said otherwise.
     pub full: bool,
     pub has_waiting: bool,
-    /// The node believes that we have tasks, and will ask for some.
-    pub offered: bool,
-    /// The slots that it has asked us to fill.
-    pub asked: u32,
     /// The slots that a recall under way is meant to fill.
     pub recalling: u32,
     /// It could not read an input that we can reach, or had no room for a result.

@@ -65,7 +65,6 @@ impl Owner {
         match message {
             Ended(ended) => self.on_ended(node, ended),
             Blocked(version) => self.on_blocked(version),
-            Ask { demand, slots } => self.on_ask(node, demand, slots),
             Full(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
             Free(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
             Recalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),

@@ -19,7 +19,6 @@ mod lifetime;
 mod link;
 mod loans;
 mod names;
-mod offers;
 mod placement;
 mod printing;
 mod puts;

@@ -166,11 +166,7 @@ impl Owner {
         let mut budget = 2 * BUDGET;
         for index in 0..self.shapes.all.len() {
             if mem::take(&mut self.shapes.all[index].stirred) {
-                if self.shapes.all.get_index(index).is_some_and(|(key, _)| key.strategy == Strategy::Default) {
-                    self.answer_and_offer(index);
-                } else {
-                    Pass::ALL.into_iter().for_each(|pass| self.fill_seats(index, pass, &mut budget));
-                }
+                Pass::ALL.into_iter().for_each(|pass| self.fill_seats(index, pass, &mut budget));
                 if budget == 0 {
                     (self.shapes.all[index].stirred, self.shapes.stirred) = (true, true);
                     return;
