@@ -1,6 +1,7 @@
 //! `wait`: splits a list of refs into ready and not. Programs call it in a loop on long lists, so it reads each ref
 //! once, stops asking at the last one that it needs, and builds its answer from slices.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
+use rustc_hash::FxBuildHasher;
 use treadle_core::Set;
 use treadle_core::failure;
 use treadle_core::ids::{RecordId, Span};
@@ -148,9 +150,18 @@ fn overlap(spans: &[Span]) -> bool {
     if spans.is_sorted_by(apart) {
         return false;
     }
+    if all_of_different_records(spans) {
+        return false;
+    }
     let mut sorted = spans.to_vec();
     sorted.sort();
     !sorted.is_sorted_by(apart)
+}
+
+/// Several times quicker than sorting. It may say no when the answer is yes, but hardly ever does.
+fn all_of_different_records(spans: &[Span]) -> bool {
+    let mut seen = Set::with_capacity_and_hasher(2 * spans.len(), FxBuildHasher);
+    spans.iter().all(|span| seen.insert(FxBuildHasher.hash_one(span.record)))
 }
 
 /// The places in the list of the first `needed` objects that are ready, or of all that are.
