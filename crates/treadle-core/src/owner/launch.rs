@@ -27,6 +27,7 @@ const BOUNCE_FROM: Duration = Duration::from_millis(20);
 const MOST_BOUNCES: u8 = 2;
 const MOST_ESTIMATES: usize = 4096;
 const ORDERS_A_RUN: usize = 512;
+const RUNS_PASSED: usize = 8;
 
 type Run = (Arc<Batch>, Vec<Order>);
 
@@ -137,8 +138,11 @@ impl Owner {
                 && (batch.inline_bytes, batch.call, batch.restarted) == (inline_bytes, call, restarted)
         };
         let runs = self.launches.unsent.entry(node).or_default();
-        match runs.last_mut() {
-            Some((batch, orders)) if fits(batch) && orders.len() < ORDERS_A_RUN => orders.push(order),
+        // A worker's handful is all of one function, so brief tasks that were submitted in turns are sorted out.
+        let may_pass = |batch: &Batch| call.is_none() && batch.call.is_none() && batch.is_brief();
+        let passed = runs.iter().rev().take(RUNS_PASSED).take_while(|(batch, _)| may_pass(batch)).count();
+        match runs.iter_mut().rev().take(passed.max(1)).find(|(batch, _)| fits(batch)) {
+            Some((_, orders)) if orders.len() < ORDERS_A_RUN => orders.push(order),
             _ => {
                 let (template, estimate) =
                     (task.template.clone(), self.launches.estimates.get(&task.template.function));
