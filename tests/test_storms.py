@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import treadle
+from support import MIB
 from support.tasks import after, echo
 
 pytestmark = pytest.mark.treadle_only("the storms read Treadle's metrics")
@@ -35,6 +36,17 @@ def test_a_storm_gives_no_wrong_answer(command):
     name, *arguments = command.split()
     printed = subprocess.run([sys.executable, STORMS / f"{name}.py", *arguments], stdout=subprocess.PIPE).stdout
     assert json.loads(printed.splitlines()[-1])["wrong"] == []
+
+
+def test_a_flood_of_large_arguments_is_refused_before_it_fills_the_disk(cluster, gate):
+    cluster.add_node(object_store_memory=256 * MIB)
+    cluster.connect()
+    held, ballast, refs = after.remote(gate, 1), bytes(16 * MIB), []
+    size = treadle.remote(lambda _held, value: len(value))
+    with pytest.raises(treadle.exceptions.BackpressureError):
+        refs.extend(size.remote(held, ballast) for _ in range(100))
+    gate.open()
+    assert set(treadle.get(refs)) == {len(ballast)} == {treadle.get(size.remote(held, ballast))}
 
 
 def test_a_long_wait_times_out_with_what_is_ready_and_then_returns_all(cluster, gate):

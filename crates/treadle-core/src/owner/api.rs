@@ -44,6 +44,8 @@ pub struct Submission {
     pub arguments: Bytes,
     /// The refs given as whole arguments. The task starts when they are saved, and is given their values.
     pub inputs: Vec<ObjectId>,
+    /// The size of those inputs that were large arguments, put for this task alone.
+    pub put_bytes: u64,
     /// The refs inside `arguments` and inside the function. They are kept alive for the task.
     pub nested: Vec<Span>,
     /// The task of this worker that is submitting, for depth and for recursive cancellation.

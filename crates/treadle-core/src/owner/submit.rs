@@ -27,6 +27,8 @@ pub(super) struct Tasks {
     to_review: VecDeque<u64>,
     pub active: usize,
     pub backlog_bytes: usize,
+    /// The large arguments of unfinished tasks. They are in stores, not here, but a flood of them would fill a disk.
+    put_bytes: u64,
     lineage_bytes: usize,
     last_needs: Weak<Needs>,
 }
@@ -52,6 +54,7 @@ pub(super) struct Task {
 pub(super) struct Needs {
     pub inputs: Option<(TableId, Picks)>,
     pub nested: Vec<Span>,
+    pub put_bytes: u64,
     pub first_miss: Option<Time>,
 }
 
@@ -128,11 +131,14 @@ impl Owner {
     }
 
     fn has_room(&self) -> bool {
-        self.tasks.backlog_bytes + self.tables.bytes < BACKLOG_BYTES || self.tasks.active == 0
+        let Tasks { backlog_bytes, put_bytes, active, .. } = self.tasks;
+        let all_stores = || self.view.members().iter().map(|member| member.store_bytes).sum();
+        let puts_fit = put_bytes < BACKLOG_BYTES as u64 || put_bytes < all_stores();
+        (backlog_bytes + self.tables.bytes < BACKLOG_BYTES && puts_fit) || active == 0
     }
 
     pub(super) fn start(&mut self, id: RecordId, submission: Submission) {
-        let Submission { template, target, arguments, inputs, nested, parent } = submission;
+        let Submission { template, target, arguments, inputs, put_bytes, nested, parent } = submission;
         self.follow_roster();
         self.scoring.score.submitted += 1;
         let inputs = (!inputs.is_empty()).then(|| {
@@ -140,7 +146,7 @@ impl Owner {
             (table, Picks::of(inputs.iter().map(|input| input.index)))
         });
         let needs = (inputs.is_some() || !nested.is_empty())
-            .then(|| self.tasks.share(Needs { inputs, nested, first_miss: None }));
+            .then(|| self.tasks.share(Needs { inputs, nested, put_bytes, first_miss: None }));
         if template.returns == Returns::Stream {
             self.streams.insert(id.serial, Default::default());
         }
@@ -185,6 +191,7 @@ impl Owner {
         self.tasks.active += 1;
         self.tasks.backlog_bytes += weight;
         if let Some(needs) = needs {
+            self.tasks.put_bytes += needs.put_bytes;
             self.hold(&needs.nested);
             needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
         }
@@ -229,6 +236,7 @@ impl Owner {
 
     fn release_needs(&mut self, id: RecordId) {
         if let Some(needs) = self.task_mut(id).needs.clone() {
+            self.tasks.put_bytes -= needs.put_bytes;
             self.release_all(&needs.nested);
             needs.table().into_iter().for_each(|table| self.stop_using_table(table));
         }

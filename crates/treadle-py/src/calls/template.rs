@@ -195,8 +195,8 @@ impl Template {
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
         let parent = if session.is_worker { running::current_task(py)?.map(|task| task.get().record()) } else { None };
-        let (inputs, arguments) = (arguments.inputs.clone(), arguments.to_bytes(py)?);
-        Ok(Submission { template, target, arguments, inputs, nested, parent })
+        let (inputs, put_bytes, arguments) = (arguments.inputs.clone(), arguments.put_bytes, arguments.to_bytes(py)?);
+        Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent })
     }
 
     /// Waits for room if the backlog is full.

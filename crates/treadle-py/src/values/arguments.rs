@@ -28,6 +28,7 @@ pub struct Arguments {
     pub inputs: Vec<ObjectId>,
     /// The large arguments, which must live until the task is submitted.
     puts: Vec<ObjectRef>,
+    pub put_bytes: u64,
 }
 
 impl Arguments {
@@ -51,6 +52,7 @@ impl Arguments {
         if encoded.body_bytes() <= INLINE_BYTES {
             self.append(encoded);
         } else {
+            self.put_bytes += encoded.body_bytes() as u64;
             let reference = objects::put_encoded(value.py(), session, encoded, true)?;
             self.add_input(&reference)?;
             self.puts.push(reference);

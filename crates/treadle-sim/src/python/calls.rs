@@ -119,7 +119,7 @@ impl Script {
         };
         let padding = if cx.chance.one_in(20) { cx.draw_size() } else { 0 };
         let arguments = padded(&call, padding).into();
-        Submission { template: template.clone(), target, arguments, inputs, nested, parent: self.task() }
+        Submission { template: template.clone(), target, arguments, inputs, put_bytes: 0, nested, parent: self.task() }
     }
 
     pub(super) fn put(&mut self, cx: &mut Context) {
