@@ -8,7 +8,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually, metrics
-from support.command import ask, refusal, run
+from support.command import alive, ask, attempt, refusal, run
 from support.processes import driver, is_gone
 
 pytestmark = pytest.mark.treadle_only("Treadle's own command line")
@@ -145,3 +145,28 @@ def test_names_cannot_send_commands_to_the_operators_terminal(nodes, monkeypatch
     for command in ("jobs", "status", "logs"):
         eventually(lambda command=command: r"\u{1b}[2J\nforged" in run(command))
         assert "\x1b" not in run(command)
+
+
+def test_a_job_stops_though_its_drivers_node_is_frozen_and_stays_stopped_when_that_wakes(nodes):
+    program = f"""
+        import time
+        treadle.init({nodes[0].address!r})
+        endless = [treadle.remote(lambda: time.sleep(600)).remote() for _ in range(4)]
+        say(treadle.get_runtime_context().get_job_id())
+        try:
+            treadle.get(endless)
+        except treadle.exceptions.JobStoppedError as error:
+            say(error)
+        input()
+    """
+    with driver(program) as other:
+        job = other.hear()
+        eventually(lambda: [job["tasks_running"] for job in jobs()] == [4])
+        for pid in (other.process.pid, nodes[0].pid):
+            os.kill(pid, signal.SIGSTOP)
+        assert "1 node did not answer" in attempt("stop", job, "--address", nodes[1].address).stderr
+        other.process.send_signal(signal.SIGCONT)
+        assert "This job was stopped" in other.hear()
+        os.kill(nodes[0].pid, signal.SIGCONT)
+        eventually(lambda: [node["usage"] and node["usage"]["workers"] for node in alive()] == [0, 0])
+        assert jobs() == []
