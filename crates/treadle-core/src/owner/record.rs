@@ -1,5 +1,6 @@
 //! What is known of one record, owned or borrowed. There may be a million, so what is rare is kept out of line.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -89,6 +90,16 @@ impl Record {
 
     pub fn lacks_wanted_pieces(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| self.refs.overlaps(gone)))
+    }
+
+    /// Whether anyone holds a piece in this range that has not been trimmed.
+    pub fn wants_kept_pieces(&self, indices: Range<u32>) -> bool {
+        match self.rare.as_ref().filter(|_| self.lacks_wanted_pieces()) {
+            Some(rare) => {
+                self.refs.without(&rare.trimmed).iter().any(|kept| kept.start < indices.end && indices.start < kept.end)
+            }
+            None => self.refs.overlaps(indices),
+        }
     }
 
     /// The piece, if it is in this process.

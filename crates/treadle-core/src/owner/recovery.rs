@@ -146,7 +146,7 @@ impl Owner {
             State::Freed => return Some(Health::Dead),
             _ => return None,
         };
-        let wanted = (0..seal.stripes()).filter(|&stripe| record.refs.overlaps(seal.indices_of(stripe)));
+        let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
         let best =
             |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
         wanted.map(best).max()
