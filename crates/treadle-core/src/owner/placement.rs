@@ -263,6 +263,7 @@ impl Owner {
             _ if self.link.health == Health::GivenUp => Failure::NodeDied(self.node().id),
             Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
                 Some(Standing::Dead) => unschedulable(node, "is dead"),
+                Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),
                 Some(_) if self.health(node) >= Health::GivenUp => unschedulable(node, "does not answer"),
                 Some(Standing::Silent) if waited >= NEWS_TAKES => unschedulable(node, "does not answer"),
                 Some(_) if !shape.is_feasible() && self.view.has_roster => {
