@@ -37,8 +37,8 @@ impl Owner {
         if self.land(version).is_none() {
             return self.discard(version, fate);
         }
-        if borrower.is_some() {
-            self.lend_arguments(version, borrower);
+        if let Some(worker) = borrower {
+            self.lend_arguments(version, worker.into());
         }
         let task = self.task_mut(id);
         let (function, kind) = (task.template.function, task.template.kind);
@@ -223,7 +223,7 @@ impl Owner {
 
     pub(super) fn abandon(&mut self, version: Version) {
         let Some(Flight { node, .. }) = self.land(version) else { return };
-        self.lend_arguments(version, None);
+        self.lend_arguments(version, node.into());
         self.send_runs();
         match self.task_mut(version.record).template.kind {
             Kind::Actor => {

@@ -161,7 +161,7 @@ impl Owner {
         let mut watching: Set<Party> = Set::default();
         watching.extend(self.launches.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
-        watching.extend(self.holds.lenders().chain(self.loans.borrowers()).map(Party::Owner));
+        watching.extend(self.holds.lenders().map(Party::Owner).chain(self.loans.borrowers()));
         watching.extend(self.tickets.awaited());
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {

@@ -1,9 +1,12 @@
 //! The sender's side of lifetimes: refs that were handed to another process stay pinned here until it has registered
 //! them, or has been dead for the grace period.
 
+use std::mem;
+
 use super::Owner;
 use crate::Map;
-use crate::ids::{OwnerId, Span, TableId, Version};
+use crate::ids::{Party, Span, TableId, Version};
+use crate::member::Health;
 use crate::message::OwnerToOwner;
 use crate::time::{HOLD_GRACE, Time};
 
@@ -18,8 +21,8 @@ enum Subject {
 
 #[derive(Debug)]
 struct Loan {
-    /// `None` if the attempt was abandoned, and we never learned who ran it.
-    to: Option<OwnerId>,
+    /// A worker, or the node that an abandoned attempt was sent to, if we never learned who ran it.
+    to: Party,
     spans: Vec<Span>,
     table: Option<TableId>,
     expires_at: Option<Time>,
@@ -34,14 +37,14 @@ impl Loans {
         self.0.is_empty()
     }
 
-    pub fn borrowers(&self) -> impl Iterator<Item = OwnerId> {
-        self.0.values().filter_map(|loan| loan.to)
+    pub fn borrowers(&self) -> impl Iterator<Item = Party> {
+        self.0.values().map(|loan| loan.to)
     }
 }
 
 impl Owner {
     /// Keeps what an attempt was given beyond its end, if it could have taken refs from it.
-    pub(super) fn lend_arguments(&mut self, version: Version, to: Option<OwnerId>) {
+    pub(super) fn lend_arguments(&mut self, version: Version, to: Party) {
         let Some(needs) = self.task(version.record).and_then(|task| task.needs.as_ref()) else { return };
         let may_hold_refs =
             |id| !self.owns(id) || self.records[&id].rare.as_ref().is_some_and(|it| !it.nested.is_empty());
@@ -52,13 +55,15 @@ impl Owner {
         }
         table.into_iter().for_each(|table| self.use_table(table));
         self.lend(Subject::Arguments(version), Loan { to, spans, table, expires_at: None });
-        to.into_iter().for_each(|worker| self.tell_owner(worker, OwnerToOwner::Settle(version)));
+        if let Party::Owner(worker) = to {
+            self.tell_owner(worker, OwnerToOwner::Settle(version));
+        }
     }
 
     pub(super) fn lend_result(&mut self, version: Version, spans: Vec<Span>) {
         self.lend(
             Subject::Result(version),
-            Loan { to: Some(version.record.owner), spans, table: None, expires_at: None },
+            Loan { to: version.record.owner.into(), spans, table: None, expires_at: None },
         );
     }
 
@@ -84,13 +89,15 @@ impl Owner {
     }
 
     pub(super) fn tend_loans(&mut self) {
-        let mut expired = Vec::new();
-        for (subject, loan) in &mut self.loans.0 {
-            let unanswerable = loan.to.is_none_or(|to| self.post.is_dead(to.into()));
-            if unanswerable && *loan.expires_at.get_or_insert(self.now + HOLD_GRACE) <= self.now {
-                expired.push(*subject);
-            }
+        let (mut loans, mut expired) = (mem::take(&mut self.loans.0), Vec::new());
+        for (subject, loan) in &mut loans {
+            // A worker on a silent node cannot register anything, and may yet come back.
+            let in_grace =
+                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
+            loan.expires_at = in_grace.then(|| loan.expires_at.unwrap_or(self.now + HOLD_GRACE));
+            expired.extend(loan.expires_at.is_some_and(|at| at <= self.now).then_some(*subject));
         }
+        self.loans.0 = loans;
         expired.into_iter().for_each(|subject| self.end_loan(subject));
     }
 }
