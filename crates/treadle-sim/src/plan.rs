@@ -69,6 +69,8 @@ pub struct Features {
     pub stored_values: bool,
     pub nested_tasks: bool,
     pub nested_refs: bool,
+    /// Tasks do little but pass refs to another task, and return refs that are still pending.
+    pub relays: bool,
     pub actors: bool,
     pub fan_outs: bool,
     /// Many values are large enough to be shared, and passed from reader to reader.
@@ -91,6 +93,8 @@ pub struct Plan {
     /// On loopback, a refused connection proves a death.
     pub loopback: bool,
     pub slowest_hop_micros: u64,
+    /// Whether some wires are far slower than the rest throughout, so that others routinely overtake them.
+    pub laggards: bool,
     pub drivers: u32,
     /// For each of a driver's threads.
     pub steps: u32,
@@ -112,6 +116,7 @@ impl Plan {
             store_bytes: chance.of([200 << 10, 1 << 20, 1 << 30]),
             loopback: machines == 1 && chance.one_in(2),
             slowest_hop_micros: chance.of([100, 2_000, 30_000]),
+            laggards: chance.one_in(2),
             drivers: chance.of([1, 1, 2]),
             steps: chance.of([4, 8, 16, 32]),
             features: Features::draw(chance),
@@ -122,10 +127,12 @@ impl Plan {
 
 impl Features {
     fn draw(chance: &mut Chance) -> Self {
+        let relays = chance.one_in(4);
         Self {
+            relays,
             stored_values: !chance.one_in(4),
-            nested_tasks: chance.one_in(2),
-            nested_refs: chance.one_in(2),
+            nested_tasks: relays || chance.one_in(2),
+            nested_refs: relays || chance.one_in(2),
             actors: chance.one_in(2),
             fan_outs: chance.one_in(3),
             huge_values: chance.one_in(20),

@@ -22,7 +22,10 @@ impl Ledger {
     pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
         let resumed = self.lives[&reader.into()].paused_until;
         let since = waiter.since.max(self.last_fault).max(resumed);
-        if self.now - since <= PATIENCE || self.is_orphan(reader) && !reader.is_driver() {
+        // A stalled disk has lost nothing. Each read of it is answered in time, but may have to wait for its turn.
+        let reads_in_turn = waiter.objects.len() > 1 || self.tally.faults > 1;
+        let limit = if reads_in_turn && self.a_disk_is_failing() { 2 * PATIENCE } else { PATIENCE };
+        if self.now - since <= limit || self.is_orphan(reader) && !reader.is_driver() {
             return;
         }
         let lost = |object: &ObjectId| {

@@ -10,6 +10,11 @@ use super::tasks::Task;
 use super::{End, Ledger};
 
 impl Ledger {
+    pub fn may_have_been_freed(&self, holder: OwnerId, object: ObjectId) -> bool {
+        let abandoned = self.actors.get(&object.record).is_some_and(|actor| actor.abandoned);
+        abandoned || self.was_revived(object) || self.is_orphan(holder)
+    }
+
     pub(super) fn check_excused(&self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Failure) {
         // A failure may be a task's outcome, recorded long ago, unless the object is known to have been saved.
         let asked = if self.was_ever_saved(object) { asked } else { Time(0) };
@@ -66,7 +71,7 @@ impl Case<'_> {
             Loss::OwnerDied => self.died_with_cause(owner),
             Loss::OwnerSilent => self.died_with_cause(owner) || self.someone_was_silenced(),
             Loss::NoCopy | Loss::RerunTooSlow | Loss::Unreachable => self.data_was_at_risk(),
-            Loss::Freed => ledger.actors.get(&object.record).is_some_and(|actor| actor.abandoned),
+            Loss::Freed => ledger.may_have_been_freed(self.reader, object),
         }
     }
 

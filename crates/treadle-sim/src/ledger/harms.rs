@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treadle_core::ids::{OwnerId, Party};
-use treadle_core::time::{GIVE_UP_AFTER, Time};
+use treadle_core::time::Time;
 
 use super::{End, Ledger, Life};
 use crate::world::{Site, Sites};
@@ -95,6 +95,10 @@ impl Ledger {
         drained || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
     }
 
+    pub(super) fn a_disk_is_failing(&self) -> bool {
+        self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk && harm.lingers_at(self.now))
+    }
+
     pub(super) fn a_disk_failed(&self) -> bool {
         self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk)
     }
@@ -123,21 +127,13 @@ impl Ledger {
 
     /// Whether this process has been unable to hear, or to be heard.
     pub(super) fn was_silenced(&self, owner: OwnerId, since: Time) -> bool {
-        self.silences_of(owner, since).next().is_some()
-    }
-
-    pub(super) fn was_given_up_on(&self, owner: OwnerId, since: Time) -> bool {
-        self.silences_of(owner, since).any(|harm| harm.until - harm.from >= GIVE_UP_AFTER)
-    }
-
-    fn silences_of(&self, owner: OwnerId, since: Time) -> impl Iterator<Item = &Harm> {
         let site = self.site_of(owner.into());
-        let silences = move |harm: &Harm| match harm.kind {
+        let silences = |harm: &Harm| match harm.kind {
             HarmKind::Silence | HarmKind::Freeze if harm.beyond_promise => true,
             HarmKind::Silence => harm.sites.contains(site),
             HarmKind::Freeze => harm.sites.contains(site) && !owner.is_driver(),
             _ => false,
         };
-        self.harms.iter().filter(move |harm| silences(harm) && harm.lingers_at(since))
+        self.harms.iter().any(|harm| silences(harm) && harm.lingers_at(since))
     }
 }

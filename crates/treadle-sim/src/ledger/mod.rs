@@ -10,7 +10,7 @@ mod tasks;
 
 use std::ops::AddAssign;
 
-use treadle_core::ids::{ObjectId, OwnerId, Party, RecordId};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
 use treadle_core::time::Time;
 use treadle_core::{Map, Set};
 
@@ -32,6 +32,8 @@ pub struct Ledger {
     pub last_activity: Time,
     /// Objects that someone has just been told are saved. Their owners must think so too.
     pub to_confirm: Vec<ObjectId>,
+    /// Refs that a process has held until just now. Their owners must not have freed them.
+    pub just_released: Vec<ObjectId>,
     lives: Map<Party, Life>,
     tasks: Map<RecordId, Task>,
     /// Whether each put asked for a second copy.
@@ -136,8 +138,9 @@ impl Ledger {
         self.lives[&party].site
     }
 
-    pub fn nodes_born(&self) -> u64 {
-        self.lives.keys().filter(|party| matches!(party, Party::Node(_))).count() as u64
+    /// Living and dead.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.lives.keys().filter_map(|party| if let Party::Node(node) = party { Some(*node) } else { None })
     }
 
     /// Nothing is promised to what is left of a job once its driver has gone.

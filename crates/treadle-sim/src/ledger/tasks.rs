@@ -5,7 +5,6 @@ use std::sync::Arc;
 use treadle_core::Set;
 use treadle_core::ids::{Attempt, ObjectId, OwnerId, RecordId};
 use treadle_core::task::{Kind, Template};
-use treadle_core::time::Time;
 
 use super::Ledger;
 
@@ -18,7 +17,6 @@ pub(super) struct Task {
     pub parent: Option<RecordId>,
     /// How many tasks were submitted before it, by anyone.
     pub rank: usize,
-    pub submitted_at: Time,
     pub starts: u32,
     pub raises: u32,
     /// For a stream that has run to its end or raised, how many items it yielded first.
@@ -42,18 +40,7 @@ impl Ledger {
         parent: Option<RecordId>,
     ) {
         let rank = self.tasks.len();
-        let task = Task {
-            template,
-            inputs,
-            actor,
-            parent,
-            rank,
-            submitted_at: self.now,
-            starts: 0,
-            raises: 0,
-            items: None,
-            cancel: None,
-        };
+        let task = Task { template, inputs, actor, parent, rank, starts: 0, raises: 0, items: None, cancel: None };
         assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
     }
 
@@ -79,15 +66,12 @@ impl Ledger {
         assert!(unlimited || task.starts <= 1 + task.template.retries, "a task ran more often than it may: {id:?}");
     }
 
-    /// Whether this is a rerun, or an attempt that may have been written off long ago. Its owner holds nothing for
-    /// it, so the refs that it was given may have been freed.
-    pub fn is_belated(&self, id: RecordId, worker: OwnerId) -> bool {
-        let submitted_at = self.tasks[&id].submitted_at;
-        let written_off = [id.owner, worker].into_iter().any(|party| self.was_given_up_on(party, submitted_at));
-        written_off || self.made.contains_key(&id.object(0))
+    /// Whether the task has finished before. Its owner has held nothing for it since, so its refs may have been freed.
+    pub fn is_rerun(&self, id: RecordId) -> bool {
+        self.made.contains_key(&id.object(0))
     }
 
-    /// A belated attempt has taken up these refs, and may pass them on.
+    /// A rerun has taken up these refs, and may pass them on.
     pub fn revived(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
         self.revived.extend(objects.into_iter().map(|object| object.record));
     }

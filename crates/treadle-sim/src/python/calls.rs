@@ -71,11 +71,12 @@ impl Script {
     ) -> RecordId {
         let actor = if let Target::Actor(actor) = target { Some(actor) } else { None };
         let refs = self.draw_refs(cx);
-        let submission = self.draw_submission(cx, template, target, inputs.clone(), refs);
+        let submission = self.draw_submission(cx, template, target, inputs.clone(), refs.clone());
         let task = cx.owner.submit(submission).expect("no program here can fill a backlog");
         cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         cx.ledger.submitted(task, template.clone(), inputs, actor, self.task());
         self.record_creation(task);
+        self.passed_on.extend(refs);
         match template.returns {
             Returns::Fixed(count) => (0..count).for_each(|index| self.refs.adopt(Ref::Object(task.object(index)))),
             Returns::Stream => self.streams.push(task),
@@ -105,11 +106,15 @@ impl Script {
             refs,
             depth: self.depth() + 1,
             under_actor: self.is_in_actor() || template.kind != Kind::Function,
-            steps: if busy && cx.chance.one_in(2) { cx.chance.within(1..7 - self.depth()) } else { 0 },
+            steps: if busy && (features.relays || cx.chance.one_in(2)) {
+                cx.chance.within(1..if features.relays { 3 } else { 7 - self.depth() })
+            } else {
+                0
+            },
             sleep: cx.chance.micros(10..longest_micros),
             result_bytes: if brief { 0 } else { cx.draw_size() },
             items: cx.chance.within(0..5),
-            deterministic: !cx.chance.one_in(3),
+            deterministic: !features.relays && !cx.chance.one_in(3),
             end: match cx.chance.within(0..20) {
                 0 if features.exceptions => CallEnd::Raise,
                 1 | 2 if features.exceptions && template.kind != Kind::Actor => CallEnd::Flake,
@@ -132,12 +137,21 @@ impl Script {
         cx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
         cx.ledger.put(object, &value, second_copy);
         self.record_creation(object.record);
+        self.passed_on.extend(value.refs);
         self.refs.adopt(Ref::Object(object));
     }
 
     /// Refs to pickle inside something else.
     pub(super) fn draw_refs(&self, cx: &mut Context) -> Vec<Ref> {
         if cx.features.nested_refs { cx.chance.some(self.usable(cx), 3) } else { Vec::new() }
+    }
+
+    /// Often drops refs as soon as they have been passed on, so that the receiver's is the only one left.
+    pub(super) fn hand_over(&mut self, cx: &mut Context) {
+        let passed_on = std::mem::take(&mut self.passed_on);
+        if cx.chance.one_in(2) {
+            self.refs.release_if(cx, |_, held| passed_on.contains(&held));
+        }
     }
 
     fn record_creation(&mut self, record: RecordId) {

@@ -37,7 +37,7 @@ pub enum Question {
 
 #[derive(Debug)]
 pub struct Blocked {
-    question: Question,
+    pub question: Question,
     ticket: Ticket,
     pub waiter: Waiter,
     pub timeout: Option<Time>,
@@ -49,6 +49,17 @@ impl Script {
         let objects = cx.chance.some(self.objects(cx), most);
         let timeout = draw_timeout(cx);
         self.ask(cx, Question::Get { careful: false }, objects, timeout);
+    }
+
+    pub(super) fn follow_a_borrowed_ref(&mut self, cx: &mut Context) {
+        let objects = self.objects(cx);
+        let borrowed = objects.iter().rfind(|object| object.record.owner != cx.owner.id());
+        self.ask(
+            cx,
+            Question::Get { careful: false },
+            borrowed.or(objects.last()).into_iter().copied().collect(),
+            None,
+        );
     }
 
     pub(super) fn wait_for_some(&mut self, cx: &mut Context) {
@@ -150,9 +161,8 @@ impl Script {
             (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
             (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
-            (Question::Name { .. }, Answer::Failed(..))
-            | (Question::Roster, Answer::Roster(_))
-            | (Question::Reports, Answer::Reports(_)) => {}
+            (Question::Name { claim }, Answer::Failed(..)) => claim.into_iter().for_each(|it| cx.ledger.abandoned(it)),
+            (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
             (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
                 None => self.ask_since(cx, Question::Get { careful: true }, waiter, None),

@@ -49,6 +49,7 @@ impl Refs {
             if variable.sustains_name {
                 cx.ledger.abandoned(object.record);
             }
+            cx.ledger.just_released.push(object);
             cx.owner.release(object.span());
             false
         });

@@ -25,14 +25,16 @@ pub struct Script {
     pub(super) streams: Vec<RecordId>,
     pub(super) blocked: Option<Blocked>,
     pub(super) asleep_until: Option<Time>,
+    /// The refs that this step has pickled into something else.
+    pub(super) passed_on: Vec<Ref>,
     steps_left: u32,
     to_reread: Vec<ObjectId>,
 }
 
 impl Script {
     pub fn new(role: Role, steps: u32, asleep_until: Option<Time>) -> Self {
-        let (refs, streams, to_reread) = Default::default();
-        Self { role, refs, streams, blocked: None, asleep_until, steps_left: steps, to_reread }
+        let (refs, streams, passed_on, to_reread) = Default::default();
+        Self { role, refs, streams, blocked: None, asleep_until, passed_on, steps_left: steps, to_reread }
     }
 
     pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
@@ -56,6 +58,7 @@ impl Script {
         if self.steps_left > 0 {
             self.steps_left -= 1;
             self.step(cx);
+            self.hand_over(cx);
         } else if let Some(object) = self.to_reread.pop() {
             self.ask(cx, Question::Get { careful: false }, vec![object], None);
         } else {
@@ -67,7 +70,10 @@ impl Script {
     fn step(&mut self, cx: &mut Context) {
         let (features, driver) = (cx.features, matches!(self.role, Role::Driver));
         let may_submit = driver || features.nested_tasks && self.depth() < 3;
+        let relays = features.relays && may_submit && !driver && self.steps_left == 0;
         match cx.chance.within(0..24) {
+            _ if relays => self.call_function(cx),
+            5..=11 if features.relays && driver && cx.chance.one_in(2) => self.follow_a_borrowed_ref(cx),
             0..=3 if may_submit => self.call_function(cx),
             4 if may_submit && self.depth() < 2 => self.shuffle(cx),
             5 if may_submit && features.streams => self.start_stream(cx),
@@ -125,7 +131,9 @@ impl Script {
 
     /// Stops where it is, as when an exception unwinds it.
     pub(super) fn abandon(&mut self, cx: &mut Context) {
-        self.stop_waiting(cx);
+        if let Some(Blocked { question: Question::Name { claim: Some(actor) }, .. }) = self.stop_waiting(cx) {
+            cx.ledger.abandoned(actor);
+        }
         (self.steps_left, self.asleep_until) = (0, None);
     }
 

@@ -66,7 +66,7 @@ impl Script {
         let running =
             Running { id, template, call, created, interrupted: false, actor, inputs, began, stamp: None, yielded: 0 };
         let mut script = Self::new(Role::Task(Box::new(running)), steps, None);
-        if cx.ledger.is_belated(id, cx.owner.id()) {
+        if cx.ledger.is_rerun(id) {
             cx.ledger.revived(refs.iter().map(|held| held.object()).chain(script.inputs()));
         }
         script.refs.unpickle(cx, &refs, hints);

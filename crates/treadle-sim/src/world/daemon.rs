@@ -104,7 +104,7 @@ impl World {
 
     fn describe_node(&mut self, site: Site) -> Member {
         // Short enough to read in a trace, different each time, and in no particular order.
-        let random = u64::from(self.chance.within(0..16)) << 8 | self.ledger.nodes_born();
+        let random = u64::from(self.chance.within(0..16)) << 8 | self.ledger.nodes().count() as u64;
         let cpus = self.chance.within(0..self.plan.most_cpus) + 1;
         Member {
             id: NodeId::new(self.geography.machine(site), random),

@@ -107,7 +107,11 @@ impl World {
     /// What is kept for a silent party is kept for an hour, by design.
     fn some_death_is_unproved(&self) -> bool {
         let vacant = |site| self.geography.tenant(site).is_some_and(|node| !self.daemons.contains_key(&node));
-        !self.plan.loopback && self.geography.sites().any(vacant) || self.ledger.a_driver_ended_unseen()
+        // A node that died as it joined may be known only to a driver, and then nobody has an address to try.
+        let unheard_of = |node| self.daemons.values().all(|daemon| daemon.node.member(node).is_none());
+        self.ledger.nodes().any(unheard_of)
+            || !self.plan.loopback && self.geography.sites().any(vacant)
+            || self.ledger.a_driver_ended_unseen()
     }
 
     fn find_leak(&self) -> Option<String> {

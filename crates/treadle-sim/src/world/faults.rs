@@ -33,7 +33,10 @@ impl World {
 
     pub(super) fn strike(&mut self) {
         let fault = self.plan.faults.pop().expect("a strike is scheduled only while faults remain");
-        let nodes: Vec<NodeId> = self.daemons.keys().copied().collect();
+        // A node that a driver is attached to is the more interesting to lose, so it is listed twice.
+        let hosts = self.processes.values().filter(|it| it.owner.id().is_driver()).map(|it| it.owner.node().id);
+        let nodes: Vec<NodeId> =
+            self.daemons.keys().copied().chain(hosts.filter(|it| self.daemons.contains_key(it))).collect();
         let node = self.chance.pick(&nodes).expect("the last node is never ended");
         self.note(format_args!("FAULT {fault:?} near {node:?}"));
         let lasts = self.inflict(fault, node);

@@ -11,7 +11,7 @@ use treadle_core::node::Event;
 use treadle_core::time::Time;
 use treadle_core::wire;
 
-use super::{Happening, Site, World};
+use super::{Happening, Phase, Site, World};
 
 /// A link that can deliver nothing for this long breaks.
 const LINK_TIMEOUT: Duration = Duration::from_secs(20);
@@ -47,6 +47,7 @@ pub struct Links {
     open: BTreeMap<Wire, VecDeque<(Time, Cargo)>>,
     /// What waits for each wire that is being dialled.
     dialling: BTreeMap<Wire, Vec<Frame>>,
+    lags: BTreeMap<Wire, Duration>,
 }
 
 impl Links {
@@ -98,7 +99,10 @@ impl World {
         let local = self.site_of(wire.from) == self.site_of(wire.to);
         let slowest = if local { 100 } else { self.plan.slowest_hop_micros };
         let hiccup = if self.chance.one_in(100) { self.chance.millis(1..100) } else { Duration::ZERO };
-        self.chance.micros(10..slowest) + hiccup
+        let may_lag = self.plan.laggards && self.phase != Phase::Forming;
+        let draw_lag = || if self.chance.one_in(4) { self.chance.millis(30..300) } else { Duration::ZERO };
+        let lag = if may_lag { *self.links.lags.entry(wire).or_insert_with(draw_lag) } else { Duration::ZERO };
+        self.chance.micros(10..slowest) + hiccup + lag
     }
 
     pub(super) fn arrive(&mut self, wire: Wire) {
@@ -152,7 +156,7 @@ impl World {
 
     fn start_dialling(&mut self, wire: Wire) -> &mut Vec<Frame> {
         if !self.links.dialling.contains_key(&wire) {
-            let handshake = self.travel_time(wire) * 4;
+            let handshake = self.chance.micros(10..self.plan.slowest_hop_micros) * 4;
             self.agenda.after(handshake, Happening::Dial(wire));
         }
         self.links.dialling.entry(wire).or_default()

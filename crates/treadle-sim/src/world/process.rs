@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use treadle_core::failure::{Failure, Loss};
 use treadle_core::frame::Frame;
 use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
 use treadle_core::member::Member;
@@ -19,7 +20,7 @@ use crate::ledger::End;
 use crate::python::{Context, Interpreter};
 
 /// `init` returns once the driver has the roster.
-const INIT_TAKES: Duration = Duration::from_millis(700);
+const INIT_TAKES: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub struct Process {
@@ -122,6 +123,7 @@ impl World {
             self.wake_owner(id, next);
         }
         self.check_owners_have_acknowledged();
+        self.check_nothing_was_freed_early(id);
         if self.ledger.tally.steps > steps_before {
             self.tempt_fate();
         }
@@ -131,6 +133,17 @@ impl World {
         for object in std::mem::take(&mut self.ledger.to_confirm) {
             let status = self.processes.get(&object.record.owner).map(|it| it.owner.status(object.record));
             assert!(status != Some(Status::Pending), "an object was used before its owner had it: {object:?}");
+        }
+    }
+
+    fn check_nothing_was_freed_early(&mut self, holder: OwnerId) {
+        for object in std::mem::take(&mut self.ledger.just_released) {
+            let lender = self.processes.get(&object.record.owner).filter(|it| it.owner.id() != holder);
+            if let Some(Status::Failed(failure)) = lender.map(|it| it.owner.status(object.record))
+                && matches!(*failure, Failure::Lost { object: lost, cause: Loss::Freed } if lost.record == object.record)
+            {
+                assert!(self.ledger.may_have_been_freed(holder, object), "freed early: {object:?}, held by {holder:?}");
+            }
         }
     }
 
