@@ -2,6 +2,7 @@
 
 Each file is summed by itself and cut up by customer, and each part is then summed across the files. The tables go from
 node to node, and are read in place. On a real cluster the files would be on storage that every node can read.
+Needs `pip install numpy pyarrow`.
 """
 
 import tempfile

@@ -6,24 +6,21 @@ the tasks that it was running are run again, and this program moves to another n
 
 import time
 
-import numpy as np
-from numpy.typing import NDArray
-
 import treadle
 from treadle.cluster_utils import Cluster
 
-BLOCKS, BLOCK_SIZE = 60, 100_000
+BLOCKS, BLOCK_SIZE = 60, 50_000
 
 
 @treadle.remote
-def block(index: int) -> NDArray[np.int64]:
+def block(index: int) -> list[int]:
     time.sleep(0.1)
-    return np.arange(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
+    return list(range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE))
 
 
 @treadle.remote
-def total(*blocks: NDArray[np.int64]) -> int:
-    return sum(int(each.sum()) for each in blocks)
+def total(*blocks: list[int]) -> int:
+    return sum(map(sum, blocks))
 
 
 def main() -> None:
