@@ -92,13 +92,15 @@ def restart(folder: Literal["old", "older", "none"], scene: Scene) -> Script:
 
 
 def flip(where: Literal["memory", "disk"], scene: Scene) -> Script:
-    """Spoils a piece in the stripe that the victim gathers, which is the copy that gets read."""
+    """Spoils a piece in the stripe that the victim gathers, which is the copy that gets read, as soon as it is there."""
     victim, job, row = scene.victim, scene.job, sorted(node.node_id for node in scene.fleet.members)
     last_of_stripe = (row.index(victim.node_id) + 1) * job.size // len(row) - 1
     pieces = (job.pieces_of(index)[last_of_stripe] for index in range(job.size))
     sample = next(piece for piece in pieces if len(piece) >= SAMPLE_BYTES)[:SAMPLE_BYTES]
     yield
-    flipped = flip_in_memory(victim.pid, sample) if where == "memory" else flip_on_disk(victim.folder, sample)
+    flipped = 0
+    while not flipped and scene.run.process.poll() is None:
+        flipped = flip_in_memory(victim.pid, sample) if where == "memory" else flip_on_disk(victim.folder, sample)
     yield
     if not flipped or not victim.metrics()["corrupt_copies_total"]:
         raise Missed

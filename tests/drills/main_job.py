@@ -12,6 +12,8 @@ from support import MIB, eventually
 
 # A draw is repeated only if its fault had nothing to act on. Its answer is checked all the same.
 MOST_DRAWS = 12
+# A miss came too late, so each further draw is from this much of the time that the last one was.
+EARLIER = 0.7
 
 
 class Missed(Exception):
@@ -52,17 +54,17 @@ class Trial:
 
 
 def drill(fault: Fault, nodes: int, size: int) -> Trial:
-    for _ in range(MOST_DRAWS):
+    for misses in range(MOST_DRAWS):
         job = Shuffle(size, random.SystemRandom().randrange(2**32))
         with Fleet(networked=fault.networked, object_store_memory=f"{40 / nodes}%") as fleet:
             try:
-                return _trial(fault, fleet, nodes, job)
+                return _trial(fault, fleet, nodes, job, EARLIER**misses)
             except Missed:
                 continue
     raise AssertionError(f"the fault missed {MOST_DRAWS} times")
 
 
-def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle) -> Trial:
+def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle, part: float) -> Trial:
     rng = random.Random(job.seed)
     disk = _start(fault, fleet, nodes, share_bytes=2 * job.size**2 * MEAN_BYTES // nodes)
     victim = fleet.members[-1] if disk else fleet.members[0] if fault.victim == "first" else rng.choice(fleet.members)
@@ -70,7 +72,9 @@ def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle) -> Trial:
     home = victim if fault.victim == "driver's" else bystanders.pop()
     environment = fleet.remote_environment() if fault.remote_driver else None
 
-    # The first job on a node also pays for starting Python there, which would flatter every fault.
+    # The first job on a node also pays for starting Python and for touching memory, which would flatter the fault. So
+    # would a pause between runs, in which the nodes give that memory back: the answer is worked out beforehand.
+    assert job.digest
     for _warm_up_and_then_measure in range(2):
         undisturbed_s = job.run(home, environment)
         eventually(lambda: fleet.total("jobs") == 0)
@@ -80,7 +84,7 @@ def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle) -> Trial:
         next(script)
         run.await_first_task(bystanders[-1])
         started = time.monotonic()
-        time.sleep(rng.uniform(0, undisturbed_s))
+        time.sleep(rng.uniform(0, part * undisturbed_s))
         struck_at_s = time.monotonic() - started
         next(script)
         wall_s = run.finish()
