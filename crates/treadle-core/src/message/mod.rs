@@ -75,6 +75,11 @@ pub enum OwnerToNode {
         epoch: Attempt,
         force: bool,
     },
+    /// Kill its process as if by accident. Answered by `ActorEnded`, once it can run no more calls.
+    CrashActor {
+        actor: RecordId,
+        epoch: Attempt,
+    },
     /// Answers `RenewLease`.
     Lease {
         asked: Time,

@@ -137,6 +137,12 @@ impl Node {
         }
     }
 
+    pub(super) fn crash_actor(&mut self, id: RecordId, epoch: Attempt) {
+        if let Some(actor) = self.actors.hosted.get(&id).filter(|actor| actor.epoch == epoch) {
+            self.kill_worker(actor.worker);
+        }
+    }
+
     /// Lets an actor's worker exit in good order. With a `reason`, its owner does not know yet.
     pub(super) fn dismiss_actor(&mut self, worker: OwnerId, reason: Option<&str>) {
         let hosted = |id: &RecordId| self.actors.hosted.get(id).is_some_and(|actor| actor.worker == worker);

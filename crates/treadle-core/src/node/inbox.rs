@@ -26,6 +26,7 @@ impl Node {
             Recall { demand, most } => self.on_recall(owner, demand, most),
             Cancel { version, force, children } => self.on_cancel(version, force, children),
             StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),
+            CrashActor { actor, epoch } => self.crash_actor(actor, epoch),
             Lease { asked } => self.on_lease(owner, asked),
 
             Drop(version) => self.store.remove(version),

@@ -98,8 +98,12 @@ impl Owner {
         let reason = "it was killed by `kill`".to_owned();
         match self.actors.all.get(&id) {
             _ if !self.actors.is_alive(id) => {}
-            Some(Actor { host: None, .. }) if restart && self.task(id).is_some_and(|task| task.retries_left > 0) => {}
-            _ if restart => self.restart_or_end(id, reason),
+            // The next instance starts only once this one is known to have stopped.
+            Some(&Actor { host, .. }) if restart && self.task(id).is_some_and(|task| task.retries_left > 0) => {
+                if let Some((node, epoch)) = host {
+                    self.tell_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+                }
+            }
             _ => self.end_actor(id, reason, None),
         }
     }
