@@ -6,7 +6,7 @@ use std::mem;
 use smallvec::SmallVec;
 
 use super::Node;
-use crate::ids::{OwnerId, RecordId};
+use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::message::{LIST_LIMIT, NodeToOwner, SHORT_LIST};
 use crate::outcome::Outcome;
 use crate::time::Time;
@@ -26,6 +26,11 @@ pub(super) struct Subscriptions {
 impl Subscriptions {
     pub fn count(&self) -> usize {
         self.by_owner.values().map(Map::len).sum()
+    }
+
+    /// Some may have been asked for so lately that we have no channel to their owners yet.
+    pub fn remove_workers_of(&mut self, node: NodeId) {
+        self.by_owner.retain(|owner, _| owner.is_driver() || owner.home != node);
     }
 
     /// The watchers learn of the death from their pulses.

@@ -97,6 +97,7 @@ impl Node {
             Party::Owner(owner) => vec![owner],
             Party::Node(node) => {
                 self.effects.push(Effect::Forget(node));
+                self.subscriptions.remove_workers_of(node);
                 let worker = |peer| if let Party::Owner(owner) = peer { Some(owner) } else { None };
                 self.post.peers().filter_map(worker).filter(|owner| !owner.is_driver() && owner.home == node).collect()
             }
