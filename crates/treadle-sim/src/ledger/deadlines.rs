@@ -31,9 +31,11 @@ impl Ledger {
         let lost = |object: &ObjectId| {
             let orphaned = |object: ObjectId| self.now - self.owner_lost_at(object) > PATIENCE;
             let never_made = |input: ObjectId| !self.was_made(input) && orphaned(input);
-            !self.is_ready(*object) && (orphaned(*object) || self.ancestry(*object).into_iter().any(never_made))
+            self.ready_since(*object).is_none()
+                && (orphaned(*object) || self.ancestry(*object).into_iter().any(never_made))
         };
-        let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().all(|&object| self.is_ready(object));
+        let long_ready = |object| self.ready_since(object).is_some_and(|since| self.now - since > limit);
+        let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().copied().all(long_ready);
         let overdue = all_ready || waiter.needs_all && waiter.objects.iter().any(lost);
         let node_resumed = self.lives[&reader.home.into()].paused_until;
         let frozen = !reader.is_driver() && self.now - node_resumed <= PATIENCE;

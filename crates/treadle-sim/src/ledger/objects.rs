@@ -15,6 +15,8 @@ pub(super) struct Made {
     stamps: Vec<u64>,
     has_refs: bool,
     verdict: Option<Verdict>,
+    /// When a reader was first told the verdict.
+    told_at: Option<Time>,
 }
 
 /// What some reader has been told, and so all must be.
@@ -43,6 +45,7 @@ impl Ledger {
         self.to_confirm.push(object);
         let made = self.made.entry(self.origin(object)).or_default();
         assert!(!made.stamps.is_empty(), "an object was ready before it was made: {object:?}");
+        made.told_at.get_or_insert(self.now);
         let verdict = made.verdict.get_or_insert(Verdict::Saved(None));
         assert!(matches!(verdict, Verdict::Saved(_)), "readers disagree: {object:?} is saved, and was {verdict:?}");
     }
@@ -70,14 +73,15 @@ impl Ledger {
         if !failure.is_loss() {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();
+            made.told_at.get_or_insert(self.now);
             let verdict = made.verdict.get_or_insert(Verdict::Failed(failure.clone()));
             assert!(*verdict == told, "readers disagree: {object:?} is {told:?}, and was {verdict:?}");
         }
     }
 
-    /// Whether someone has been told that it is ready.
-    pub(super) fn is_ready(&self, object: ObjectId) -> bool {
-        self.made.get(&self.origin(object)).is_some_and(|made| made.verdict.is_some())
+    /// When someone was first told that it is ready.
+    pub(super) fn ready_since(&self, object: ObjectId) -> Option<Time> {
+        self.made.get(&self.origin(object))?.told_at
     }
 
     pub(super) fn was_made(&self, object: ObjectId) -> bool {
