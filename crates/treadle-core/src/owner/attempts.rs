@@ -28,6 +28,7 @@ impl Owner {
             self.abandon(Version { record: id.task(), ..version });
             return self.try_again(id.task());
         }
+        let fate = self.refuse_if_unsaved(version, fate);
         if id.item > 0 {
             return self.on_item(version, fate);
         }
@@ -79,6 +80,22 @@ impl Owner {
         let out_of_reach = |stripe| seal.holders(stripe).iter().all(|&node| self.health(node) != Health::Fine);
         flights.any(|flight| flight.attempt == version.attempt && flight.backed_up)
             && (0..seal.stripes()).any(out_of_reach)
+    }
+
+    /// With no backup, such a result is a failed attempt: its node found nobody to take a copy, and is silent itself.
+    fn refuse_if_unsaved(&mut self, version: Version, fate: Fate) -> Fate {
+        let Fate::Made(Product { body: Body::Stored(seal), .. }) = &fate else { return fate };
+        let (node, alone) = (seal.home, seal.moved.iter().any(|(_, holders)| holders[..] == [seal.home]));
+        if !alone || self.health(node) == Health::Fine || !self.launches.is_out(version) {
+            return fate;
+        }
+        self.discard(version, fate);
+        match self.task_mut(version.record.task()).target {
+            Target::Actor(actor) => {
+                Fate::failed(Failure::ActorUnavailable { actor, reason: "its node was cut off".to_owned() })
+            }
+            Target::Function(_) => Fate::Failed { failure: Failure::NodeDied(node), retryable: true },
+        }
     }
 
     /// Takes an attempt off the books, if it is on them.
