@@ -5,8 +5,9 @@ use std::sync::Arc;
 use treadle_core::Set;
 use treadle_core::ids::{Attempt, ObjectId, OwnerId, RecordId};
 use treadle_core::task::{Kind, Template};
+use treadle_core::time::{HOLD_GRACE, Time};
 
-use super::Ledger;
+use super::{End, Ledger};
 
 #[derive(Debug)]
 pub(super) struct Task {
@@ -76,7 +77,13 @@ impl Ledger {
         self.revived.extend(objects.into_iter().map(|object| object.record));
     }
 
-    pub fn was_revived(&self, object: ObjectId) -> bool {
+    /// A small value can outlive its owner in a borrower's memory, but nothing then keeps the refs inside it alive.
+    pub fn may_hold_dangling_refs(&self, object: ObjectId) -> bool {
+        let let_go = |(at, end): (Time, End)| end != End::Fault || self.now - at >= HOLD_GRACE;
+        self.was_revived(object) || self.lives[&object.record.owner.into()].ended.is_some_and(let_go)
+    }
+
+    pub(super) fn was_revived(&self, object: ObjectId) -> bool {
         self.revived.contains(&object.record)
     }
 

@@ -181,7 +181,7 @@ impl Script {
         let values: Vec<Value> = pieces.iter().map(|piece| Value::from_piece(piece)).collect::<Option<_>>()?;
         let unpickle = |(&object, value): (&ObjectId, Value)| {
             cx.ledger.saw_value(object, &value);
-            if cx.ledger.was_revived(object) {
+            if cx.ledger.may_hold_dangling_refs(object) {
                 cx.ledger.revived(value.refs.iter().map(|held| held.object()));
             }
             self.refs.unpickle(cx, &value.refs, value.hints);
