@@ -1,6 +1,7 @@
 """The storms of bench/storms, small. Only their answers are checked here: their figures depend on the machine."""
 
 import json
+import resource
 import subprocess
 import sys
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import treadle
-from support import MIB
+from support import KIB, MIB
 from support.tasks import after, echo
 
 pytestmark = pytest.mark.treadle_only("the storms read Treadle's metrics")
@@ -47,6 +48,24 @@ def test_a_flood_of_large_arguments_is_refused_before_it_fills_the_disk(cluster,
         refs.extend(size.remote(held, ballast) for _ in range(100))
     gate.open()
     assert set(treadle.get(refs)) == {len(ballast)} == {treadle.get(size.remote(held, ballast))}
+
+
+def test_a_borrower_is_not_sent_an_exception_once_for_each_task_that_it_failed(cluster, gate):
+    @treadle.remote
+    def explode(_held):
+        raise ValueError(bytes(100 * KIB))
+
+    @treadle.remote
+    def peak_after_waiting(refs):
+        treadle.wait(refs, num_returns=len(refs))
+        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * KIB
+
+    cluster.add_node(num_cpus=2)
+    cluster.connect()
+    failed = explode.remote(after.remote(gate, 1))
+    peak = peak_after_waiting.remote([echo.remote(failed) for _ in range(10_000)])
+    gate.open()
+    assert treadle.get(peak) < 200 * MIB
 
 
 def test_a_long_wait_times_out_with_what_is_ready_and_then_returns_all(cluster, gate):

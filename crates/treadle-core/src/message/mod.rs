@@ -104,7 +104,7 @@ pub enum OwnerToNode {
         holders: Holders,
     },
     /// Answers `Subscribe`.
-    Outcomes(Vec<(RecordId, Outcome)>),
+    Outcomes(Sources),
     /// Answers `Fetch`. A piece that is gone is empty.
     Fetched {
         id: RequestId,
@@ -197,7 +197,7 @@ pub enum NodeToOwner {
     History(Ticket, HistoryPage),
 
     // The rest go only to a node's own processes.
-    Outcomes(Vec<(RecordId, Outcome)>),
+    Outcomes(Sources),
     Gathered {
         id: RequestId,
         result: Result<Blobs, ObjectId>,
@@ -369,10 +369,6 @@ impl Message {
     pub(crate) fn weight(&self) -> usize {
         use {NodeToNode as Peer, NodeToOwner as Notice, OwnerToNode as Request};
         const ENTRY: usize = 64;
-        let of_outcome = |(_, outcome): &(RecordId, Outcome)| match outcome {
-            Outcome::Value(piece) => ENTRY + piece.len(),
-            _ => ENTRY,
-        };
         let payload = match self {
             Self::OwnerToNode(Request::Define(function)) | Self::NodeToOwner(Notice::Define(function)) => {
                 function.code.len()
@@ -385,7 +381,7 @@ impl Message {
                 executions.iter().map(|task| ENTRY + task.arguments.len() + task.inputs.bytes()).sum()
             }
             Self::OwnerToNode(Request::Outcomes(outcomes)) | Self::NodeToOwner(Notice::Outcomes(outcomes)) => {
-                outcomes.iter().map(of_outcome).sum()
+                outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }
             Self::OwnerToNode(Request::Watch(records)) | Self::NodeToOwner(Notice::Subscribe(records)) => {
                 records.len() * ENTRY

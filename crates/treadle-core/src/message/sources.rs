@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::outcome::Outcome;
 use crate::seal::{Holders, Row, Seal};
@@ -33,7 +34,7 @@ impl Picks {
     }
 }
 
-/// On the wire, each owner and each row is spelled out once, which leaves about 20 bytes a record.
+/// On the wire, each owner, row and failure is spelled out once, which leaves about 20 bytes a record.
 #[derive(Clone, Debug, Default)]
 pub struct Sources(pub Vec<(RecordId, Outcome)>);
 
@@ -46,12 +47,30 @@ impl Sources {
         };
         self.0.iter().map(bytes).sum()
     }
+
+    /// The values and exceptions that it carries itself. Neighbours that share an exception count it once.
+    pub(super) fn carried_bytes(&self) -> usize {
+        let mut last_failure = None;
+        let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
+            Outcome::Value(piece) => piece.len(),
+            Outcome::Failed(failure) if last_failure.replace(Arc::as_ptr(failure)) != Some(Arc::as_ptr(failure)) => {
+                if let Failure::Raised(error) = &**failure {
+                    error.len()
+                } else {
+                    0
+                }
+            }
+            _ => 0,
+        };
+        self.0.iter().map(bytes).sum()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Compact<'a> {
     owners: Vec<OwnerId>,
     rows: Vec<Row>,
+    failures: Vec<Arc<Failure>>,
     entries: Vec<Entry<'a>>,
 }
 
@@ -66,6 +85,7 @@ struct Entry<'a> {
 #[derive(Serialize, Deserialize)]
 enum Place<'a> {
     Stored { attempt: Attempt, pieces: u32, bytes: u64, home: NodeId, row: usize, moved: Cow<'a, [(u32, Holders)]> },
+    Failed(usize),
     Other(Cow<'a, Outcome>),
 }
 
@@ -73,6 +93,8 @@ impl Serialize for Sources {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
         let mut rows = IndexSet::<&Row, FxBuildHasher>::default();
+        // One exception, of any size, can be the outcome of a million dependents.
+        let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
         let mut entries = Vec::with_capacity(self.0.len());
         for (record, outcome) in &self.0 {
             let place = match outcome {
@@ -81,30 +103,34 @@ impl Serialize for Sources {
                     let row = rows.insert_full(&seal.row).0;
                     Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&seal.moved) }
                 }
+                Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
                 other => Place::Other(Cow::Borrowed(other)),
             };
             let owner = owners.insert_full(record.owner).0;
             entries.push(Entry { owner, serial: record.serial, item: record.item, place });
         }
-        Compact { owners: owners.into_iter().collect(), rows: rows.into_iter().cloned().collect(), entries }
-            .serialize(serializer)
+        let (owners, rows) = (owners.into_iter().collect(), rows.into_iter().cloned().collect());
+        Compact { owners, rows, failures: failures.into_values().cloned().collect(), entries }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sources {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Compact { owners, rows, entries } = Compact::deserialize(deserializer)?;
+        let Compact { owners, rows, failures, entries } = Compact::deserialize(deserializer)?;
         let expand = |Entry { owner, serial, item, place }| {
             let outcome = match place {
                 Place::Stored { attempt, pieces, bytes, home, row, moved } => {
                     let row = rows.get(row)?.clone();
                     Outcome::Stored(Arc::new(Seal { attempt, pieces, bytes, home, row, moved: moved.into_owned() }))
                 }
+                Place::Failed(failure) => Outcome::Failed(failures.get(failure)?.clone()),
                 Place::Other(outcome) => outcome.into_owned(),
             };
             Some((RecordId { owner: *owners.get(owner)?, serial, item }, outcome))
         };
         let sources: Option<_> = entries.into_iter().map(expand).collect();
-        sources.map(Sources).ok_or_else(|| D::Error::custom("an entry names an owner or row that is not listed"))
+        sources
+            .map(Sources)
+            .ok_or_else(|| D::Error::custom("an entry names an owner, row or failure that is not listed"))
     }
 }

@@ -33,7 +33,7 @@ impl Node {
             Keep { version, live } => self.compact(version, live),
             Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
             Copy { id, version, indices, holders } => self.on_copy(id, version, indices, holders),
-            Outcomes(outcomes) => self.on_outcomes(owner, outcomes),
+            Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
             AskReport(ticket) => self.tell_owner(owner, NodeToOwner::Report(ticket, self.report().into())),
             Explain(ticket, version) => {

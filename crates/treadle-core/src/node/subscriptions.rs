@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::Node;
 use crate::ids::{NodeId, OwnerId, RecordId};
-use crate::message::{LIST_LIMIT, NodeToOwner, SHORT_LIST};
+use crate::message::{LIST_LIMIT, NodeToOwner, SHORT_LIST, Sources};
 use crate::outcome::Outcome;
 use crate::time::Time;
 use crate::{BUDGET, Map};
@@ -94,7 +94,7 @@ impl Node {
             self.subscriptions.by_owner.remove(&owner);
         }
         for (watcher, batch) in batches {
-            self.tell_owner(watcher, NodeToOwner::Outcomes(batch));
+            self.tell_owner(watcher, NodeToOwner::Outcomes(Sources(batch)));
         }
     }
 }

@@ -80,7 +80,7 @@ impl Owner {
             Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
             History(ticket, page) => self.answer(ticket, Answer::History(page)),
 
-            Outcomes(outcomes) => outcomes.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
+            Outcomes(outcomes) => outcomes.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
             Gathered { id, result } => self.on_gathered(id, result),
             Roster(listings) => self.on_roster(listings),
             Job(job) => self.job = Some(job),

@@ -16,7 +16,7 @@ use super::{Owner, Status};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, Party, RecordId};
 use crate::member::Health;
-use crate::message::{LIST_LIMIT, OwnerToNode};
+use crate::message::{LIST_LIMIT, OwnerToNode, Sources};
 use crate::outcome::Outcome;
 use crate::post::Post;
 use crate::{BUDGET, Map};
@@ -179,7 +179,7 @@ impl Owner {
                 let batch = owed.drain(..owed.len().min(OUTCOMES_A_BATCH));
                 let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_of(id))).collect();
                 budget = budget.saturating_sub(outcomes.len());
-                self.tell_node(node, OwnerToNode::Outcomes(outcomes));
+                self.tell_node(node, OwnerToNode::Outcomes(Sources(outcomes)));
             }
             if !owed.is_empty() {
                 self.readiness.owed.insert(node, owed);
