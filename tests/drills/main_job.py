@@ -86,6 +86,9 @@ def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle, part: float) ->
         started = time.monotonic()
         time.sleep(rng.uniform(0, part * undisturbed_s))
         struck_at_s = time.monotonic() - started
+        if run.process.poll() is not None:
+            run.finish()
+            raise Missed
         next(script)
         wall_s = run.finish()
         if wall_s <= struck_at_s:

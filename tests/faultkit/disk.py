@@ -21,7 +21,7 @@ fsfreeze --unfreeze "$2" 2>/dev/null; umount --lazy "$2"
 """
 
 # From <linux/fanotify.h>.
-_FAN_CLOEXEC, _FAN_CLASS_CONTENT, _FAN_MARK_ADD, _FAN_MARK_MOUNT = 0x1, 0x4, 0x1, 0x10
+_FAN_CLOEXEC, _FAN_NONBLOCK, _FAN_CLASS_CONTENT, _FAN_MARK_ADD, _FAN_MARK_MOUNT = 0x1, 0x2, 0x4, 0x1, 0x10
 _FAN_ACCESS_PERM, _FAN_ALLOW, _AT_FDCWD = 0x20000, 0x1, -100
 _EVENT, _RESPONSE = struct.Struct("IBBHQii"), struct.Struct("iI")
 
@@ -87,7 +87,7 @@ class _ReadGate:
 
     def __init__(self, mount: Path) -> None:
         libc = ctypes.CDLL(None, use_errno=True)
-        self._group = libc.fanotify_init(_FAN_CLOEXEC | _FAN_CLASS_CONTENT, os.O_RDONLY | os.O_CLOEXEC)
+        self._group = libc.fanotify_init(_FAN_CLOEXEC | _FAN_NONBLOCK | _FAN_CLASS_CONTENT, os.O_RDONLY | os.O_CLOEXEC)
         flags, mask = _FAN_MARK_ADD | _FAN_MARK_MOUNT, ctypes.c_uint64(_FAN_ACCESS_PERM)
         if self._group < 0 or libc.fanotify_mark(self._group, flags, mask, _AT_FDCWD, bytes(mount)) != 0:
             raise OSError(ctypes.get_errno(), f"cannot watch the reads of {mount}")
@@ -106,10 +106,15 @@ class _ReadGate:
     def _answer(self) -> None:
         while not self._closing:
             if select.select([self._group], [], [], 0.1)[0] and self.is_open.wait():
-                for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
-                    with contextlib.suppress(FileNotFoundError):  # The reader was killed as it waited.
-                        os.write(self._group, _RESPONSE.pack(file, _FAN_ALLOW))
-                    os.close(file)
+                self._allow_those_waiting()
+
+    def _allow_those_waiting(self) -> None:
+        """A reader that is killed takes its question back, before we have read it or after."""
+        with contextlib.suppress(BlockingIOError):
+            for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
+                with contextlib.suppress(FileNotFoundError):
+                    os.write(self._group, _RESPONSE.pack(file, _FAN_ALLOW))
+                os.close(file)
 
 
 @functools.cache
