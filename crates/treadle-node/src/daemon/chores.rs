@@ -19,6 +19,7 @@ use super::inbox::Inbox;
 
 const MOST_AT_ONCE: usize = 16;
 const MOST_OPEN_FILES: usize = 256;
+const LOAD_TOGETHER_BYTES: usize = 256 << 10;
 
 pub struct Chores {
     disk: Arc<Disk>,
@@ -79,8 +80,16 @@ impl Disk {
                 fs::write(self.path(file), data).inspect_err(|_| self.delete(file))?;
                 Ok(Vec::new())
             }
-            Chore::Load(extents) => Ok(extents.into_iter().map(|extent| self.load(extent)).collect()),
+            Chore::Load(extents) => Ok(runs(&extents).flat_map(|run| self.load_together(run)).collect()),
             Chore::Pack(extents) => Ok(vec![Some(self.pack(&extents)?)]),
+        }
+    }
+
+    /// Small pieces share a buffer from the pool. Each thread's own heap would stay as large as it had ever been.
+    fn load_together(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
+        match self.pack(extents) {
+            Ok(mut packed) => extents.iter().map(|extent| Some(packed.split_to(length(extent)))).collect(),
+            Err(_) => extents.iter().map(|extent| self.load(extent.clone())).collect(),
         }
     }
 
@@ -136,6 +145,17 @@ impl Disk {
     fn path(&self, file: FileId) -> PathBuf {
         self.folder.join(file.0.to_string())
     }
+}
+
+/// Neighbours that together are not too large to keep for the sake of any one of them.
+fn runs(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
+    let mut before_last = 0;
+    extents.chunk_by(move |last, next| {
+        let so_far = before_last + length(last);
+        let joins = so_far + length(next) <= LOAD_TOGETHER_BYTES;
+        before_last = if joins { so_far } else { 0 };
+        joins
+    })
 }
 
 fn length(extent: &Extent) -> usize {
