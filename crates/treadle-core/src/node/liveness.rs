@@ -122,6 +122,12 @@ impl Liveness {
         mem::take(&mut self.nodes_changed).then(|| self.peers.keys().filter_map(node).collect())
     }
 
+    /// Whether at most half of the watched nodes are fine, not counting those on `machine`.
+    pub fn few_answer(&self, machine: u32) -> bool {
+        let afar = self.peers.iter().filter(|(party, _)| matches!(party, Party::Node(it) if it.machine() != machine));
+        afar.map(|(_, peer)| if peer.health == Health::Fine { 1 } else { -1 }).sum::<i64>() <= 0
+    }
+
     pub fn unwell(&self) -> impl Iterator<Item = (Party, Health)> {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Fine).map(|(party, peer)| (*party, peer.health))
     }

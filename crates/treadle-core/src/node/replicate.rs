@@ -155,8 +155,9 @@ impl Node {
                 }
             }
         }
-        if long_stuck {
-            // We may be the ones cut off. Judging everyone at once is quicker than trying them one by one.
+        if long_stuck && self.liveness.few_answer(self.me.id.machine()) {
+            // We may be the ones cut off. Judging everyone at once is quicker than trying them one by one. But it means
+            // dialling everyone, which is the last thing that a cluster needs if it is merely overloaded.
             self.roster.others().for_each(|node| self.liveness.watch(self.now, node.into()));
         }
         for id in stuck {
