@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
-use super::submit::{Stage, Task};
+use super::submit::Stage;
 use super::{Owner, Target};
 use crate::BUDGET;
 use crate::failure::Failure;
@@ -70,9 +70,9 @@ impl Owner {
             return self.callers.stir(actor);
         }
         let (key, again) = (Key::of(&task.template), task.attempts > 0);
-        let near =
-            if key.strategy == Strategy::Default && task.bounces == 0 { self.home_of_inputs(id, task) } else { None };
+        let goes_to_inputs = key.strategy == Strategy::Default && task.bounces == 0;
         let index = self.shapes.all.get_index_of(&key).unwrap_or_else(|| self.add_shape(key));
+        let near = if goes_to_inputs { self.home_of_inputs(id, &self.shapes.all[index]) } else { None };
         let shape = &mut self.shapes.all[index];
         (shape.stirred, shape.used_at, self.shapes.stirred) = (true, self.now, true);
         let queue = match near.and_then(|node| shape.seats.get_mut(&node)).filter(|seat| seat.slots > 0) {
@@ -85,21 +85,26 @@ impl Owner {
         if again { queue.push_front(id.serial) } else { queue.push_back(id.serial) }
     }
 
-    /// A holder of the largest of a few inputs. Siblings sample from different places, and so share out a column.
-    fn home_of_inputs(&self, id: RecordId, task: &Task) -> Option<NodeId> {
-        let (table, picks) = task.needs.as_ref()?.inputs.as_ref()?;
+    /// A holder of the largest of a few inputs, and of equals the least busy. Siblings sample from different places, and
+    /// so share out a column. They must do so evenly: a task that is taken elsewhere costs a link to all of that column.
+    fn home_of_inputs(&self, id: RecordId, shape: &Shape) -> Option<NodeId> {
+        let (table, picks) = self.task(id)?.needs.as_ref()?.inputs.as_ref()?;
         let records = self.tables.records(*table);
         let samples = records.len().min(INPUTS_SAMPLED);
         let offset = (id.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
         let positions = (0..samples).map(|nth| (offset + nth * records.len() / samples) % records.len());
-        let sealed = positions.filter_map(|position| Some((position, self.records.get(&records[position])?.seal()?)));
-        let (position, seal) = sealed.min_by_key(|(_, seal)| Reverse(seal.mean_piece_bytes().checked_ilog(4)))?;
-        if seal.mean_piece_bytes() * (records.len() as u64) < NEARBY_FROM_BYTES {
-            return None;
-        }
-        let stripe = seal.stripe_of(picks.at(position));
-        let gathering = seal.row.get(stripe as usize).copied().filter(|_| records.len() > INPUTS_SAMPLED);
-        gathering.into_iter().chain(seal.holders(stripe)).find(|&node| self.is_usable(node))
+        let homes = positions.filter_map(|position| {
+            let seal = self.records.get(&records[position])?.seal()?;
+            if seal.mean_piece_bytes() * (records.len() as u64) < NEARBY_FROM_BYTES {
+                return None;
+            }
+            let stripe = seal.stripe_of(picks.at(position));
+            let gathering = seal.row.get(stripe as usize).copied().filter(|_| records.len() > INPUTS_SAMPLED);
+            let node = gathering.into_iter().chain(seal.holders(stripe)).find(|&node| self.is_usable(node))?;
+            Some((seal.mean_piece_bytes().checked_ilog(4), node))
+        });
+        let load = |node| shape.seats.get(&node).map_or(usize::MAX, |seat| seat.nearby.len() + seat.placed as usize);
+        homes.min_by_key(|&(size, node)| (Reverse(size), load(node))).map(|(_, node)| node)
     }
 
     fn add_shape(&mut self, key: Key) -> usize {
