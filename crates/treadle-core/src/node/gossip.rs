@@ -20,6 +20,8 @@ const RUMOUR_GAP: Duration = Duration::from_millis(50);
 pub(super) struct Gossip {
     chosen: Set<NodeId>,
     chosen_by: Set<NodeId>,
+    /// Until the roster comes we know only the node that we join through, and everyone would choose that one.
+    awaiting_welcome: bool,
     /// How far into the roster's changes each neighbour, and each local follower, has been told.
     cursors: Map<Party, u64>,
     /// All cursors were at this change, when last we looked.
@@ -76,6 +78,7 @@ impl Node {
         if member.id == self.me.id {
             return self.effects.push(Effect::Joined);
         }
+        self.gossip.awaiting_welcome = true;
         self.tell_node(member.id, NodeToNode::Join(self.roster.own().clone()));
         self.on_met(member);
     }
@@ -88,6 +91,7 @@ impl Node {
 
     pub(super) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
         rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node)));
+        self.gossip.awaiting_welcome = false;
         self.tend_neighbours();
         self.effects.push(Effect::Joined);
     }
@@ -144,7 +148,7 @@ impl Node {
     pub(super) fn tend_neighbours(&mut self) {
         let answering = |node: &NodeId| self.health((*node).into()) < Health::GivenUp;
         let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
-        if working.len() < NEIGHBOURS {
+        if working.len() < NEIGHBOURS && !self.gossip.awaiting_welcome {
             let strangers = self.roster.others().filter(|node| !self.gossip.chosen.contains(node));
             let strangers: Vec<NodeId> = strangers.filter(answering).collect();
             for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
