@@ -31,6 +31,7 @@ mod verdicts;
 mod workers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use self::event::*;
 pub use self::incidents::Incident;
@@ -43,6 +44,9 @@ use crate::time::{RunningClock, TICK, Time};
 
 /// Ticks between the things that are done about once a minute.
 const TICKS_A_MINUTE: u64 = 240;
+/// Waking up is nearly all that an idle node costs. It rests a little longer than a beat, and so ticks when its
+/// heartbeats' answers have woken it anyway.
+const REST: Duration = Duration::from_millis(580);
 
 #[derive(Debug)]
 pub struct Node {
@@ -160,7 +164,13 @@ impl Node {
         self.send_packets();
         self.finish_leaving();
         effects.append(&mut self.effects);
-        self.clock.to_real(wakes.into_iter().flatten().fold(self.next_tick, Time::min))
+        let tick = if self.is_at_rest() { self.now + REST } else { self.next_tick };
+        self.clock.to_real(wakes.into_iter().flatten().fold(tick, Time::min))
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let unused = self.jobs.is_empty() && self.links.is_empty() && self.store.is_empty() && !self.is_leaving();
+        unused && !self.post.needs_ticks() && self.liveness.unwell().next().is_none()
     }
 
     fn tick(&mut self) {

@@ -32,6 +32,10 @@ struct Guest {
 }
 
 impl Links {
+    pub fn is_empty(&self) -> bool {
+        self.guests.is_empty()
+    }
+
     pub fn is_attached(&self, owner: OwnerId) -> bool {
         self.guests.get(&owner).is_some_and(|guest| guest.attached)
     }

@@ -55,6 +55,10 @@ impl Part {
 }
 
 impl Store {
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
     pub fn parts(&self) -> usize {
         self.parts_by_owner.values().sum()
     }

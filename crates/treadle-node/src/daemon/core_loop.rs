@@ -11,7 +11,7 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::ids::Party;
 use treadle_core::node::{Effect, Event, Node};
-use treadle_core::time::Time;
+use treadle_core::time::{TICK, Time};
 use treadle_net::heartbeat::Slowest;
 use treadle_net::{Spin, now, random};
 
@@ -82,9 +82,9 @@ impl CoreLoop {
                 batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(inbox::CAPACITY));
                 continue;
             }
-            // Setting a timer can cost a system call, and a turn that comes early costs less.
+            // Setting a timer can cost a system call, and a turn that comes early costs less, unless the node is idle.
             let wake = Instant::now() + rest;
-            if alarm.is_elapsed() || wake < alarm.deadline() {
+            if alarm.is_elapsed() || wake < alarm.deadline() || rest > TICK {
                 alarm.as_mut().reset(wake);
             }
             let awake_until = spin.as_mut().map_or(Time(0), |spin| spin.begin(now()));
