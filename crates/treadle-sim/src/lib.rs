@@ -5,6 +5,7 @@
 //! - `world` is everything around the two machines: the clock, links, daemons, processes, disks and faults.
 //! - `python` is what users' programs do, chosen at random.
 //! - `ledger` is the truth, which no party sees. It holds what programs are told against the promises.
+//! - `growth` stands apart: it measures thousands of idle nodes.
 //!
 //! A broken promise is a panic, just as a broken invariant in the core is, and [`run`] reports either.
 
@@ -12,6 +13,7 @@
 
 mod agenda;
 mod chance;
+mod growth;
 mod ledger;
 mod plan;
 mod python;
@@ -20,6 +22,7 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
+pub use growth::{Growth, grow};
 pub use ledger::Tally;
 pub use plan::Weather;
 use trace::Trace;

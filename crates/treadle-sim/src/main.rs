@@ -27,11 +27,17 @@ enum Command {
     },
     /// Prints everything that happens under one seed.
     Replay { seed: u64 },
+    /// Measures what it costs this many nodes to join and to sit idle, as JSON. 10,000 need about 25 GiB.
+    Grow { nodes: usize },
 }
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Replay { seed } => replay(seed),
+        Command::Grow { nodes } => {
+            println!("{}", serde_json::json!(treadle_sim::grow(nodes)));
+            true
+        }
         Command::Search { count, from, weather, first } => {
             // A failing seed's panic is its verdict, and is printed as that.
             std::panic::set_hook(Box::new(|_| {}));
