@@ -1,0 +1,37 @@
+"""One of neighbours.py's analysts, on a host of its own, from the agreed time until the time is up or it gets SIGTERM.
+
+    python small_tasks.py --start TIME --seconds 60 --address HOST:PORT
+
+It records every latency, since percentiles from several hosts cannot be combined.
+"""
+
+import math
+import queue
+import signal
+import sys
+import threading
+import time
+
+from timetable import BENCH, parser, record, sleep_until
+
+sys.path.append(str(BENCH))
+from neighbours import analyst
+
+
+def main() -> None:
+    options = parser(__doc__)
+    options.add_argument("--address", required=True)
+    options.add_argument("--runtime", choices=["treadle", "ray"], default="treadle")
+    options.add_argument("--seconds", type=float, required=True)
+    args = options.parse_args()
+
+    started, stop, reports = threading.Barrier(1, lambda: sleep_until(args.start)), threading.Event(), queue.Queue()
+    for number in (signal.SIGALRM, signal.SIGTERM):
+        signal.signal(number, lambda *_: stop.set())
+    signal.setitimer(signal.ITIMER_REAL, args.start + args.seconds - time.time())
+    analyst(args, started, stop, reports)
+    record("small_tasks", ms=[round(it * 1000, 1) if math.isfinite(it) else None for it in reports.get()])
+
+
+if __name__ == "__main__":
+    main()
