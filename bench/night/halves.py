@@ -1,4 +1,4 @@
-"""One side of a cut through the cluster. Run it on a host in each half; cut at the agreed time, and heal --seconds later.
+"""One side of a cut through the cluster. Run it in each half; cut at the agreed time, and heal --seconds later.
 
     python halves.py --start TIME --seconds 60 --address HOST:PORT
 
