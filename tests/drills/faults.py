@@ -92,7 +92,7 @@ def restart(folder: Literal["old", "older", "none"], scene: Scene) -> Script:
 
 
 def flip(where: Literal["memory", "disk"], scene: Scene) -> Script:
-    """Spoils a piece in the stripe that the victim gathers, which is the copy that gets read, as soon as it is there."""
+    """Spoils a piece, once it is there, in the stripe that the victim gathers. That is the copy that gets read."""
     victim, job, row = scene.victim, scene.job, sorted(node.node_id for node in scene.fleet.members)
     last_of_stripe = (row.index(victim.node_id) + 1) * job.size // len(row) - 1
     pieces = (job.pieces_of(index)[last_of_stripe] for index in range(job.size))

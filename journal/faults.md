@@ -1,0 +1,86 @@
+# The main job under faults
+
+**The problem.** The simulator checks the two state machines, but not sockets, disks, signals or how long anything takes.
+`bench/faults.py` strikes the unchanged main job, on 32 real node processes, at a random moment and with a fresh seed.
+
+## What each fault costs
+
+2,000 x 2,000, in seconds. Every answer was right. Each line is a single trial, so read it as "well inside the limit" and
+no finer. These were on an otherwise idle machine of 32 cores:
+
+| Fault | Undisturbed | Struck at | Took | Limit |
+|---|---|---|---|---|
+| A node killed | 4.0 | 1.7 | 3.3 | 8.0 |
+| The first node killed | 4.1 | 1.2 | 3.4 | 8.1 |
+| A node killed, each on its own host | 3.6 | 1.0 | 3.2 | 7.2 |
+| A remote driver's node killed | 3.7 | 2.1 | 3.5 | 7.3 |
+| Four nodes killed at once | 3.5, 3.3 | 2.4, 2.2 | 3.4, 3.8 | |
+| A node frozen | 3.8 | 2.3 | 4.3 | 9.8 |
+| The driver's node frozen | 3.3 | 0.4 | 5.7 | 9.3 |
+| Cut off both ways, inwards, outwards | 3.5, 3.6, 3.3 | 0.3, 3.2, 1.7 | 5.2, 5.3, 5.0 | 9.5, 9.6, 9.3 |
+| A remote driver's node cut off | 3.2 | 2.3 | 5.1 | 9.2 |
+| A node paused for 10 s | 3.3 | 2.8 | 4.6 | |
+| A node drained; the driver's | 3.3; 3.2 | 1.4; 0.7 | 3.2; 3.2 | |
+| A bit flipped in memory | 3.2 | 1.7 | 2.9 | |
+
+A kill does not make the job faster. In those trials the undisturbed run came after a pause, in which the nodes had given
+their memory back, and the struck run did not. That flatters a fault by up to 0.7 s, and the script now runs both warm.
+Taken against the quickest undisturbed run above, 3.2 s, every trial is still inside its limit.
+
+These were on a machine that other work kept at a load of 100 and more:
+
+| Fault | Undisturbed | Struck at | Took |
+|---|---|---|---|
+| The driver's node killed | 3.7 | 2.4 | 3.9 |
+| Every node paused for 10 s; and the driver too | 3.8; 3.3 | 1.7; 1.6 | 14.6; 13.6 |
+| Restarted with no folder | 2.9 | 2.7 | 5.0 |
+| Restarted with its old folder; with a copy of it * | 9.8; 10.4 | 5.7; 9.6 | 6.1; 11.1 |
+| A bit flipped on disk * | 12.6 | 2.1 | 11.7 |
+| A disk filled * | 12.0 | 9.7 | 10.2 |
+| A disk stalled * | 9.4 | 5.3 | 24.5 |
+| A node joined, and got work | 2.8 | 0.1 | 3.1 |
+
+\* The victim has an eighth of the memory that its share needs, and a disk whose every read waits for the test's consent.
+That is why even the undisturbed job is slow.
+
+With a 300 x 300 job running over and over beside them, on 32 nodes of that busy machine:
+
+| Fault | Measured | Limit |
+|---|---|---|
+| An owner's node killed, frozen or cut off, or its process frozen: the last waiter is told after | 14.8 to 15.8 | 30 |
+| An owner's process killed | 0.1 | 30 |
+| The last copy's node killed; frozen or cut off | 1.5; 15.3 to 15.4 | 30 |
+| A cut heals after two minutes: all is read, and the actor answers, after | 0.5 | 5 |
+| Ten nodes killed, 30 s apart: puts and unrepeatable results lost | 0 of 384 | 0 |
+
+A kill is nearly free, since the closed socket tells everyone and the second copy is already where it will be read.
+Silence costs the 2 s that it takes to suspect a node, and little more.
+
+## What broke
+
+**A driver on a slow link never finished.** It counted only whole frames as life. At 8 Mbit/s a put of 4 MiB takes 4 s, so
+after two it moved to another node and began again, and had not finished a minute later. Counting the bytes that the driver
+writes would not do: megabytes vanish into socket buffers and drain unseen. So the receiving end speaks. Whichever is in
+the middle of a frame says so once a beat, and meanwhile the node answers probes for its driver, whose own answers are
+stuck behind the frame. The round trip now takes about 9 s, and nobody is suspected.
+
+**A full disk killed a detached node.** The log could not be written, the logging library reported that on standard
+error, which was the same file, and that panics. Nodes in tests inherit a working standard error, so they only grumbled.
+
+**A stalled disk cost 3 s for every read.** Each gather waited out the disk's patience afresh before it tried the other
+copy. A 500 x 500 job on 8 nodes took 13 to 28 s instead of 1. The node now remembers that a read is overdue, and until the
+disk stirs, skips it for whoever has another copy: 4 to 7 s. At full size it still costs 15 s, which we have not
+looked into.
+
+**Two drills were wrong.** One tied a task to a node beyond the cut and expected its result after the healing; but its
+owner had rightly recorded that it could not be scheduled, and outcomes never change. The task may now run elsewhere. The
+other let its background jobs connect to the node that it had frozen.
+
+## Left as it is
+
+- Of 103 trials of a 250 x 250 job on 8 nodes, one missed its time limit: a remote driver's node killed, 0.39 s against
+  twice 0.19, on the busy machine. Fourteen more at the same moment took at most 0.11 s extra. We did not find the cause.
+  Nor do we know why the restart with no folder, above, took 2 s extra; ten smaller ones took at most 0.17 s.
+- A driver stays with a node that answers it but is cut off from the rest. Moving whenever everyone else looks silent
+  could hop for ever between nodes that are all cut off, and each hop would restart the clocks behind the 30 s promise.
+- The kit's hosts meet at a router, not a bridge: 32 on a bridge would fill the kernel's default table of neighbours.
