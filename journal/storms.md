@@ -1,0 +1,61 @@
+# The storms: what they measured, and what they broke
+
+Each script in `bench/storms/` starts 32 one-CPU nodes, or takes `--address`, checks every answer and every figure, and prints
+JSON. Heartbeats are judged for each node in sliding 10 s windows of its histogram, with an unanswered one counted as over, so
+a p99 here is a bucket's upper edge. Small gets are read from the owner fifty times a second, each timed from when it was due.
+
+All figures are single runs of the `quick` build, on one 32-core machine that others were using (load 60 to 200). We had no quiet
+machine, and have not run the storms across real ones. In no run was an answer wrong or a living node given up on.
+
+| Storm, at full size | Result | Small gets: worst window's p99 (limit 250 ms) | Heartbeats: worst p99 (limit 100 ms) |
+|---|---|---|---|
+| Flood, one owner | all told 8.3 s after the release; 15,187 messages; 606 MiB | 216 ms | under 50, none missed |
+| Flood, 100 owners | 1.2 s | 90 ms | under 100, none missed |
+| Fan-out, 4 KiB | the owner sends 80 messages for 5,000 tasks, and 76 for 50,000 | | under 25 |
+| Fan-out, 32 MiB | 79 and 81 messages; 30 fetches for 32 nodes; 24 s | | under 25 |
+| A node dies as owner, holder, host | 200,000 tasks ended in 1.6, 1.7, 0.8 s | 104, 109, 45 ms | under 25 (of those answered) |
+| The same, frozen for good (5 nodes) | 16.5, 2.3, 2.5 s | 57, 14, 10 ms | under 25 (of those answered) |
+| Re-entrancy, 33 threads | 125,000 rounds of put, remote, wait and get; nothing hung | | under 25 |
+| The GIL held for a minute | 1,000 tasks run and reported to their borrower in 0.03 s | 12 ms | under 25 |
+| Refusal | 1,438,042 tasks taken in 661 MiB, blocked 10 s, refused; 899 MiB at most while they ran | | under 25 |
+| `neighbours.py` beside a flood | p99 57 ms, none of 12,057 missed | | under 25 |
+| `neighbours.py` beside hour-long tasks | p99 53 ms, none of 11,893 missed | | under 25 |
+| A second job beside a flood | 2.05 times slower than alone | | under 25 |
+
+## What broke
+
+Heartbeats passed from the first run. Small gets did not: in the one-owner flood they fell seconds behind, though no poll took more
+than 50 ms. Every loop had its budget, and the reader starved all the same. We followed one get through each hop, and found:
+
+1. **An unfair lock.** A thread that submits in a loop took the owner back before the link's thread woke. The owner's lock and
+   the link's are now turnstiles.
+2. **One queue for everything.** A get waited in the owner's socket behind a million holds and subscriptions. The owner now reads
+   ahead into a tray, answers readers' questions at once, and works off the rest in order, under a budget.
+3. **Reading that did not outrun the work.** We expected the tray to be enough, and it was not: about 750 ms. The link was read
+   four times between polls, 64 KiB each, so the backlog stayed in the socket. Reading for a time instead was no better, because
+   each read took its turn at the lock behind a whole poll. Reading for 8 ms and then locking once gave about 180 ms.
+4. **The nodes' share.** Ids now cross as runs, and a node takes in long lists of subscriptions under its budget. With eight nodes,
+   one turn had taken up to 125 ms.
+
+Our first reader also started each get only after the last had returned, which charged one stall to hundreds of gets. The figures
+before we mended that (2.6 to 8.3 s) overstate the trouble; single gets then took up to 0.5 s.
+
+Reading the code for loops and for memory found the rest:
+
+- **An exception was sent once for each task that it failed**, and not counted against credit. One that held 100 KiB of bytes, with 10,000
+  dependents, took 5.2 GB in their borrower. It is now sent once a batch, and the borrower stays under 200 MiB.
+- **Arguments over 100 KiB escaped backpressure**, since they are put. A flood of them would have filled a disk.
+- Failing a shape's whole queue, releasing a dead holder's refs, and releasing a long list each ran in one step.
+- `wait`, `get` and decoding showed the owner a list of any length under one hold of its lock. They now go 4,096 at a time.
+- A `get` of over 4,096 refs did not notice the loss of one that had been ready, for as long as another was pending.
+
+## What is left
+
+- **One owner's flood has little margin.** It met the limit at loads under about 80 (150 to 220 ms), and missed it at 170 to 240
+  (about 450 ms), as did 100 owners. An owner that shares one core with its node and a worker may miss it too.
+- **A million refs inside one value** (`flood.py --waiters 1`) are counted in one step by whoever returns or receives it. Small gets
+  then reach 620 ms.
+- **Every task checks all of its input**, which is most of the 24 s for 50,000 readers of 32 MiB. Remembering that a mapping had
+  passed would save it, and would miss a bit that flips later.
+- **The returns of one task, dropped in random order,** cost the square of their number: 0.1 s for 50,000, 8 s for 200,000.
+- **A driver that is being refused cannot submit the call that would unblock its backlog.** It can still cancel, kill, get and wait.
