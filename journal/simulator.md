@@ -1,0 +1,80 @@
+# The simulator, and what it found
+
+`crates/treadle-sim` runs the real `Node` and `Owner` under a network, clock, disk and set of programs that one seed
+decides. A ledger that no party can see holds everything that a program is told against the promises: every value must
+be one that was made for that object and the one that all other readers got, every error needs a cause that the
+promises allow for, and once all refs are dropped nothing may be left anywhere.
+
+    cargo run --profile checked -p treadle-sim -- search 100000
+    cargo run --profile checked -p treadle-sim -- replay 14259
+
+At commit d7cf199, seeds 0 to 99,999 all pass: 7.9 million tasks, 15.1 million values read and 255,023 faults,
+in 403 s on 10 threads of a machine that was busy with other work.
+
+## Can it fail?
+
+Bugs were planted in the core one at a time, and seeds run upwards from zero.
+
+| Planted bug | Seeds to find it | Failing, of 2,000 | What was reported |
+|---|---|---|---|
+| A rerun is accepted without comparing digests | 4 | 58 | readers disagree |
+| A packet that is resent is delivered twice | 10 | 153 | the core's own assertions; leaks |
+| A driver that moves does not subscribe again | 222 | 8 | no progress; no answer in 30 s |
+| A borrower lets go before its other holds are confirmed | 496 | 1 | an unexcused `Freed` |
+| A result is acknowledged before its second copy is | 1,112 | 1 | an unexcused `NoCopy` |
+| A dead holder's holds get no grace period | 1,567 | 1 | freed early |
+| An actor runs calls without a lease | 1,883 | 1 | two instances of an actor |
+
+**The first version missed three of the seven in 10,000 seeds each** (the third, fourth and sixth), when the real core
+was already failing only 4 seeds in 100,000. Its links were all about equally fast, so a third party's message hardly
+ever overtook another; its programs held on to refs after passing them, so one lost hold did no harm; and it noticed an
+early free only if someone then read the object. It now has wires that lag throughout a run, programs that drop a ref
+as they hand it on, and a question to the owner whenever a borrower lets go. That version at once found four more real
+bugs. Four of the seven are still found by only one seed in 2,000, so the 700 seeds of the test suite catch the crude
+mistakes, and a change to the protocol deserves a search of 100,000.
+
+## Real bugs
+
+With no fault at all:
+- A roster that arrived in the same turn as a tick made a task with node affinity "unschedulable".
+- `kill(no_restart=False)` started the new instance while the old one was still taking calls.
+
+Copies:
+- A node that was cut off one way reported results of which it had the only copy, and the owner acknowledged them.
+- A rerun that wanted a trimmed piece marked the whole record lost, the pieces with two good copies included.
+- A repair passed on a spilled copy unchecked. Two copies on one machine stayed there after another machine came back.
+- A draining node left with its copies when the others were merely silent; could seal a put after saying goodbye; had
+  its refusals counted as "no room"; and waited for tasks that were tied to it and so were waiting for it.
+- A task that found no room was retried on the same node until its retries ran out, and an actor's call was run again.
+
+Silence:
+- A driver took any frame for an answer, so it never noticed a node that it could hear and not reach.
+- A driver that moved kept its old node's opinion that the new one was silent, and never placed a task again.
+- An idle worker kept a stale "given up" verdict, and failed its next task's read of a healthy owner.
+- A driver that had been taken for dead went from node to node for ever, with its waiters unanswered.
+- A driver whose node died before sending the roster had nowhere to go. A large put with no node stayed pending.
+- A stalled disk was waited for twice over, which took more than 30 s.
+
+Lifetimes:
+- An abandoned attempt's children were cancelled although others held their results.
+- What was lent to an attempt on a silent node was freed after 30 s, and that node then came back.
+- A subscription made just as its owner's node died was never dropped.
+- A worker whose job ended as it started was sent a task and no job.
+
+The limits that only large jobs reach (budgets, credits, list lengths, the grid) were also shrunk by hand to two or
+three items and 90,000 seeds run. That found three of the bugs above, and none in the limits themselves.
+
+## What the ledger lets pass
+
+Each of these began as a failing seed, and is a limit of the design rather than a bug.
+- A rerun, and a small value read after its owner died, may hold refs that have been freed. They give a lost error.
+- A driver whose TCP link is reset, and who is then unheard for 10 s, is taken for dead. It is told so.
+- A drain ends the actors and owning workers that are still there after 30 s.
+- A stalled disk behind a full store counts as a full disk. A get of several objects may wait on it more than once,
+  and is allowed 60 s.
+- Rot is found only when a copy is read, so rot and any later failure count as two.
+- A call that is retried on the same instance has had its turn, and may run after later ones. A constructor that was
+  written off may still run; its instance never takes a call.
+
+Not simulated: backpressure, GPUs, links too slow to carry a frame within a beat, and clocks that run at different
+rates. Nor does it time how much a fault slows a job.
