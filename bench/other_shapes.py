@@ -63,7 +63,8 @@ def start_nodes(runtime: str, count: int, cleanup: contextlib.ExitStack) -> str:
 
 def main() -> int:
     args = parse_args()
-    earlier = map(json.loads, args.against.read_text().splitlines() if args.against else [])
+    lines = args.against.read_text().splitlines() if args.against else []
+    earlier = [json.loads(line) for line in lines if line.startswith("{")]  # Ray prints warnings among them.
     to_beat = {report["shape"]: report["wall_s"] for report in earlier}
     ray, passed = importlib.import_module(args.runtime), True
     with contextlib.ExitStack() as cleanup:

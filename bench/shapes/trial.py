@@ -1,7 +1,6 @@
 """One run of one shape: its seed, its clocks and its limits."""
 
 import contextlib
-import os
 import random
 import time
 from collections.abc import Iterator
@@ -35,7 +34,7 @@ class Trial:
         yield
         self.note(f"{prefix}wall_s", time.perf_counter() - started)
         self.note(f"{prefix}driver_cpu_s", time.process_time() - driver_cpu)
-        self.note(f"{prefix}cpu_s", self._cpu_s() - cpu)
+        self.note(f"{prefix}cpu_s", sum(used - cpu.get(pid, 0) for pid, used in self._cpu_s().items()))
 
     def note(self, name: str, value: float) -> None:
         self.figures[name] = round(value, 3)
@@ -45,13 +44,13 @@ class Trial:
         if value > most:
             self.missed.append(f"{name} is over {most}")
 
-    def _cpu_s(self) -> float:
-        """What this process and all that descend from it have used, those that have ended included."""
+    def _cpu_s(self) -> dict[int, float]:
+        """What this process and each that descends from it has used. One that ends on the clock is not counted."""
         if self.whole_machine:
             times = psutil.cpu_times()
-            return times.user + times.nice + times.system + times.irq + times.softirq
-        total = sum(os.times()[:4])
-        for process in psutil.Process().children(recursive=True):
+            return {0: times.user + times.nice + times.system + times.irq + times.softirq}
+        used = {}
+        for process in psutil.Process(), *psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                total += sum(process.cpu_times()[:4])
-        return total
+                used[process.pid] = sum(process.cpu_times()[:2])
+        return used
