@@ -51,3 +51,25 @@ store no longer counts, for that second.
 
 One driver's rate is its own CPU time, about 5.5 microseconds a task, and the profile is flat. The largest items are
 cache misses in the table of records (10 to 14%) and `malloc` (about 12%).
+
+A hash that keeps consecutive records side by side was tried
+against the first. It made no difference that eight runs of each on a busy machine could show, and was dropped.
+
+## Against Ray
+
+Medians (ranges) a second, after these changes. Ray's rates were measured earlier, on another machine of the same size.
+
+| Case | Treadle | x Ray | Needed |
+|---|---|---|---|
+| `task_round_trips` | 8,620 (7,190-9,850) | 50 | 10 |
+| `tasks_from_one_driver` | 171,000 (169,000-178,000) | 37 | 30 |
+| `tasks_from_many_owners` | 378,000 (355,000-398,000) | 43 | 30 |
+| `chain_hops` | 8,830 (8,430-9,510) | 37 | 10 |
+| `actor_round_trips` | 8,900 (7,960-9,400) | 20 | 10 |
+| `actor_calls` | 259,000 (215,000-292,000) | 59 | 30 |
+| `actor_starts` | 832 (819-1,016) | 22 | 10 |
+| `small_puts` | 276,000 (271,000-361,000) | 132 | 10 |
+| `gets_of_a_ready_object` | 2,870,000 (2,630,000-3,050,000) | 58 | 10 |
+| `waits_one_at_a_time` | 12,400 (10,700-12,500) | 32 | 10 |
+| `large_put_and_read_mib` | 4,040 (3,920-4,130) | 1.9 | 1 |
+| `cold_starts` | 4 to 7 | 15 or more | 10 |
