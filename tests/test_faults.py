@@ -19,6 +19,7 @@ from drills.main_job import drill
 from faultkit import Fleet, can_make_disks, can_make_networks
 from treadle import _daemon
 from treadle.exceptions import OutOfDiskError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 def need(networked=False, disk=False):
@@ -75,6 +76,22 @@ def test_every_waiter_is_told_of_a_lost_owner_in_thirty_seconds(how):
 def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
     with driving(3) as fleet:
         losses.lose_last_copy(how, fleet)
+
+
+def test_calls_that_may_be_retried_wait_for_a_restart_that_waits_for_a_lease():
+    """Off loopback a refused connection proves no death, so the old instance's lease has to run out first."""
+
+    @treadle.remote(max_restarts=1, max_task_retries=1)
+    class Lodger:
+        def node(self):
+            return treadle.get_runtime_context().get_node_id()
+
+    with driving(3, networked=True) as fleet:
+        host = fleet.members[-1]
+        lodger = Lodger.options(scheduling_strategy=NodeAffinitySchedulingStrategy(host.node_id, soft=True)).remote()
+        assert treadle.get(lodger.node.remote()) == host.node_id
+        fleet.kill(host)
+        assert treadle.get(lodger.node.remote(), timeout=30) != host.node_id
 
 
 def test_both_sides_of_a_cut_are_told_and_carry_on_when_it_heals():

@@ -221,15 +221,17 @@ impl Owner {
 
     pub(super) fn tend_actors(&mut self) {
         let hosted = self.actors.all.iter().filter_map(|(id, actor)| Some((*id, actor.host?, &actor.whereabouts)));
-        let changed = hosted
-            .filter(|(_, (node, _), at)| self.health(*node) >= Health::GivenUp || **at == Whereabouts::Unavailable);
+        let changed = hosted.filter(|(_, (node, _), at)| {
+            self.health(*node) >= Health::GivenUp || !matches!(at, Whereabouts::At { .. })
+        });
         for (id, (node, epoch)) in changed.map(|(id, host, _)| (id, host)).collect::<Vec<_>>() {
             let lease_over =
                 self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
             match self.health(node) {
                 Health::Fine | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
                 Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
-                Health::GivenUp if !lease_over => {}
+                // Callers that heard nothing would give up on it before it could be restarted.
+                Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
                 Health::GivenUp => self.restart_or_end(id, format!("node {node} does not answer")),
                 Health::Dead => self.restart_or_end(id, format!("node {node} died")),
             }
