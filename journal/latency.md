@@ -73,3 +73,8 @@ Medians (ranges) a second, after these changes. Ray's rates were measured earlie
 | `waits_one_at_a_time` | 12,400 (10,700-12,500) | 32 | 10 |
 | `large_put_and_read_mib` | 4,040 (3,920-4,130) | 1.9 | 1 |
 | `cold_starts` | 4 to 7 | 15 or more | 10 |
+
+**Round trips are fragile beside other work.** On the shared machine one commit made 8,500 round trips to an actor a
+second and, minutes later, 2,600 to 3,700, which is under the 4,560 needed; the slowest hundredth then took about 2 ms.
+A build from half an hour earlier was no faster. Neither spinning until three quarters of the cores are busy, nor yielding
+the core between looks, helped, and we did not find the cause. The large object fell to 2,400-2,800 MiB/s in those runs.
