@@ -2,6 +2,7 @@
 
 mod insight;
 mod runs;
+mod pieces;
 mod sources;
 mod work;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
+pub use self::pieces::Pieces;
 pub use self::sources::{Picks, Sources};
 pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Order, Product, Whereabouts};
 use crate::failure::Loss;
@@ -378,7 +380,7 @@ impl Message {
                 orders.iter().map(|order| ENTRY + order.arguments.len()).sum()
             }
             Self::NodeToOwner(Notice::Execute { executions, .. }) => {
-                executions.iter().map(|task| ENTRY + task.arguments.len() + task.inputs.bytes()).sum()
+                executions.iter().map(|task| ENTRY + task.arguments.len() + task.inputs.expected_bytes()).sum()
             }
             Self::OwnerToNode(Request::Outcomes(outcomes)) | Self::NodeToOwner(Notice::Outcomes(outcomes)) => {
                 outcomes.0.len() * ENTRY + outcomes.carried_bytes()

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Picks;
+use super::{Picks, Pieces};
 use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Version};
 use crate::seal::Seal;
 use crate::segment::Segment;
 use crate::task::Template;
 use crate::time::Time;
-use crate::wire::{Blob, Blobs};
+use crate::wire::Blob;
 
 /// What the tasks that are sent together have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub struct Execution {
     pub version: Version,
     pub depth: u16,
     pub arguments: Blob,
-    pub inputs: Blobs,
+    pub inputs: Pieces,
     pub gpus: Vec<u32>,
 }
 

@@ -13,15 +13,12 @@ use super::tasks::{Stage, Task};
 use crate::ids::{JobId, OwnerId, Version};
 use crate::message::{Fate, NodeToOwner};
 use crate::resources::{Resources, UNIT};
-use crate::task::{Kind, Returns};
+use crate::task::Kind;
 use crate::time::{TICK, Time};
 use crate::{BUDGET, Map};
 
 const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
 const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
-/// Brief tasks go to a worker this much work at a time.
-const HANDFUL: Duration = Duration::from_millis(1);
-const HANDFUL_TASKS: usize = 128;
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
 const UNSEALED_BYTES: u64 = 64 << 20;
 
@@ -46,15 +43,6 @@ impl Dispatch {
     }
 }
 
-impl Task {
-    /// A crash is blamed on no task of a handful, so each must be one that may run again.
-    fn may_share_a_worker(&self) -> bool {
-        let template = &self.batch.template;
-        let plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
-        self.batch.is_brief() && template.kind == Kind::Function && template.retries > 0 && plain && !self.alone
-    }
-}
-
 impl Node {
     /// Returns when to look again.
     pub(super) fn run_what_can_run(&mut self) -> Option<Time> {
@@ -64,6 +52,7 @@ impl Node {
             self.report_free();
         }
         self.feed_workers();
+        self.send_ahead();
         self.feed_actors();
         self.report_full();
         let waits = self.dispatch.waits.front().map(|(at, _)| *at);
@@ -92,9 +81,13 @@ impl Node {
         self.dispatch.stir();
     }
 
+    pub(super) fn is_held_back(&self, job: &JobQueues) -> bool {
+        job.unsealed_bytes > (UNSEALED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2)
+    }
+
     /// The job's best task that could start now.
     fn next_of(&self, job: &JobQueues, overdraw_at: &mut Option<Time>) -> Option<(Rank, Version)> {
-        if job.unsealed_bytes > (UNSEALED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2) {
+        if self.is_held_back(job) {
             return None;
         }
         let mut can_start = |demand: &Resources, task: &Task| {
@@ -105,7 +98,9 @@ impl Node {
             if self.slots.fits(demand) {
                 return true;
             }
-            let due = task.arrived_at + OVERDRAW_AFTER;
+            // A task that would be over before the wait is has nothing to gain by it.
+            let short = task.batch.estimate.is_some_and(|estimate| estimate < OVERDRAW_AFTER / 2);
+            let due = if short && has_idle_worker { task.arrived_at } else { task.arrived_at + OVERDRAW_AFTER };
             let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
             if may_overdraw && due > self.now {
                 *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));
@@ -119,23 +114,10 @@ impl Node {
 
     fn grant(&mut self, job_id: JobId, first: Version) {
         let turn = self.new_id();
-        let (task, job) = (&self.tasks[&first], self.jobs.get_mut(&job_id).expect("it was just chosen"));
-        let batch = task.batch.clone();
-        let (demand, function) = (&batch.template.demand, batch.template.function);
-
-        let mut handful = vec![first];
-        if task.may_share_a_worker() {
-            let queue = job.queue(demand).expect("the task is in it");
-            let by_time = HANDFUL.div_duration_f32(batch.estimate.unwrap_or(HANDFUL)) as usize;
-            let fair = queue.len().div_ceil(self.slots.cpu_room(demand).clamp(1, 4) as usize);
-            let alike = |version: &&Version| {
-                let other = &self.tasks[version];
-                other.batch.template.function == function && other.may_share_a_worker() && other.has_inputs()
-            };
-            let more = by_time.min(fair).min(HANDFUL_TASKS).saturating_sub(1);
-            handful.extend(queue.values().skip(1).take(more).take_while(alike));
-        }
-        handful.iter().for_each(|version| job.remove(demand, self.tasks[version].rank));
+        let batch = self.tasks[&first].batch.clone();
+        let demand = &batch.template.demand;
+        let handful = self.take_handful(job_id, first);
+        let job = self.jobs.get_mut(&job_id).expect("it was just chosen");
         job.last_turn = turn;
         job.cpu_used += demand.cpu;
 

@@ -7,9 +7,8 @@ use super::sealing::Storage;
 use super::tasks::{Inputs, Stage};
 use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
-use crate::message::{Ended, Execution, Fate, NodeToOwner};
+use crate::message::{Ended, Execution, Fate, NodeToOwner, Pieces};
 use crate::task::Kind;
-use crate::wire::Blobs;
 
 /// A worker is told to forget its functions when it has this many, or this much of them.
 const MOST_FUNCTIONS: usize = 1024;
@@ -58,14 +57,20 @@ impl Node {
     pub(super) fn execute(&mut self, id: OwnerId, tasks: &[Version]) {
         let worker = self.workers.all.get_mut(&id).expect("it is being fed");
         worker.sent.extend(tasks);
+        if worker.sent.len() == 1 && tasks.first().is_some_and(|task| self.tasks[task].may_share_a_worker()) {
+            self.workers.on_last_task.insert(id);
+        } else {
+            self.workers.on_last_task.remove(&id);
+        }
         let gpus = worker.grant.as_ref().map(|grant| grant.gpus.clone()).unwrap_or_default();
         let mut messages = Vec::new();
         for &version in tasks {
             let task = self.tasks.get_mut(&version).expect("it is being sent");
-            task.stage = Stage::Sent(id);
+            self.last_id += 1;
+            (task.stage, task.sent_as) = (Stage::Sent(id), self.last_id);
             let inputs = match mem::replace(&mut task.inputs, Inputs::NotAskedFor) {
-                Inputs::Here(pieces) => Blobs(pieces),
-                _ => Blobs::default(),
+                Inputs::Here(pieces) => pieces,
+                _ => Pieces::default(),
             };
             let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
             let execution = Execution { version, depth, arguments, inputs, gpus: gpus.clone() };
@@ -122,16 +127,18 @@ impl Node {
         let Some(worker) = self.workers.remove(id) else { return };
         self.give_back(worker.job, worker.grant);
         let crash = Fate::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
-        let innocent = worker.sent.len() > 1 || worker.killed_for.is_some();
         let mut sent: Vec<Version> = worker.sent.into_iter().collect();
-        sent.sort_by_key(|version| self.tasks[version].rank.arrival);
+        sent.sort_by_key(|version| self.tasks[version].sent_as);
 
+        // Results of brief tasks are sent together, so several may have run unreported. Otherwise only the first has.
+        let unknown = sent.len() > 1 && sent.iter().any(|version| self.tasks[version].batch.is_brief());
+        let culprit = sent.first().copied().filter(|_| !unknown && worker.killed_for.is_none());
         for version in sent {
             let task = self.tasks.get_mut(&version).expect("a worker's tasks are known");
             let fate = match &worker.killed_for {
                 Some((target, failure)) if *target == version => Fate::failed(failure.clone()),
                 _ if task.batch.call.is_some() => Fate::ActorGone { may_have_run: true },
-                _ if innocent && self.jobs.contains_key(&worker.job) => {
+                _ if culprit != Some(version) && self.jobs.contains_key(&worker.job) => {
                     task.alone = true;
                     self.requeue(id, version);
                     continue;

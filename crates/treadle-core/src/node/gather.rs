@@ -9,7 +9,7 @@ use super::errands::Want;
 use super::{Extent, Node};
 use crate::Map;
 use crate::ids::{NodeId, ObjectId, OwnerId, Version};
-use crate::message::{NodeToNode, NodeToOwner, Picks, RequestId, Sources};
+use crate::message::{NodeToNode, NodeToOwner, Picks, Pieces, RequestId, Sources};
 use crate::outcome::Outcome;
 use crate::time::Time;
 use crate::wire::Blobs;
@@ -128,7 +128,7 @@ impl Node {
 
     pub(super) fn deliver(&mut self, purpose: Purpose, result: Result<Vec<Bytes>, ObjectId>) {
         match purpose {
-            Purpose::Task(version) => self.on_inputs(version, result),
+            Purpose::Task(version) => self.on_inputs(version, result.map(Blobs).map(Pieces::Listed)),
             Purpose::Read(owner, id) => self.tell_owner(owner, NodeToOwner::Gathered { id, result: result.map(Blobs) }),
             Purpose::Serve(node, id) => {
                 self.tell_node(node, NodeToNode::Fetched { id, pieces: Blobs(result.unwrap_or_default()) });

@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::shelves::Shelves;
 use super::{Extent, FileId};
 use crate::Map;
 use crate::ids::{OwnerId, Version};
@@ -24,6 +25,7 @@ pub(super) struct Store {
     in_memory: BTreeMap<Stamp, Version>,
     last_stamp: Stamp,
     dead_files: Vec<FileId>,
+    pub shelves: Shelves,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
 }
@@ -149,6 +151,7 @@ impl Store {
         if self.parts.is_empty() {
             self.parts.shrink_to(1024);
         }
+        self.shelves.remove_those_with(version);
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes -= part.contents.bytes();

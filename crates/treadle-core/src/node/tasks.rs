@@ -4,15 +4,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::Node;
 use super::gather::Purpose;
 use super::queues::{JobQueues, Rank};
 use crate::Map;
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, ObjectId, OwnerId, RecordId, TableId, Version};
-use crate::message::{Batch, Children, Ended, Fate, NodeToOwner, Order, Picks, RequestId, Sources};
+use crate::message::{Batch, Children, Ended, Fate, NodeToOwner, Order, Picks, Pieces, RequestId, Sources};
 use crate::task::{Function, Job};
 use crate::time::Time;
 use crate::wire::{self, Blob};
@@ -30,6 +28,7 @@ pub(super) struct Client {
 
 #[derive(Debug)]
 struct Table {
+    id: TableId,
     sources: Sources,
     expected_bytes: u64,
 }
@@ -49,7 +48,7 @@ impl Client {
 
     pub fn set_table(&mut self, id: TableId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner of our own version encoded it");
-        self.tables.insert(id, Arc::new(Table { expected_bytes: sources.expected_bytes(), sources }));
+        self.tables.insert(id, Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources }));
     }
 
     pub fn forget_table(&mut self, id: TableId) {
@@ -70,6 +69,8 @@ pub(super) struct Task {
     pub arguments: Blob,
     pub inputs: Inputs,
     pub stage: Stage,
+    /// Orders the tasks that a worker has been sent.
+    pub sent_as: u64,
     table: Option<(Arc<Table>, Picks)>,
     prefetched_bytes: u64,
 }
@@ -79,7 +80,7 @@ pub(super) enum Inputs {
     NotAskedFor,
     /// Since then.
     Coming(Time),
-    Here(Vec<Bytes>),
+    Here(Pieces),
     /// Only an actor's call waits in this state, for its turn to be handed back.
     Missing(ObjectId, Duration),
 }
@@ -137,6 +138,7 @@ impl Node {
                 arguments,
                 inputs: Inputs::NotAskedFor,
                 stage: Stage::Queued,
+                sent_as: 0,
                 table: inputs.map(|(table, picks)| (self.clients[&owner].tables[&table].clone(), picks)),
                 prefetched_bytes: 0,
             };
@@ -181,11 +183,14 @@ impl Node {
         {
             let (table, picks) = (table.clone(), picks.clone());
             task.inputs = Inputs::Coming(self.now);
-            self.gather(Purpose::Task(version), &table.sources, &picks, false);
+            match self.column((version.record.owner, table.id), &table.sources, &picks) {
+                Some(column) => self.on_inputs(version, Ok(column)),
+                None => self.gather(Purpose::Task(version), &table.sources, &picks, false),
+            }
         }
     }
 
-    pub(super) fn on_inputs(&mut self, version: Version, result: Result<Vec<Bytes>, ObjectId>) {
+    pub(super) fn on_inputs(&mut self, version: Version, result: Result<Pieces, ObjectId>) {
         let Some(task) = self.tasks.get_mut(&version) else { return };
         let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
         match (result, task.batch.call) {

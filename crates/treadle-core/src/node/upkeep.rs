@@ -187,6 +187,7 @@ impl Node {
 
     pub(super) fn tend_store(&mut self) {
         self.cache.expire(self.now);
+        self.store.shelves.remove_unused();
         if !self.ticks.is_multiple_of(AUDIT_TICKS) {
             return;
         }

@@ -25,6 +25,8 @@ pub(super) struct Workers {
     starting: usize,
     /// Those that may now have something to be sent.
     pub stirred: Vec<OwnerId>,
+    /// Those that are running a short task, and have not been sent the next.
+    pub on_last_task: Set<OwnerId>,
     /// When each is to be killed, soonest first.
     deadlines: BTreeSet<(Time, OwnerId)>,
 }
@@ -75,6 +77,7 @@ impl Workers {
 
     pub fn remove(&mut self, id: OwnerId) -> Option<Worker> {
         self.set_deadline(id, None);
+        self.on_last_task.remove(&id);
         let worker = self.all.remove(&id)?;
         self.starting -= usize::from(!worker.attached);
         Some(worker)
@@ -137,10 +140,16 @@ impl Node {
 
     /// The worker no longer has this task. If that was its last, its slot is free.
     pub(super) fn unassign(&mut self, id: OwnerId, version: Version) {
+        let handed_back = self.tasks.contains_key(&version);
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
         if !worker.sent.remove(&version) {
             worker.unsent.retain(|&unsent| unsent != version);
             self.workers.stirred.push(id);
+        }
+        if worker.sent.len() == 1 && worker.actor.is_none() && !handed_back {
+            self.workers.on_last_task.insert(id);
+        } else {
+            self.workers.on_last_task.remove(&id);
         }
         if worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty() {
             return;

@@ -18,10 +18,10 @@ use crate::{Map, Set};
 /// Results up to this size ride to the owner; or up to the smaller, once it holds a great deal.
 const INLINE_BYTES: u32 = 32 << 10;
 const INLINE_BYTES_WHEN_FULL: u32 = 256;
-/// What a task counts for in a window. The upper bound makes three long tasks a slot: one running, one whose result is
-/// being copied, and one whose inputs are on their way.
+/// What a task counts for in a window. The upper bound makes four long tasks a slot: one running, one that its worker
+/// has in hand, one whose result is being copied, and one whose inputs are on their way.
 const LEAST_WORK: Duration = Duration::from_micros(20);
-const MOST_WORK: Duration = Duration::from_millis(3);
+const MOST_WORK: Duration = Duration::from_millis(2);
 /// A task this long is worth an idle node, even at the price of a cold worker there.
 const BOUNCE_FROM: Duration = Duration::from_millis(20);
 const MOST_BOUNCES: u8 = 2;

@@ -15,7 +15,7 @@ use crate::task::{Function, Kind};
 use crate::time::Time;
 use crate::wire::Blobs;
 
-/// Tasks that were expected to be brief are handed back when one of them has run this long.
+/// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
 const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
 /// With fewer calls than this waiting, an actor sends each result before it starts the next, in case that is its last.
 const LINGER_FROM_CALLS: usize = 8;
@@ -126,7 +126,8 @@ impl Owner {
         );
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
-        Some(Assignment { task, attempt, template, target, arguments: arguments.0, inputs: inputs.0, gpus, restarted })
+        let (arguments, inputs) = (arguments.0, inputs.into_list());
+        Some(Assignment { task, attempt, template, target, arguments, inputs, gpus, restarted })
     }
 
     /// Whether the next task is known to be so brief that the last result may wait for it and share a packet.
@@ -250,8 +251,10 @@ impl Owner {
             return None;
         }
         let started_at = if self.work.running.is_empty() { self.now } else { self.work.last_started_at };
-        if self.now - started_at < HAND_BACK_AFTER {
-            return Some(started_at + HAND_BACK_AFTER);
+        let expected = self.work.queue.front().and_then(|(batch, ..)| batch.estimate).unwrap_or_default();
+        let overdue_at = started_at + HAND_BACK_AFTER + 2 * expected;
+        if self.now < overdue_at {
+            return Some(overdue_at);
         }
         self.return_queue(Fate::Unstarted);
         None

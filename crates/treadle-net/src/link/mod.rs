@@ -41,6 +41,15 @@ impl Link {
         Self { transport, reader: FrameReader::keeping_descriptors(), writer }
     }
 
+    /// Has the runtime that calls this, and no longer the one that made the link, wait for its socket.
+    pub fn adopted(mut self) -> io::Result<Self> {
+        if let Transport::Tls(mut tls) = self.transport {
+            tls.socket = tokio::net::TcpStream::from_std(tls.socket.into_std()?)?;
+            self.transport = Transport::Tls(tls);
+        }
+        Ok(self)
+    }
+
     /// Nothing is written until [`Self::poll_send`].
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);

@@ -9,6 +9,7 @@ mod spares;
 
 use std::num::NonZero;
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, slice, thread};
 
 use bytes::Bytes;
@@ -25,6 +26,14 @@ const POOL_FROM_BYTES: usize = 32 << 10;
 const MOST_FILLING_THREADS: usize = 8;
 /// Less work than this does not pay for starting a thread.
 const LEAST_BYTES_A_THREAD: usize = 4 << 20;
+
+static MANY_THREADS: AtomicBool = AtomicBool::new(false);
+
+/// Asking for many pages in one call is cheapest, but it holds the lock on the address space, which every thread's
+/// `malloc` needs in order to grow. Faults take no such lock. So a process with many threads filling buffers says so.
+pub fn expect_many_threads() {
+    MANY_THREADS.store(true, Ordering::Relaxed);
+}
 
 /// Bytes to be filled and then frozen, aligned to 16. Until they are filled they hold anything.
 #[derive(Debug)]
@@ -72,9 +81,14 @@ impl Buffer {
         }
     }
 
-    /// Has the kernel supply the pages for a range in one go, which costs less than one fault for each.
-    pub fn prepare(&self, range: Range<usize>) {
-        if matches!(self.backing, Backing::Shared(_) | Backing::Pooled(pool::Lease { is_cold: true, .. })) {
+    /// Has the kernel supply the pages for a range that is about to be filled, and whose contents do not matter yet.
+    pub fn prepare(&mut self, range: Range<usize>) {
+        if !matches!(self.backing, Backing::Shared(_) | Backing::Pooled(pool::Lease { is_cold: true, .. })) {
+            return;
+        }
+        if MANY_THREADS.load(Ordering::Relaxed) {
+            std::hint::black_box(&mut self[range]).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
+        } else {
             let Range { start, end } = self[range].as_ptr_range();
             // SAFETY: both backings begin on a page and are mapped, and this advice changes no contents.
             unsafe {

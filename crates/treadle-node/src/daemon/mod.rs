@@ -17,16 +17,16 @@ mod owners;
 mod peers;
 mod pump;
 mod sockets;
+mod threads;
 mod watch;
 mod zygote;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io, panic, process, thread};
+use std::{fs, io, panic, process};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 use treadle_core::ids::NodeId;
@@ -39,13 +39,8 @@ pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
 use self::inbox::Inbox;
 use self::sockets::Sockets;
+use self::threads::Threads;
 use self::watch::Watch;
-
-const MOST_THREADS: u64 = 8;
-const CPUS_A_THREAD: u64 = 4;
-/// How many tasks may run between looks at the sockets. Some of ours copy half a megabyte a turn.
-const TASKS_BETWEEN_POLLS: u32 = 15;
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -62,6 +57,7 @@ struct Context {
     endpoint: Endpoint,
     heartbeats: heartbeat::Metrics,
     inbox: Inbox,
+    threads: Threads,
 }
 
 impl Daemon {
@@ -69,8 +65,8 @@ impl Daemon {
     pub fn start(config: Config) -> Result<Self, Error> {
         abort_on_panic();
         memory::raise_descriptor_limit();
-        let runtime = runtime(config.resources.cpu / UNIT)?;
-        let (context, core_loop) = runtime.block_on(launch(config))?;
+        let (runtime, threads) = Threads::start(config.resources.cpu / UNIT)?;
+        let (context, core_loop) = runtime.block_on(launch(config, threads))?;
         Ok(Self { runtime, context, core_loop })
     }
 
@@ -86,7 +82,7 @@ impl Daemon {
     }
 }
 
-async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error> {
+async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinHandle<()>), Error> {
     let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
     let sockets = Sockets::bind(&config)?;
     let member = Member {
@@ -101,7 +97,7 @@ async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error>
     };
     let (inbox, inputs) = inbox::channel();
     let (endpoint, heartbeats) = (Endpoint::new(key.clone()), heartbeat::Metrics::default());
-    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox });
+    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads });
     let watch = Watch::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
@@ -111,15 +107,6 @@ async fn launch(config: Config) -> Result<(Arc<Context>, JoinHandle<()>), Error>
     join::join(config.join, &context, joined).await?;
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
     Ok((context, core_loop))
-}
-
-/// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
-fn runtime(cpus: u64) -> io::Result<Runtime> {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
-    let threads = cpus.min(cores).div_ceil(CPUS_A_THREAD).min(MOST_THREADS) as usize;
-    let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-    builder.worker_threads(threads.max(1)).event_interval(TASKS_BETWEEN_POLLS).thread_keep_alive(IDLE_THREAD_LIFE);
-    builder.thread_name("treadle").enable_all().build()
 }
 
 fn new_id(advertised: &str) -> NodeId {

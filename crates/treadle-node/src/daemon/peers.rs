@@ -57,8 +57,12 @@ impl Peers {
     }
 
     pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, link: Link) {
+        let runtime = self.context.threads.of(lane);
+        let _entered = runtime.enter();
         // If it is dropped, the other side dials again.
-        let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link)));
+        if let Ok(link) = link.adopted() {
+            let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link)));
+        }
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -82,7 +86,7 @@ impl Peers {
             let dialler =
                 Dialler { context: self.context.clone(), member: member.clone(), lane, offers: offers.clone() };
             let peer = Peer { dialler, outgoing, offered, errands: JoinSet::new() };
-            Handle { outbox, offers, task: tokio::spawn(peer.run()) }
+            Handle { outbox, offers, task: self.context.threads.of(lane).spawn(peer.run()) }
         })
     }
 }

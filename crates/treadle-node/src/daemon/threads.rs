@@ -1,0 +1,58 @@
+//! The daemon's threads. Encrypting and copying between nodes is nearly all of its work, and none of that is urgent,
+//! so it has threads of its own. The core loop and the small messages then never wait behind it, here or in the kernel.
+
+use std::num::NonZero;
+use std::sync::OnceLock;
+use std::time::Duration;
+use std::{io, thread};
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use treadle_core::frame::Lane;
+
+const MOST_THREADS: u64 = 8;
+const CPUS_A_THREAD: u64 = 4;
+/// How many tasks may run between looks at the sockets. Some of ours copy half a megabyte a turn.
+const TASKS_BETWEEN_POLLS: u32 = 15;
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub struct Threads {
+    main: Handle,
+    count: usize,
+}
+
+impl Threads {
+    /// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
+    pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
+        let count = treadle_core::knob!("THREADS", cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize);
+        if count > 1 && treadle_core::knob!("TOUCH", 1) == 1 {
+            treadle_net::memory::expect_many_threads();
+        }
+        let mut builder = if count > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        builder.worker_threads(count).event_interval(TASKS_BETWEEN_POLLS).thread_keep_alive(IDLE_THREAD_LIFE);
+        let runtime = builder.thread_name("treadle").enable_all().build()?;
+        let main = runtime.handle().clone();
+        Ok((runtime, Self { main, count }))
+    }
+
+    /// The bulk lane's threads start when it is first used, and last as long as the process.
+    pub fn of(&self, lane: Lane) -> Handle {
+        static BULK: OnceLock<io::Result<Runtime>> = OnceLock::new();
+        let start = || {
+            let mut builder = Builder::new_multi_thread();
+            builder.on_thread_start(never_preempt);
+            builder.worker_threads(self.count).thread_name("treadle-bulk").enable_all().build()
+        };
+        match (lane == Lane::Bulk && treadle_core::knob!("BULK_THREAD", 1) == 1).then(|| BULK.get_or_init(start)) {
+            Some(Ok(bulk)) => bulk.handle().clone(),
+            _ => self.main.clone(),
+        }
+    }
+}
+
+/// The thread keeps its share of the processor, but waits its turn when it wakes, and so finds more to do at once.
+fn never_preempt() {
+    // SAFETY: the parameters are plain data, which the kernel only reads. If it refuses, the thread is merely eager.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
