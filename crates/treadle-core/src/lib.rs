@@ -43,12 +43,3 @@ fn count_down<K: std::hash::Hash + Eq>(counts: &mut Map<K, usize>, key: K) {
         count.remove();
     }
 }
-
-/// A setting that an experiment can override with `TREADLE_KNOB_<name>`.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var(concat!("TREADLE_KNOB_", $name)).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

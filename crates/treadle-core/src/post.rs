@@ -41,7 +41,7 @@ impl Post {
     pub fn send(&mut self, to: Party, message: Message) {
         debug_assert_ne!(to, self.me);
         let weight = message.weight();
-        let lane = if weight >= crate::knob!("BULK", BULK_FROM_BYTES) && message.may_be_overtaken() { Lane::Bulk } else { Lane::Main };
+        let lane = if weight >= BULK_FROM_BYTES && message.may_be_overtaken() { Lane::Bulk } else { Lane::Main };
         self.messages_sent += 1;
         if let Some(channel) = self.channel(to, lane) {
             channel.send(message, weight);

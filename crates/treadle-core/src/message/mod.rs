@@ -1,8 +1,8 @@
 //! What parties say to each other, over channels that deliver it once and in order.
 
 mod insight;
-mod runs;
 mod pieces;
+mod runs;
 mod sources;
 mod work;
 

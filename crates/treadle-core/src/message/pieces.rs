@@ -13,7 +13,11 @@ pub enum Pieces {
     Listed(Blobs),
     /// This piece of each segment, every one of which has it. They are picked out when the message is encoded, which
     /// many threads can do at once, so the node's one core loop does nothing for each piece.
-    Column { segments: Arc<[Segment]>, index: u32, expected_bytes: usize },
+    Column {
+        segments: Arc<[Segment]>,
+        index: u32,
+        expected_bytes: usize,
+    },
 }
 
 impl Default for Pieces {

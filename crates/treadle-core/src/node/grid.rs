@@ -35,7 +35,7 @@ impl Grid {
 /// Ids sort by machine and fill the grid column by column, so a row crosses machines.
 fn row_of(me: NodeId, mut nodes: Vec<NodeId>) -> Row {
     nodes.sort_unstable();
-    let rows = if nodes.len() <= crate::knob!("ONE_ROW", ONE_ROW_UP_TO) { 1 } else { nodes.len().isqrt() };
+    let rows = if nodes.len() <= ONE_ROW_UP_TO { 1 } else { nodes.len().isqrt() };
     let row = nodes.partition_point(|&node| node < me) % rows;
     nodes.chunks(rows).map(|column| column[row % column.len()]).collect()
 }
@@ -53,7 +53,7 @@ impl Node {
         self.grid.used_at = self.now;
 
         let (row, pieces) = (&self.grid.row, pieces as usize);
-        if row.len() < 2 || pieces < crate::knob!("STRIPE_FROM", STRIPE_FROM_PIECES as usize) {
+        if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
             self.pick_holder(&[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()

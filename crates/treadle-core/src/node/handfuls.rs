@@ -19,7 +19,7 @@ impl Task {
     pub(super) fn may_share_a_worker(&self) -> bool {
         let template = &self.batch.template;
         let plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
-        let short = self.batch.estimate.is_some_and(|estimate| estimate < Duration::from_micros(crate::knob!("AHEAD", SEND_AHEAD_BELOW.as_micros() as usize) as u64));
+        let short = self.batch.estimate.is_some_and(|estimate| estimate < SEND_AHEAD_BELOW);
         short && template.kind == Kind::Function && template.retries > 0 && plain && !self.alone
     }
 

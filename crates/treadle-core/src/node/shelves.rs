@@ -53,21 +53,29 @@ impl Node {
     }
 
     fn shelve(&self, sources: &Sources, index: u32) -> Option<Shelf> {
-        if sources.0.len() < crate::knob!("SHELVE", SHELVE_FROM_RECORDS) || self.store.shelves.0.len() >= MOST_SHELVES {
+        if sources.0.len() < SHELVE_FROM_RECORDS || self.store.shelves.0.len() >= MOST_SHELVES {
             return None;
         }
         let (mut found, mut indices) = (Vec::new(), 0..u32::MAX);
         for (record, outcome) in &sources.0 {
             let Outcome::Stored(seal) = outcome else { return None };
             let version = seal.version(*record);
-            let uncompacted = |part: &&Part| part.indices.contains(&index) && part.contents.count() == part.indices.len();
+            let uncompacted =
+                |part: &&Part| part.indices.contains(&index) && part.contents.count() == part.indices.len();
             let part = self.store.parts_of(version).iter().find(uncompacted)?;
             let Place::Memory(data) = &part.place else { return None };
             indices = indices.start.max(part.indices.start)..indices.end.min(part.indices.end);
             found.push((version, &part.contents, data));
         }
-        let segments = found.iter().map(|&(_, contents, data)| Segment { contents: contents.clone(), data: data.clone().into() });
+        let segments =
+            found.iter().map(|&(_, contents, data)| Segment { contents: contents.clone(), data: data.clone().into() });
         let versions = found.iter().map(|(version, ..)| *version).collect();
-        Some(Shelf { segments: segments.collect(), versions, indices, expected_bytes: sources.expected_bytes() as usize, used: true })
+        Some(Shelf {
+            segments: segments.collect(),
+            versions,
+            indices,
+            expected_bytes: sources.expected_bytes() as usize,
+            used: true,
+        })
     }
 }

@@ -140,6 +140,7 @@ impl Node {
 
     /// The worker no longer has this task. If that was its last, its slot is free.
     pub(super) fn unassign(&mut self, id: OwnerId, version: Version) {
+        // A worker that hands a task back is busy with a long one, and would hand back the next as well.
         let handed_back = self.tasks.contains_key(&version);
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
         if !worker.sent.remove(&version) {

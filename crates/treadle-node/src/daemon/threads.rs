@@ -25,8 +25,8 @@ impl Threads {
     /// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
-        let count = treadle_core::knob!("THREADS", cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize);
-        if count > 1 && treadle_core::knob!("TOUCH", 1) == 1 {
+        let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
+        if count > 1 {
             treadle_net::memory::expect_many_threads();
         }
         let mut builder = if count > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
@@ -44,7 +44,7 @@ impl Threads {
             builder.on_thread_start(never_preempt);
             builder.worker_threads(self.count).thread_name("treadle-bulk").enable_all().build()
         };
-        match (lane == Lane::Bulk && treadle_core::knob!("BULK_THREAD", 1) == 1).then(|| BULK.get_or_init(start)) {
+        match (lane == Lane::Bulk).then(|| BULK.get_or_init(start)) {
             Some(Ok(bulk)) => bulk.handle().clone(),
             _ => self.main.clone(),
         }

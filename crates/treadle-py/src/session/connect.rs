@@ -56,9 +56,6 @@ pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, 
 
 #[pyfunction]
 pub fn connect_worker(socket: &str, key_file: PathBuf, node_id: &str, number: u32) -> PyResult<()> {
-    if treadle_core::knob!("MALLOC", 1) == 1 {
-        keep_freed_memory();
-    }
     let id = OwnerId { home: parse_node_id(node_id)?, number };
     let key = ClusterKey::load(&key_file).map_err(|error| explain(socket, &error))?;
     let connection =
@@ -168,15 +165,4 @@ pub fn set_job_setup(py: Python<'_>, setup: Vec<u8>) -> PyResult<()> {
 #[pyfunction]
 pub fn job_setup(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     current(py)?.with(|owner| owner.job().map(|job| job.setup.to_vec()))
-}
-
-/// Left alone, glibc gives a task's memory back to the kernel when the task ends, and the next task faults it in again.
-fn keep_freed_memory() {
-    const KEEP_BYTES: i32 = 32 << 20;
-    // SAFETY: these only set thresholds.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_TRIM_THRESHOLD, KEEP_BYTES);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, KEEP_BYTES);
-    }
 }
