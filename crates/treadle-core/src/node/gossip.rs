@@ -96,6 +96,23 @@ impl Node {
         self.effects.push(Effect::Joined);
     }
 
+    /// A node that was cut off thinks everyone else silent, so when it comes back we do not take its word for that.
+    pub(super) fn on_rumours(&mut self, from: NodeId, mut rumours: Vec<Rumour>) {
+        if self.liveness.was_lately_unwell(self.now, from.into()) {
+            let accuses_another = |it: &Listing| it.standing == Standing::Silent && it.member.id != self.me.id;
+            rumours.retain(|rumour| !rumour.listing().is_some_and(accuses_another));
+        }
+        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(from)));
+    }
+
+    /// The accused is told directly, so that it can refute this however few others come to believe it.
+    pub(super) fn accuse(&mut self, node: NodeId) {
+        self.publish_standing(node, Standing::Silent);
+        if let Some(listing) = self.roster.listing(node).cloned() {
+            self.tell_node(node, NodeToNode::Rumours(vec![Rumour::Node(listing)]));
+        }
+    }
+
     pub(super) fn hear(&mut self, rumour: Rumour, from: Option<NodeId>) {
         match rumour {
             Rumour::Node(listing) if listing.member.id == self.me.id => {
@@ -133,7 +150,7 @@ impl Node {
         self.gossip.quiet_until = Time(0);
     }
 
-    pub(super) fn publish_standing(&mut self, node: NodeId, standing: Standing) {
+    fn publish_standing(&mut self, node: NodeId, standing: Standing) {
         if let Some(listing) = self.roster.listing(node) {
             self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
         }

@@ -61,7 +61,7 @@ impl Node {
             Welcome(rumours) => self.on_welcome(node, rumours),
             Befriend => self.gossip.befriended_by(node),
             Unfriend => self.gossip.unfriended_by(node),
-            Rumours(rumours) => rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node))),
+            Rumours(rumours) => self.on_rumours(node, rumours),
 
             Push { id, version, indices, segment } => self.on_push(node, id, version, indices, segment),
             Pushed { id, reception } => self.on_pushed(id, reception),

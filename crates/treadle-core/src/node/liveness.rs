@@ -29,6 +29,7 @@ struct Peer {
     beat_at: Option<Time>,
     probed_at: Time,
     refused: bool,
+    unwell_at: Option<Time>,
 }
 
 impl Peer {
@@ -45,6 +46,9 @@ impl Peer {
             silence if silence >= SUSPECT_AFTER => Health::Suspect,
             _ => Health::Fine,
         };
+        if self.health != Health::Fine {
+            self.unwell_at = Some(now);
+        }
         (mem::replace(&mut self.health, health) != health).then_some(health)
     }
 
@@ -65,6 +69,7 @@ impl Liveness {
                 beat_at: None,
                 probed_at: now,
                 refused: false,
+                unwell_at: None,
             }
         });
         peer.wanted_at = now;
@@ -72,6 +77,11 @@ impl Liveness {
 
     pub fn health(&self, party: Party) -> Health {
         self.peers.get(&party).map_or(Health::Fine, |peer| peer.health)
+    }
+
+    /// Whether what it says may have been written on the other side of a cut.
+    pub fn was_lately_unwell(&self, now: Time, party: Party) -> bool {
+        self.peers.get(&party).and_then(|peer| peer.unwell_at).is_some_and(|at| now - at < INTEREST)
     }
 
     pub fn answered(&mut self, now: Time, party: Party) {

@@ -74,7 +74,7 @@ impl Node {
                     if self.roster.standing(node) < Standing::Silent {
                         self.note_loss_of(node, Incident::NodeSilent);
                     }
-                    self.publish_standing(node, Standing::Silent);
+                    self.accuse(node);
                 }
                 // An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
                 (Health::Dead, _) => self.on_death(party),
