@@ -2,6 +2,7 @@
 # make test    checks both languages: format, lints, types, tests
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
+# make check-promises  deals faults to CLUSTERS clusters for DURATION, from SEED, and checks what their clients saw
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -9,11 +10,14 @@ PYTHON ?= python3
 PROFILE ?= quick
 # A test starts several nodes and their workers, so each gets a few cores.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
+CLUSTERS ?= 6
+DURATION ?= 220
+SEED ?= 1
 
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -39,6 +43,9 @@ test-rust:
 
 test-python: build
 	$(BIN)/pytest --numprocesses $(TEST_JOBS)
+
+check-promises: build
+	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --seconds $(DURATION) --seed $(SEED)
 
 demo: build
 	$(BIN)/python examples/demo.py

@@ -1,0 +1,62 @@
+"""python -m check run | judge | drive. `make check-promises` is the short way to the first."""
+
+import argparse
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from check import journal
+from check.cluster import Cluster
+from check.driver import drive
+from check.nemesis import Nemesis
+from check.report import report
+from faultkit.network import can_make_networks
+
+
+def record(folder: Path, seed: int, nodes: int, seconds: float) -> None:
+    folder.mkdir(parents=True)
+    with Cluster(folder, nodes, networked=can_make_networks()) as cluster:
+        journal.append(folder, "nemesis", "cluster", nodes=[machine.name for machine in cluster.nodes], seed=seed)
+        cluster.start()
+        Nemesis(cluster, seed).run(seconds)
+        cluster.stop_drivers()
+
+
+def run(options: argparse.Namespace) -> bool:
+    root = (options.out or Path(tempfile.mkdtemp(prefix="promises-"))).resolve()
+    folders = {seed: root / f"seed-{seed}" for seed in range(options.seed, options.seed + options.clusters)}
+    print(
+        f"Recording in {root}{'' if can_make_networks() else ', with no cuts: they need root, ip and nft'}", flush=True
+    )
+    with ProcessPoolExecutor(options.clusters) as pool:
+        runs = [pool.submit(record, folder, seed, options.nodes, options.seconds) for seed, folder in folders.items()]
+    kept = report(list(folders.values()))
+    for each in runs:
+        each.result()
+    return kept
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m check")
+    commands = parser.add_subparsers(dest="command", required=True)
+    runner = commands.add_parser("run", help="record clusters on this machine under faults, and judge them")
+    runner.add_argument("--clusters", type=int, default=1, help="how many side by side, each with the next seed")
+    runner.add_argument("--nodes", type=int, default=5, help="in each cluster, 4 or more")
+    runner.add_argument("--seconds", type=float, default=60, help="for how long faults are dealt")
+    runner.add_argument("--seed", type=int, default=1)
+    runner.add_argument("--out", type=Path, help="where to keep the histories")
+    judge = commands.add_parser("judge", help="judge histories that were recorded earlier")
+    judge.add_argument("folders", type=Path, nargs="+")
+    driver = commands.add_parser("drive", help="be one client of a running cluster, until SIGTERM")
+    driver.add_argument("address")
+    driver.add_argument("name")
+    options = parser.parse_args()
+    if options.command == "drive":
+        drive(options.address, options.name)
+    elif not (run(options) if options.command == "run" else report(options.folders)):
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

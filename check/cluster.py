@@ -1,0 +1,138 @@
+"""Nodes and drivers on one machine, each host with its own folder and, where that can be had, its own network."""
+
+import contextlib
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from check import journal
+from check.driver import FINISH_S
+from faultkit.network import Host, Network
+
+_TREADLE = str(Path(sys.executable).with_name("treadle"))
+_START_S = 60
+
+
+@dataclass
+class Machine:
+    name: str
+    folder: Path
+    network_host: Host | None
+    port: int
+    node: psutil.Popen | None = None
+    driver: psutil.Popen | None = None
+
+    @property
+    def ip(self) -> str:
+        return self.network_host.ip if self.network_host else "127.0.0.1"
+
+    @property
+    def address(self) -> str:
+        return f"{self.ip}:{self.port}"
+
+    def node_processes(self) -> list[psutil.Process]:
+        return [self.node, *self.node.children(recursive=True)] if self.node else []
+
+    def workers(self) -> list[psutil.Process]:
+        return [worker for child in self.node.children() for worker in child.children()] if self.node else []
+
+
+class Cluster(contextlib.ExitStack):
+    """Drivers run beside the first two nodes, and on a host with no node."""
+
+    def __init__(self, history: Path, nodes: int, *, networked: bool) -> None:
+        super().__init__()
+        self.history = history
+        self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
+        self.network = self.enter_context(contextlib.closing(Network())) if networked else None
+        self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
+        self.machines = [*self.nodes, self._machine("outside")]
+        self.clients = [*self.nodes[:2], self.machines[-1]]
+        self._started: list[psutil.Popen] = []
+        self.callback(self._kill_all)
+
+    def start(self) -> None:
+        subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
+        for machine in self.nodes:
+            self.start_node(machine)
+        for machine in self.clients:
+            self.start_driver(machine)
+
+    def start_node(self, machine: Machine, *, empty: bool = False) -> None:
+        if empty:
+            shutil.rmtree(machine.folder / "node")
+        seeds = [f"--join={other.address}" for other in self.nodes if other.node]
+        options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.folder / 'node'}", *seeds[:1]]
+        sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
+        machine.node = self._launch(machine, [_TREADLE, "node", *options, *sizes])
+        deadline = time.time() + _START_S
+        while self._launch(machine, [_TREADLE, "status", "--brief", f"--address={machine.address}"], quiet=True).wait():
+            if time.time() > deadline or machine.node.poll() is not None:
+                raise RuntimeError(f"The node on {machine.name} did not start: see its log in {self.history}")
+            time.sleep(0.1)
+
+    def kill_node(self, machine: Machine) -> None:
+        """Only the daemon: its workers have to notice by themselves."""
+        assert machine.node
+        machine.node.kill()
+        machine.node.wait()
+        machine.node = None
+
+    def start_driver(self, machine: Machine) -> None:
+        address = (machine if machine.node else self.nodes[2]).address
+        name = f"{machine.name}-{len(self._started)}"
+        machine.driver = self._launch(machine, [sys.executable, "-m", "check", "drive", address, name])
+
+    def stop_drivers(self) -> None:
+        drivers = [machine.driver for machine in self.clients if machine.driver and machine.driver.poll() is None]
+        for driver in drivers:
+            driver.terminate()
+        psutil.wait_procs(drivers, timeout=FINISH_S + 40)
+
+    def cut(self, near: Iterable[Machine], way: str) -> None:
+        """`way` says which of their packets are lost: in, out or both."""
+        assert self.network
+        inside = {machine.network_host for machine in near if machine.network_host}
+        outside = set(self.network.hosts) - inside
+        self.network.cut(*((outside, inside) if way == "in" else (inside, outside)), both_ways=way == "both")
+
+    def _machine(self, name: str) -> Machine:
+        if self.network:
+            return Machine(name, self._folder / name, self.network.add_host(), 7400)
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            return Machine(name, self._folder / name, None, probe.getsockname()[1])
+
+    def _launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
+        environment = os.environ | {
+            "TREADLE_HOME": str(machine.folder),
+            "TREADLE_KEY_FILE": str(self._folder / "key"),
+            journal.FOLDER_VARIABLE: str(self.history),
+            journal.HOST_VARIABLE: machine.name,
+        }
+        on_its_host = machine.network_host.entered() if machine.network_host else contextlib.nullcontext()
+        with on_its_host, open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
+            process = psutil.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        if not quiet:
+            self._started.append(process)
+        return process
+
+    def _kill_all(self) -> None:
+        for process in self._started:
+            if process.poll() is None:
+                signal_all([*process.children(recursive=True), process], "kill")
+                process.wait()
+
+
+def signal_all(processes: Iterable[psutil.Process], method: str) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            getattr(process, method)()

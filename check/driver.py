@@ -1,0 +1,83 @@
+"""One client program: runs the scenes side by side until it gets SIGTERM, then sees that every node still works."""
+
+import itertools
+import os
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from random import Random
+
+import treadle
+from check import journal
+from check.scenes import CURTAIN, THREADS
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+# Time for a scene to end, though one of its requests takes as long as it may.
+FINISH_S = 45
+_REST_S = 0.3
+
+
+def drive(address: str, name: str) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
+    treadle.init(address=address)
+    journal.note("hello", job=name)
+    threads = [
+        threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(THREADS)
+    ]
+    for thread in threads:
+        thread.start()
+    _watch_roster()
+    deadline = time.time() + FINISH_S
+    for thread in threads:
+        thread.join(max(0, deadline - time.time()))
+    journal.note("bye", stuck=sum(thread.is_alive() for thread in threads), working=_roll_call())
+
+
+def _play(name: str, row: Sequence[Callable[[str, Random], None]]) -> None:
+    chance = Random(name)
+    for turn in itertools.count():
+        if CURTAIN.wait(_REST_S):
+            return
+        scene = chance.choice(row)
+        try:
+            scene(f"{name}.{scene.__name__}{turn}", chance)
+        except treadle.exceptions.BackpressureError:
+            continue
+        except Exception:
+            journal.note("surprise", message=traceback.format_exc()[-800:])
+
+
+def _watch_roster() -> None:
+    alive: dict[str, str] = {}
+    while not CURTAIN.is_set():
+        time.sleep(0.5)
+        try:
+            nodes = treadle.nodes()
+        except ConnectionError:
+            continue
+        for node in nodes:
+            if not node["Alive"] and node["NodeID"] in alive:
+                journal.note("given_up", node=alive[node["NodeID"]])
+        alive = {node["NodeID"]: _host_of(node["Resources"]) for node in nodes if node["Alive"]}
+
+
+def _host_of(resources: dict[str, float]) -> str:
+    """Each node has a resource called `host:NAME`."""
+    return next(key.removeprefix("host:") for key in resources if key.startswith("host:"))
+
+
+def _roll_call() -> list[str]:
+    answers = [
+        _echo.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node["NodeID"], soft=False)).remote()
+        for node in treadle.nodes()
+        if node["Alive"]
+    ]
+    ready, _ = treadle.wait(answers, num_returns=len(answers), timeout=30)
+    return sorted(treadle.get(ready))
+
+
+@treadle.remote
+def _echo() -> str:
+    return os.environ[journal.HOST_VARIABLE]

@@ -1,0 +1,83 @@
+"""When the documents allow an error. Any other error breaks a promise."""
+
+from itertools import pairwise
+
+from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
+
+
+def excuse(history: History, request: Request) -> str | None:
+    reader = process_of(request.ask)
+    if any(history.hits(fault, reader) and _during(fault, request) for fault in history.harms):
+        return "the reader was hit"
+    # An error that names some of the objects has to be excused by those.
+    for name in request.answer.get("blamed") or request.ask["names"]:
+        for ancestor in sorted(history.lineage(name)):
+            if reason := _excuse_object(history, request, name, ancestor):
+                return reason
+    return None
+
+
+def harms_in_life(history: History, name: str, request: Request) -> list[Fault]:
+    born = history.objects[name]["time"]
+    return [
+        fault for fault in history.harms if fault.overlaps(born, request.end, lingering=0 if fault.destroys else HEAL_S)
+    ]
+
+
+def _during(fault: Fault, request: Request) -> bool:
+    return fault.overlaps(request.start, request.end, lingering=HEAL_S)
+
+
+def _excuse_object(history: History, request: Request, name: str, ancestor: str) -> str | None:
+    declared = history.objects[ancestor]
+    owner, driver = process_of(declared), history.driver_of(ancestor)
+    harms = harms_in_life(history, ancestor, request)
+    # Once a cut or a freeze is over, what was saved before it can be read again.
+    felt = [each for each in harms if each.destroys or _during(each, request) or history.saved_at(name) > each.start]
+    if owner != driver and any(history.hits(fault, owner) for fault in harms):
+        return "its owner was hit"
+    if any(history.hits(fault, driver) for fault in felt):
+        return "its driver was hit"
+    if _job_was_orphaned(history, request, ancestor):
+        return "its driver was hit"
+    if "actor" in declared and history.saved_at(name) > request.end and _actor_may_fail(history, request, ancestor):
+        return "its actor was hit"
+    if not declared.get("pure") and any(fault.nodes for fault in felt):
+        if declared.get("copies") == 1:
+            return "its only copy may have been hit"
+        if _overwhelming([fault for fault in harms if fault.nodes]):
+            return "both copies may have been hit"
+    return None
+
+
+def _job_was_orphaned(history: History, request: Request, name: str) -> bool:
+    """A task that outlives its driver, or its link to it, can expect nothing of what it goes on to make."""
+    driver = history.driver_of(name)
+    return process_of(request.ask) != driver and any(
+        history.hits(fault, driver) and fault.destroys and fault.start < request.end for fault in history.harms
+    )
+
+
+def _overwhelming(faults: list[Fault]) -> bool:
+    """Whether two nodes failed with no time between them to repair copies."""
+    return any(len(fault.nodes) > 1 for fault in faults) or any(
+        later.start - earlier.end < REPAIR_S for earlier, later in pairwise(faults)
+    )
+
+
+def _actor_may_fail(history: History, request: Request, call: str) -> bool:
+    name = history.objects[call]["actor"]
+    actor, births = history.actors[name], history.births[name]
+    if actor["retries"]:
+        return False
+    # One that restarts fails only the calls made before it is back. One that does not fails all from then on.
+    called = history.objects[call]["time"]
+    earlier = [birth["time"] for birth in births if birth["time"] < called]
+    since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
+    first_born = births[0]["time"] if births else request.end
+    places = [process_of(actor), *map(process_of, births)]
+    return any(
+        fault.start < first_born or any(history.hits(fault, place) for place in places)
+        for fault in history.harms
+        if fault.overlaps(since, request.end, lingering=HEAL_S)
+    )

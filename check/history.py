@@ -1,0 +1,138 @@
+"""Reads a history, and indexes it for the rules."""
+
+import contextlib
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+# The documents' numbers: the longest wait, a harmless pause, the time to repair copies and to recover from a cut.
+BOUND_S, PAUSE_S, REPAIR_S, HEAL_S = 30, 10, 30, 5
+# How far the clocks of two machines, or a fault and its record, may be apart.
+SKEW_S = 0.25
+
+Event = dict[str, Any]
+Process = tuple[str, int]
+
+
+def process_of(event: Event) -> Process:
+    return event["host"], event["pid"]
+
+
+@dataclass(frozen=True)
+class Fault:
+    """`kind` is kill, freeze, cut, power or loss (of some packets). A kill or a freeze spares a node's drivers."""
+
+    kind: str
+    label: str
+    start: float
+    end: float
+    nodes: frozenset[str]
+    processes: frozenset[Process]
+
+    @property
+    def harmless(self) -> bool:
+        return self.kind == "loss" or (self.kind == "freeze" and self.end - self.start <= PAUSE_S + SKEW_S)
+
+    @property
+    def destroys(self) -> bool:
+        return self.kind in ("kill", "power")
+
+    def overlaps(self, start: float, end: float, *, lingering: float = 0) -> bool:
+        return self.start - SKEW_S <= end and start <= self.end + lingering + SKEW_S
+
+
+@dataclass
+class Request:
+    ask: Event
+    answer: Event = field(default_factory=dict)
+    # When it was answered, or last known to be waiting.
+    end: float = 0
+
+    @property
+    def start(self) -> float:
+        return float(self.ask["time"])
+
+    @property
+    def error(self) -> list[str]:
+        """The exception's class, and its bases."""
+        return list(self.answer.get("error", []))
+
+    @property
+    def confirmed(self) -> list[str]:
+        return [*self.answer.get("digests", []), *self.answer.get("ready", [])]
+
+    def __str__(self) -> str:
+        outcome = f"{self.error[0]}: {self.answer['message']}" if self.error else "done" if self.answer else "no answer"
+        asked = f"{self.ask['verb']} of {self.ask['names'][:3]} by {process_of(self.ask)} at {self.start:.2f}"
+        return f"{asked}, after {self.end - self.start:.1f} s: {outcome}"
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.events: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["time"]):
+            self.events[event["event"]].append(event)
+        self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
+        self.harms = [fault for fault in self.faults if not fault.harmless]
+        self.objects = {name: event for event in self.events["declare"] for name in event["names"]}
+        self.actors = {event["actor"]: event for event in self.events["actor"]}
+        self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
+        self.births = self.grouped("born", "actor")
+        self.requests = self._requests()
+        self._saved: dict[str, float] = {}
+        for request in sorted(self.requests, key=lambda request: -request.end):
+            self._saved |= dict.fromkeys(request.confirmed, request.end)
+
+    @classmethod
+    def load(cls, folder: Path) -> "History":
+        return cls(event for path in folder.rglob("*.jsonl") for event in _events(path))
+
+    def grouped(self, kind: str, key: str) -> dict[str, list[Event]]:
+        groups = defaultdict(list)
+        for event in self.events[kind]:
+            groups[event[key]].append(event)
+        return groups
+
+    def saved_at(self, name: str) -> float:
+        """When a client was first told that it was saved."""
+        return self._saved.get(name, math.inf)
+
+    def driver_of(self, name: str) -> Process:
+        return self.jobs[name.partition("/")[0]]
+
+    def is_driver(self, process: Process) -> bool:
+        return process in self.jobs.values()
+
+    def lineage(self, name: str) -> set[str]:
+        """With the object itself."""
+        return {name}.union(*map(self.lineage, self.objects[name].get("inputs", [])))
+
+    def must_fail(self, name: str) -> bool:
+        return any(self.objects[each].get("fails") for each in self.lineage(name))
+
+    def hits(self, fault: Fault, process: Process) -> bool:
+        spared = self.is_driver(process) and fault.kind in ("kill", "freeze")
+        return process in fault.processes or (process[0] in fault.nodes and not spared)
+
+    def _requests(self) -> list[Request]:
+        requests = {event["request"]: Request(event, end=event["time"]) for event in self.events["ask"]}
+        for event in self.events["waiting"]:
+            requests[event["request"]].end = event["time"]
+        for event in self.events["answer"]:
+            requests[event["request"]].answer, requests[event["request"]].end = event, event["time"]
+        return list(requests.values())
+
+
+def _fault(event: Event) -> Fault:
+    processes = frozenset((host, pid) for host, pid in event.get("processes", []))
+    return Fault(event["kind"], event["label"], event["start"], event["time"], frozenset(event["nodes"]), processes)
+
+
+def _events(path: Path) -> Iterator[Event]:
+    for line in path.read_text().splitlines():
+        with contextlib.suppress(ValueError):  # Its writer was killed halfway.
+            yield json.loads(line)

@@ -1,0 +1,56 @@
+"""Writes the history: a line of JSON for each event, in one file for each host, shared by all its processes."""
+
+import functools
+import json
+import os
+import threading
+import time
+import uuid
+from pathlib import Path
+from typing import Any
+
+FOLDER_VARIABLE = "CHECK_HISTORY"
+HOST_VARIABLE = "CHECK_HOST"
+
+_open_requests: dict[str, float] = {}
+
+
+def append(folder: Path, host: str, event: str, **fields: Any) -> None:
+    line = json.dumps({"event": event, "time": time.time(), "host": host, "pid": os.getpid()} | fields)
+    with open(folder / f"{host}.jsonl", "ab", buffering=0) as file:  # One write, so lines never interleave.
+        file.write(f"{line}\n".encode())
+
+
+def note(event: str, **fields: Any) -> None:
+    append(Path(os.environ[FOLDER_VARIABLE]), os.environ[HOST_VARIABLE], event, **fields)
+
+
+def unique() -> str:
+    return uuid.uuid4().hex[:10]
+
+
+def ask(verb: str, names: list[str], **fields: Any) -> str:
+    _start_witness()
+    request = unique()
+    _open_requests[request] = time.time()
+    note("ask", request=request, verb=verb, names=names, **fields)
+    return request
+
+
+def answer(request: str, **fields: Any) -> None:
+    del _open_requests[request]
+    note("answer", request=request, **fields)
+
+
+@functools.cache
+def _start_witness() -> None:
+    threading.Thread(target=_witness, daemon=True).start()
+
+
+def _witness() -> None:
+    """Tells a request that hangs from one whose process died: neither has an answer."""
+    while True:
+        time.sleep(1)
+        for request, asked in _open_requests.copy().items():
+            if time.time() - asked > 2:
+                note("waiting", request=request)

@@ -1,0 +1,180 @@
+"""Deals faults from a shuffled deck, one at a time, and writes each into the history."""
+
+import contextlib
+import json
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from random import Random
+from typing import Any
+
+import psutil
+
+from check import journal
+from check.cluster import Cluster, Machine, signal_all
+from check.history import BOUND_S, PAUSE_S
+
+# Long enough that a waiter who is freed only by the fault's end is late.
+_LONG_S = BOUND_S + 8
+_Fault = Callable[[float], None]
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster, self._chance = cluster, Random(seed)
+        self._read: dict[str, int] = {}
+        self._open: dict[str, tuple[float, float]] = {}
+        self._lenders: list[int] = []
+        self._drivers: set[int] = set()
+
+    def run(self, seconds: float) -> None:
+        self._await_drivers()
+        until = time.time() + seconds
+        while time.time() < until:
+            for fault, length in self._deck():
+                if time.time() + length < until:
+                    time.sleep(self._chance.uniform(1, 3))
+                    fault(length)
+                    self._await_waiters()
+        time.sleep(5)
+
+    def _deck(self) -> list[tuple[_Fault, float]]:
+        pauses: list[_Fault] = [self._freeze_node, self._freeze_owner, self._freeze_driver]
+        cuts: list[_Fault] = [partial(self._cut, way, 1) for way in ("both", "in", "out")]
+        cuts = [*cuts, partial(self._cut, "both", 2)] if self._cluster.network else []
+        kills: list[_Fault] = [partial(self._kill_nodes, 1, empty) for empty in (False, True) * 4]
+        kills += [partial(self._kill_nodes, 2, True), self._kill_driver, *[self._kill_workers, self._kill_owner] * 3]
+        pauses_only: list[_Fault] = [self._freeze_node, self._freeze_cluster, self._freeze_workers]
+        deck = [(fault, self._chance.uniform(0, 3)) for fault in kills]
+        deck += [(fault, self._chance.choice([1, 3, 6, PAUSE_S - 0.2])) for fault in pauses + pauses_only]
+        deck += [(fault, self._chance.choice([1, 3, 6, 14])) for fault in cuts * 2]
+        deck += [(fault, _LONG_S) for fault in self._chance.sample([*pauses, *cuts, kills[0]], 3)]
+        deck += [(fault, 120) for fault in cuts[:1] if self._chance.random() < 0.2]
+        self._chance.shuffle(deck)
+        return deck
+
+    def _kill_nodes(self, count: int, empty: bool, seconds: float) -> None:
+        machines = self._chance.sample(self._cluster.nodes, count)
+        with self._noted("kill", f"{count} killed, back with {'no' if empty else 'the old'} folder", machines):
+            for machine in machines:
+                self._cluster.kill_node(machine)
+            time.sleep(seconds)
+            for machine in machines:
+                self._cluster.start_node(machine, empty=empty)
+
+    def _cut(self, way: str, count: int, seconds: float) -> None:
+        assert self._cluster.network
+        machines = self._chance.sample(self._cluster.machines, count)
+        with self._noted("cut", f"{count} cut off, {way}", machines):
+            self._cluster.cut(machines, way)
+            time.sleep(seconds)
+            self._cluster.network.heal()
+
+    def _freeze_node(self, seconds: float) -> None:
+        machine = self._chance.choice(self._cluster.nodes)
+        with self._noted("freeze", "node frozen", [machine]):
+            _freeze(machine.node_processes(), seconds)
+
+    def _freeze_cluster(self, seconds: float) -> None:
+        with self._noted("freeze", "all nodes frozen", self._cluster.nodes):
+            _freeze([each for machine in self._cluster.nodes for each in machine.node_processes()], seconds)
+
+    def _freeze_workers(self, seconds: float) -> None:
+        self._freeze_processes("workers frozen", self._some_workers(), seconds)
+
+    def _freeze_owner(self, seconds: float) -> None:
+        self._freeze_processes("owner frozen", self._a_lender(), seconds)
+
+    def _freeze_driver(self, seconds: float) -> None:
+        machine = self._chance.choice(self._cluster.clients)
+        assert machine.driver
+        self._freeze_processes("driver frozen", [(machine, machine.driver)], seconds)
+
+    def _kill_workers(self, _seconds: float) -> None:
+        self._kill_processes("workers killed", self._some_workers())
+
+    def _kill_owner(self, _seconds: float) -> None:
+        self._kill_processes("owner killed", self._a_lender())
+
+    def _kill_driver(self, _seconds: float) -> None:
+        machine = self._chance.choice(self._cluster.clients)
+        assert machine.driver
+        self._kill_processes("driver killed", [(machine, machine.driver)])
+        self._cluster.start_driver(machine)
+        self._await_drivers()
+
+    def _freeze_processes(self, label: str, victims: Sequence[tuple[Machine, psutil.Process]], seconds: float) -> None:
+        if victims:
+            with self._noted("freeze", label, processes=[(machine.name, each.pid) for machine, each in victims]):
+                _freeze([each for _, each in victims], seconds)
+
+    def _kill_processes(self, label: str, victims: Sequence[tuple[Machine, psutil.Process]]) -> None:
+        if victims:
+            with self._noted("kill", label, processes=[(machine.name, each.pid) for machine, each in victims]):
+                signal_all([each for _, each in victims], "kill")
+
+    def _some_workers(self) -> list[tuple[Machine, psutil.Process]]:
+        machine = self._chance.choice(self._cluster.nodes)
+        return [(machine, worker) for worker in machine.workers()[self._chance.randrange(2) :: 2]]
+
+    def _a_lender(self) -> list[tuple[Machine, psutil.Process]]:
+        self._catch_up()
+        workers = {worker.pid: (machine, worker) for machine in self._cluster.nodes for worker in machine.workers()}
+        return [workers[pid] for pid in self._lenders if pid in workers][-1:]
+
+    @contextlib.contextmanager
+    def _noted(self, kind: str, label: str, machines: Sequence[Machine] = (), **fields: Any) -> Iterator[None]:
+        fields |= {"kind": kind, "label": label, "nodes": [machine.name for machine in machines], "start": time.time()}
+        try:
+            yield
+        finally:
+            journal.append(self._cluster.history, "nemesis", "fault", **fields)
+
+    def _await_waiters(self) -> None:
+        """A new fault would start their 30 s anew, so it waits for those that the last one may have left hanging."""
+        ended = time.time()
+        while time.time() < ended + BOUND_S + 2:
+            self._catch_up()
+            if not any(asked < ended and heard > time.time() - 4 for asked, heard in self._open.values()):
+                return
+            time.sleep(0.2)
+        self._open = {request: times for request, times in self._open.items() if times[0] >= ended}
+
+    def _await_drivers(self) -> None:
+        deadline = time.time() + 60
+        while any(machine.driver and machine.driver.pid not in self._drivers for machine in self._cluster.clients):
+            if time.time() > deadline:
+                raise TimeoutError(f"A driver did not start: see the logs in {self._cluster.history}")
+            time.sleep(0.2)
+            self._catch_up()
+
+    def _catch_up(self) -> None:
+        for path in self._cluster.history.glob("*.jsonl"):
+            with open(path, "rb") as file:
+                file.seek(self._read.get(path.name, 0))
+                whole, _, partial_line = file.read().rpartition(b"\n")
+                self._read[path.name] = file.tell() - len(partial_line)
+            for line in whole.splitlines():
+                with contextlib.suppress(ValueError):  # Its writer was killed halfway.
+                    self._learn(json.loads(line))
+
+    def _learn(self, event: dict[str, Any]) -> None:
+        match event["event"]:
+            case "ask":
+                self._open[event["request"]] = (event["time"], event["time"])
+            case "waiting" if event["request"] in self._open:
+                self._open[event["request"]] = (self._open[event["request"]][0], event["time"])
+            case "answer":
+                self._open.pop(event["request"], None)
+            case "lending":
+                self._lenders.append(event["pid"])
+            case "hello":
+                self._drivers.add(event["pid"])
+
+
+def _freeze(processes: Sequence[psutil.Process], seconds: float) -> None:
+    signal_all(processes, "suspend")
+    try:
+        time.sleep(seconds)
+    finally:
+        signal_all(processes, "resume")

@@ -1,0 +1,94 @@
+"""The tasks and actors that are clients themselves: they borrow, lend, submit and call."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import treadle
+from check import client, journal
+from check.client import SMALL, STORED, Named
+
+
+def spawn(body: Any, name: str, *arguments: Any) -> Named:
+    """Runs `body(fresh name, *arguments)` in a task, whose own result does not depend on how that went."""
+    journal.note("declare", names=[name], pure=True)
+    return Named(name, _run.options(scheduling_strategy="SPREAD").remote(name, body, arguments))
+
+
+@treadle.remote
+def _run(name: str, body: Any, arguments: Sequence[Any]) -> Any:
+    body(f"{name}/{journal.unique()}", *arguments)
+    return client.make([name], SMALL, "")[0]
+
+
+def borrow(name: str, objects: list[Named], hops: int) -> None:
+    """Reads what another process owns, having passed it on."""
+    further = [spawn(borrow, name, objects, hops - 1)] if hops else []
+    client.wait(objects, 1)
+    client.get(objects)
+    if further:
+        client.get(further)
+
+
+def nest(name: str, depth: int) -> None:
+    leaves = client.submit([f"{name}/a", f"{name}/b"], STORED)
+    client.get([*leaves, spawn(nest, name, depth - 1)] if depth else leaves)
+
+
+class Handle:
+    """An actor, and the count of this caller's calls to it."""
+
+    def __init__(self, name: str, actor: Any, caller: str) -> None:
+        self.name, self.actor, self._caller, self._calls = name, actor, caller, 0
+
+    @classmethod
+    def create(cls, name: str, *, restarts: bool, retries: bool) -> "Handle":
+        journal.note("actor", actor=name, restarts=restarts, retries=retries)
+        options = {"max_restarts": -restarts, "max_task_retries": -retries, "scheduling_strategy": "SPREAD"}
+        actor: Any = treadle.remote(_Counter)
+        return cls(name, actor.options(**options).remote(name), name)
+
+    def count(self, size: int, inputs: Sequence[Named] = ()) -> Named:
+        self._calls += 1
+        name, given = f"{self._caller}/call{self._calls}", [each.name for each in inputs]
+        journal.note("declare", names=[name], actor=self.name, inputs=given)
+        refs = (each.ref for each in inputs)
+        return Named(name, self.actor.count.remote(name, self._caller, self._calls, size, given, *refs))
+
+    def lend(self, name: str) -> list[Named]:
+        """Objects that the actor owns, one of them still pending. Empty if the call failed."""
+        journal.note("declare", names=[name], actor=self.name)
+        receipt, loan = self.actor.lend.options(num_returns=2).remote(name)
+        if not client.get([Named(name, receipt)]):
+            return []
+        try:
+            return list(treadle.get(loan, timeout=30))
+        except treadle.exceptions.RayError:
+            return []
+
+
+def call(name: str, actor_name: str, actor: Any) -> None:
+    """A second caller, with a borrowed handle."""
+    handle = Handle(actor_name, actor, name)
+    for reply in [handle.count(SMALL) for _ in range(4)]:
+        client.get([reply])
+
+
+class _Counter:
+    def __init__(self, name: str) -> None:
+        self._identity = {"actor": name, "instance": journal.unique()}
+        self._count = 0
+        journal.note("born", **self._identity)
+
+    def count(self, name: str, caller: str, number: int, size: int, given: list[str], *inputs: Any) -> Any:
+        """The reply depends on the instance and on its count, so no two runs of a call give the same one."""
+        self._count += 1
+        journal.note("called", name=name, caller=caller, number=number, **self._identity)
+        journal.note("started", names=[name], digests=dict(zip(given, map(client.digest, inputs), strict=True)))
+        return client.make([name], size, f"{self._identity}{self._count}")[0]
+
+    def lend(self, name: str) -> tuple[Any, list[Named]]:
+        journal.note("lending")
+        mine = f"{name}/{journal.unique()}"
+        loan = client.put(f"{mine}/small", SMALL) + client.put(f"{mine}/stored", STORED)
+        loan += client.submit([f"{mine}/slow"], STORED, delay=1.0)
+        return client.make([name], SMALL, mine)[0], loan

@@ -1,0 +1,72 @@
+"""Judges histories, and says how much they put to the test."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from check.excuses import excuse, harms_in_life
+from check.history import BOUND_S, History
+from check.rules import RULES
+
+_SHOWN = 3
+
+
+def report(folders: Sequence[Path]) -> bool:
+    """Whether every promise was kept. Each folder gets a list of all its violations."""
+    totals: Counter[str] = Counter()
+    with ProcessPoolExecutor(4) as pool:
+        for folder, (counts, findings) in zip(folders, pool.map(_judge, folders), strict=True):
+            totals.update(counts)
+            for rule, found in findings.items():
+                for finding in found[:_SHOWN]:
+                    print(f"VIOLATION in {folder}, {rule}: {finding}")
+    for what, count in sorted(totals.items()):
+        print(f"{count:>9,}  {what}")
+    return not totals["violations"]
+
+
+def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
+    history = History.load(folder)
+    findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in RULES}
+    lines = [f"{rule}: {finding}\n" for rule, found in findings.items() for finding in found]
+    (folder / "violations.txt").write_text("".join(lines))
+    counts = _coverage(history)
+    counts.update({"violations": len(lines)} | {f"violations: {rule}": len(each) for rule, each in findings.items()})
+    return counts, findings
+
+
+def _with_context(history: History, finding: str) -> str:
+    """Adds the last faults before the moment that a finding speaks of."""
+    finding = " ".join(finding.split())
+    if not (moment := re.search(r" at (\d+\.\d+)(?:, after (\d+\.\d) s)?", finding)):
+        return finding
+    start, length = float(moment[1]), float(moment[2] or 0)
+    return finding + "".join(
+        f"\n    {fault.start - start:+.1f} to {fault.end - start:+.1f} s: "
+        f"{fault.label} {sorted(fault.nodes) or sorted(fault.processes)}"
+        for fault in [fault for fault in history.faults if fault.start < start + length][-3:]
+    )
+
+
+def _coverage(history: History) -> Counter[str]:
+    counts = Counter(
+        f"faults: {fault.label}{', over 30 s' if fault.end - fault.start > BOUND_S else ''}" for fault in history.faults
+    )
+    counts["faults"] = len(history.faults)
+    counts["objects"] = len(history.objects)
+    counts["actor calls run"] = len(history.events["called"])
+    counts["actor restarts"] = sum(len(births[1:]) for births in history.births.values())
+    counts["submissions refused"] = len(history.events["refused"])
+    made = Counter(name for event in history.events["made"] for name in event["digests"])
+    counts["objects made twice"] = sum(times > 1 for times in made.values())
+    for request in history.requests:
+        counts[f"requests: {request.ask['verb']}"] += 1
+        if request.error and "PlannedError" not in request.error:
+            counts[f"errors: {excuse(history, request) or 'no excuse'}"] += 1
+        for name in request.answer.get("digests", []):
+            failures = [each for each in harms_in_life(history, name, request) if each.nodes]
+            if not history.objects[name].get("pure") and any(each.start > history.saved_at(name) for each in failures):
+                counts["reads, after a node failed, of what was saved and cannot be recomputed"] += 1
+    return counts

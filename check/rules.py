@@ -1,0 +1,201 @@
+"""One rule for each line of PROMISES.md. A rule reads nothing but the history, and yields what breaks it."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+from check.excuses import excuse
+from check.history import BOUND_S, HEAL_S, SKEW_S, Event, History, Process, Request, process_of
+
+Findings = Iterator[str]
+
+
+def exact_bytes(history: History) -> Findings:
+    made = {pair for event in history.events["made"] for pair in event["digests"].items()}
+    for name, digest, event in _readings(history):
+        if (name, digest) not in made:
+            yield f"{process_of(event)} read {digest} for {name} at {event['time']:.2f}, which nobody made"
+
+
+def readers_agree(history: History) -> Findings:
+    readers: dict[str, dict[str, tuple[Process, float]]] = defaultdict(dict)
+    for name, digest, event in _readings(history):
+        readers[name].setdefault(digest, (process_of(event), event["time"]))
+    yield from (f"{name} was read as {seen}" for name, seen in readers.items() if len(seen) > 1)
+
+
+def inputs_first(history: History) -> Findings:
+    finished = _finished(history, failures=False)
+    for event in history.events["started"]:
+        for name in history.objects[event["names"][0]].get("inputs", []):
+            if name not in finished or finished[name] > event["time"] + SKEW_S:
+                yield f"{event['names'][0]} started at {event['time']:.2f}, before its input {name} was made"
+
+
+def ready_means_saved(history: History) -> Findings:
+    finished = _finished(history, failures=True)
+    for request in history.requests:
+        if (
+            request.ask["verb"] == "wait"
+            and "ready" in request.answer
+            and len(request.confirmed) != request.ask["count"]
+        ):
+            yield f"Not as many as were asked for: {request}"
+        for name in request.answer.get("ready", []):
+            causes = [name, *(each for each in history.lineage(name) if history.objects[each].get("fails"))]
+            unmade = all(each not in finished or finished[each] > request.end + SKEW_S for each in causes)
+            # A dead actor is an outcome, and so is ready.
+            if unmade and not any("actor" in history.objects[each] for each in history.lineage(name)):
+                yield f"{name} was ready before its task had finished: {request}"
+
+
+def ready_stays_ready(history: History) -> Findings:
+    told: dict[tuple[Process, str], float] = {}
+    for request in history.requests:
+        reader = process_of(request.ask)
+        if request.ask["verb"] == "poll" and "ready" in request.answer:
+            for name in set(request.ask["names"]) - set(request.confirmed):
+                if told.get((reader, name), request.end) <= request.start:
+                    yield f"{name} was pending again: {request}"
+        for name in request.confirmed:
+            told.setdefault((reader, name), request.end)
+
+
+def thirty_seconds(history: History) -> Findings:
+    for request in history.requests:
+        if request.end - request.start > BOUND_S and (late := request.end - deadline(history, request)) > 0:
+            yield f"{late:.1f} s late: {request}"
+
+
+def deadline(history: History, request: Request) -> float:
+    """Each fault that comes in time starts the 30 s anew, and they do not run while the waiter itself is frozen."""
+    actors = {history.objects[name].get("actor") for name in request.ask["names"]}
+    called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
+    due = request.start + BOUND_S
+    for fault in history.faults:
+        if fault.overlaps(request.start, due):
+            # Nothing is lost when only the process that runs a call is frozen: the call is merely slow.
+            still = fault.kind == "freeze" and (
+                history.hits(fault, process_of(request.ask)) or called & fault.processes
+            )
+            due = max(due, (fault.end if still else fault.start) + BOUND_S)
+    return due
+
+
+def errors_are_typed(history: History) -> Findings:
+    for request in history.requests:
+        if request.error and not {"RayError", "PlannedError"} & set(request.error):
+            yield f"Not one of Treadle's errors: {request}"
+        direct = not any(history.objects[name].get("inputs") for name in request.ask["names"])
+        if (
+            "ObjectLostError" in request.error
+            and direct
+            and request.ask["verb"] != "put"
+            and not request.answer["blamed"]
+        ):
+            yield f"The error names no object: {request}"
+    yield from (f"{process_of(event)} was surprised: {event['message']}" for event in history.events["surprise"])
+
+
+def no_needless_error(history: History) -> Findings:
+    for request in history.requests:
+        planned = "PlannedError" in request.error and request.ask["verb"] == "get"
+        if planned and any(map(history.must_fail, request.ask["names"])):
+            continue
+        if request.error and not excuse(history, request):
+            yield str(request)
+
+
+def healthy_nodes_stay(history: History) -> Findings:
+    for event in history.events["given_up"]:
+        recent = (each for each in history.harms if each.overlaps(event["time"], event["time"], lingering=BOUND_S))
+        if not any(
+            event["node"] in fault.nodes or (history.hits(fault, process_of(event)) and fault.kind == "cut")
+            for fault in recent
+        ):
+            yield f"{process_of(event)} was told at {event['time']:.2f} that {event['node']} is dead"
+
+
+def refused_never_runs(history: History) -> Findings:
+    refused = {event["names"][0] for event in history.events["refused"]}
+    yield from (
+        f"{each['names']} was refused, and ran" for each in history.events["started"] if each["names"][0] in refused
+    )
+
+
+def calls_in_order(history: History) -> Findings:
+    for calls in history.grouped("called", "instance").values():
+        latest: dict[str, int] = {}
+        for call in calls:
+            if call["number"] <= latest.get(call["caller"], 0):
+                yield f"{call['name']} ran at {call['time']:.2f}, after call {latest[call['caller']]} of its caller"
+            latest[call["caller"]] = call["number"]
+
+
+def calls_run_once(history: History) -> Findings:
+    for name, runs in history.grouped("called", "name").items():
+        if len(runs) > 1 and not history.actors[runs[0]["actor"]]["retries"]:
+            yield f"{name} ran {len(runs)} times, with no retries allowed"
+
+
+def one_instance(history: History) -> Findings:
+    calls = history.grouped("called", "instance")
+    for actor, births in history.births.items():
+        for old, new in pairwise(births):
+            if not history.actors[actor]["restarts"] and calls[old["instance"]]:
+                yield f"{actor} was started again at {new['time']:.2f}, with no restarts allowed"
+            harms = [each for each in history.harms if each.overlaps(old["time"], new["time"], lingering=HEAL_S)]
+            if not harms:
+                yield f"{actor} was started again at {new['time']:.2f}, though nothing had failed"
+            # A frozen process cannot help going on with the call that it had begun.
+            thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harms)
+            taken_over = min((call["time"] for call in calls[new["instance"]]), default=None)
+            late = [call for call in calls[old["instance"]] if taken_over and call["time"] > taken_over + SKEW_S]
+            if len(late) > thawed:
+                yield f"{actor} on {process_of(old)} ran {len(late)} calls after {process_of(new)} did at {taken_over}"
+
+
+def everything_recovers(history: History) -> Findings:
+    byes = {process_of(event): event for event in history.events["bye"]}
+    nodes = {node for event in history.events["cluster"] for node in event["nodes"]}
+    for job, driver in history.jobs.items():
+        if bye := byes.get(driver):
+            if bye["stuck"] or nodes - set(bye["working"]):
+                yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {nodes - set(bye['working'])}"
+        elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harms):
+            yield f"{job} never finished, though it was not killed"
+    if not byes:
+        yield "No driver finished"
+
+
+def _readings(history: History) -> Iterator[tuple[str, str, Event]]:
+    for event in history.events["answer"] + history.events["started"]:
+        for name, digest in event.get("digests", {}).items():
+            yield name, digest, event
+
+
+def _finished(history: History, *, failures: bool) -> dict[str, float]:
+    """When each object was first made, or its task first set out to fail."""
+    times = {name: event["time"] for event in reversed(history.events["made"]) for name in event["digests"]}
+    for event in reversed(history.events["started"] if failures else []):
+        if history.objects[event["names"][0]].get("fails"):
+            times[event["names"][0]] = event["time"]
+    return times
+
+
+RULES: list[Callable[[History], Findings]] = [
+    exact_bytes,
+    readers_agree,
+    inputs_first,
+    ready_means_saved,
+    ready_stays_ready,
+    thirty_seconds,
+    errors_are_typed,
+    no_needless_error,
+    healthy_nodes_stay,
+    refused_never_runs,
+    calls_in_order,
+    calls_run_once,
+    one_instance,
+    everything_recovers,
+]

@@ -1,0 +1,122 @@
+"""The load: short programs that a driver runs over and over. None has more than a few seconds of work in it."""
+
+import threading
+import time
+from random import Random
+
+from check import client, remotes
+from check.client import LARGE, SMALL, STORED, Named
+from check.remotes import Handle
+
+# Set when the run is over, to cut the long scenes short.
+CURTAIN = threading.Event()
+
+
+def shuffle(name: str, chance: Random) -> None:
+    size, width = chance.choice([(SMALL, 12), (STORED, 4)])
+    pure = chance.random() < 0.7
+    maps = [
+        client.submit([f"{name}/map{row}.{column}" for column in range(width)], size, pure=pure, delay=0.05)
+        for row in range(width)
+    ]
+    client.wait([pieces[0] for pieces in maps], width // 2)
+    reduces = [
+        client.submit([f"{name}/reduce{column}"], SMALL, pieces)[0]
+        for column, pieces in enumerate(zip(*maps, strict=True))
+    ]
+    client.get(reduces)
+    client.get(chance.choice(maps))
+
+
+def chain(name: str, chance: Random) -> None:
+    """Keeps only the last link, so that a loss takes the whole lineage to make good."""
+    link: list[Named] = []
+    copies = chance.choice([1, 2])
+    for index in range(6):
+        link = client.submit([f"{name}/{index}"], chance.choice([SMALL, STORED]), link, delay=0.05, copies=copies)
+    client.wait(link, 1)
+    time.sleep(0.5)
+    client.get(link)
+
+
+def nested(name: str, chance: Random) -> None:
+    client.get([remotes.spawn(remotes.nest, name, chance.randint(1, 2))])
+
+
+def gamble(name: str, chance: Random) -> None:
+    """A result that differs from run to run, read as an argument, by borrowers and by its owner."""
+    drawn = client.submit([f"{name}/drawn"], chance.choice([SMALL, STORED]), pure=False, delay=chance.random())
+    readers = [client.submit([f"{name}/reader{index}"], SMALL, drawn)[0] for index in range(3)]
+    readers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", drawn, 1))
+    client.get(drawn)
+    client.get(readers)
+
+
+def relay(name: str, chance: Random) -> None:
+    """The owner drops its refs while they are still on their way through borrowers."""
+    objects = client.put(f"{name}/put", chance.choice([SMALL, STORED, LARGE]))
+    objects += client.submit([f"{name}/slow"], STORED, delay=1.0)
+    borrower = remotes.spawn(remotes.borrow, f"{name}/borrower", objects, 2)
+    del objects
+    client.get([borrower])
+
+
+def failure(name: str, chance: Random) -> None:
+    failed = client.submit([f"{name}/failed"], SMALL, fails=True, delay=chance.random() / 4)
+    dependent = client.submit([f"{name}/dependent"], SMALL, failed)
+    client.wait(failed + dependent, 2)
+    client.get(failed)
+    client.get(dependent)
+
+
+def hoard(name: str, chance: Random) -> None:
+    """Saves one of each kind of object, and reads them again and again while faults come and go."""
+    actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
+    objects = client.put(f"{name}/only-copy", STORED, copies=1)
+    for size in (SMALL, STORED, LARGE):
+        objects += client.put(f"{name}/put{size}", size)
+        objects += client.submit([f"{name}/drawn{size}"], size, pure=False)
+        objects += client.submit([f"{name}/pure{size}"], size)
+        objects.append(actor.count(size))
+    saved = [each for each in objects if client.wait([each], 1)]
+    # Reading makes copies, so some objects are left alone until late.
+    until, turn = time.time() + chance.choice([8, 15, 50]), 0
+    while saved and time.time() < until and not CURTAIN.wait(1):
+        turn += 1
+        each = chance.choice(saved[: turn // 2 + 1])
+        client.poll([each])
+        client.get([each])
+    for index, each in enumerate(saved):
+        client.get(client.submit([f"{name}/reader{index}"], SMALL, [each]))
+        client.get([each])
+
+
+def counter(name: str, chance: Random) -> None:
+    restarts, retries = chance.choice([(False, False), (True, False), (True, True)])
+    actor = Handle.create(name, restarts=restarts, retries=retries)
+    for turn in range(15):
+        other = remotes.spawn(remotes.call, f"{name}/caller{turn}", name, actor.actor)
+        # The first call waits for its input, and the later ones must not overtake it.
+        replies = [actor.count(SMALL, client.submit([f"{name}/input{turn}"], SMALL, delay=0.1))]
+        replies += [actor.count(chance.choice([SMALL, SMALL, STORED])) for _ in range(5)]
+        answered = [client.get([reply]) for reply in replies]
+        client.get([other])
+        if CURTAIN.wait(0.4) or not (restarts or any(answered)):
+            return
+
+
+def loan(name: str, chance: Random) -> None:
+    """Waits in every way on objects whose owner is an actor, which faults single out."""
+    lender = Handle.create(name, restarts=False, retries=False)
+    for turn in range(8):
+        if CURTAIN.is_set() or not (objects := lender.lend(f"{name}/loan{turn}")):
+            return
+        waiters = client.submit([f"{name}/dependent{turn}"], SMALL, objects)
+        waiters.append(remotes.spawn(remotes.borrow, f"{name}/borrower{turn}", objects, 0))
+        client.wait(objects, chance.randint(1, len(objects)))
+        for each in objects + waiters:
+            client.get([each])
+
+
+# A driver has a thread for each row.
+THREADS = [[shuffle, chain, failure], [gamble, relay, nested], [hoard], [hoard], [counter], [loan]]
