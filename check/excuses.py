@@ -36,6 +36,8 @@ def _excuse_object(history: History, request: Request, name: str, ancestor: str)
     felt = [each for each in harms if each.destroys or _during(each, request) or history.saved_at(name) > each.start]
     if owner != driver and any(history.hits(fault, owner) for fault in harms):
         return "its owner was hit"
+    if "OwnerDiedError" in request.error and history.released_at(owner) < request.end:
+        return "its owner was an actor that its driver had let go"
     if any(history.hits(fault, driver) for fault in felt):
         return "its driver was hit"
     if _job_was_orphaned(history, request, ancestor):

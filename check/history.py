@@ -101,6 +101,11 @@ class History:
         """When a client was first told that it was saved."""
         return self._saved.get(name, math.inf)
 
+    def released_at(self, process: Process) -> float:
+        """When the last handle to the actor in that process was dropped, which ends it."""
+        actors = {birth["actor"] for birth in self.events["born"] if process_of(birth) == process}
+        return max((event["time"] for event in self.events["released"] if event["actor"] in actors), default=math.inf)
+
     def driver_of(self, name: str) -> Process:
         return self.jobs[name.partition("/")[0]]
 

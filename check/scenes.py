@@ -4,7 +4,7 @@ import threading
 import time
 from random import Random
 
-from check import client, remotes
+from check import client, journal, remotes
 from check.client import LARGE, SMALL, STORED, Named
 from check.remotes import Handle
 
@@ -110,12 +110,13 @@ def loan(name: str, chance: Random) -> None:
     lender = Handle.create(name, restarts=False, retries=False)
     for turn in range(8):
         if CURTAIN.is_set() or not (objects := lender.lend(f"{name}/loan{turn}")):
-            return
+            break
         waiters = client.submit([f"{name}/dependent{turn}"], SMALL, objects)
         waiters.append(remotes.spawn(remotes.borrow, f"{name}/borrower{turn}", objects, 0))
         client.wait(objects, chance.randint(1, len(objects)))
         for each in objects + waiters:
             client.get([each])
+    journal.note("released", actor=name)
 
 
 # A driver has a thread for each row.

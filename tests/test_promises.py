@@ -62,6 +62,7 @@ SOUND = [
     call(1, 3, "only", "job/mortal"),
 ]
 BYE = event("bye", 200, stuck=0, working=["n0", "n1"])
+OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", "RayError"], message="")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
 
 BROKEN = {
@@ -89,6 +90,7 @@ BROKEN = {
         [fault("kill", 5, 6, "n0"), *request("get", "job/lent", 5, 6, blamed=[], **LOST)],
     ),
     "an error from a pause": ("no_needless_error", [fault("freeze", 5, 15, "n0"), *lost("job/lent", 12)]),
+    "an owner ends too soon": ("no_needless_error", [event("released", 9, actor="job/mortal"), *OWNER_DIED]),
     "lost to one failure": ("no_needless_error", [fault("kill", 5, 6, "n0"), *lost("job/put", 7)]),
     "lost with the driver's node": ("no_needless_error", [fault("kill", 5, 6, "outside"), *lost("job/put", 7)]),
     "not repaired": (
@@ -118,6 +120,7 @@ BROKEN = {
 ALLOWED = {
     "nothing happens": [],
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
+    "the owner is let go": [event("released", 6, actor="job/mortal"), *OWNER_DIED],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
     "the reader is cut off": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],
     "the waiter is frozen": [fault("freeze", 6, 50, processes=[DRIVER]), *pending("job/slow", 5, 51)],
