@@ -83,7 +83,8 @@ class Cluster(contextlib.ExitStack):
     def kill_node(self, machine: Machine) -> None:
         """Only the daemon: its workers have to notice by themselves."""
         assert machine.node
-        machine.node.kill()
+        self._note_if_ended(machine)
+        signal_all([machine.node], "kill")
         machine.node.wait()
         machine.node = None
 
@@ -97,6 +98,13 @@ class Cluster(contextlib.ExitStack):
         for driver in drivers:
             driver.terminate()
         psutil.wait_procs(drivers, timeout=FINISH_S + 40)
+        for machine in self.nodes:
+            self._note_if_ended(machine)
+
+    def _note_if_ended(self, machine: Machine) -> None:
+        if machine.node and (status := machine.node.poll()) is not None:
+            message = f"The node on {machine.name} had ended by itself, with status {status}"
+            journal.append(self.history, "nemesis", "surprise", message=message)
 
     def cut(self, near: Iterable[Machine], way: str) -> None:
         """`way` says which of their packets are lost: in, out or both."""
