@@ -123,4 +123,8 @@ def _request(verb: str, objects: Sequence[Named], **fields: Any) -> Iterator[dic
             for each in objects
             if each.ref is not None and (each.ref in listed or each.ref.hex() in str(error))
         ]
-    journal.answer(request, **reply)
+    except BaseException as interruption:  # How a task's attempt is stopped when nobody wants it any more.
+        reply["interrupted"] = type(interruption).__name__
+        raise
+    finally:
+        journal.answer(request, **reply)

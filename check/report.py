@@ -63,6 +63,8 @@ def _coverage(history: History) -> Counter[str]:
     counts["objects made twice"] = sum(times > 1 for times in made.values())
     for request in history.requests:
         counts[f"requests: {request.ask['verb']}"] += 1
+        if "interrupted" in request.answer:
+            counts[f"requests of tasks, interrupted by {request.answer['interrupted']}"] += 1
         if request.error and "PlannedError" not in request.error:
             counts[f"errors: {excuse(history, request) or 'no excuse'}"] += 1
         for name in request.answer.get("digests", []):

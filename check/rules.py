@@ -86,6 +86,8 @@ def errors_are_typed(history: History) -> Findings:
     for request in history.requests:
         if request.error and not {"RayError", "PlannedError"} & set(request.error):
             yield f"Not one of Treadle's errors: {request}"
+        if "interrupted" in request.answer and history.is_driver(process_of(request.ask)):
+            yield f"A driver was interrupted: {request}"
         direct = not any(history.objects[name].get("inputs") for name in request.ask["names"])
         if (
             "ObjectLostError" in request.error

@@ -81,6 +81,8 @@ BROKEN = {
     ),
     "waiting out a cut": ("thirty_seconds", [fault("cut", 6, 50, "outside"), *pending("job/slow", 5, 49)]),
     "a later fault is no excuse": ("thirty_seconds", [fault("kill", 40, 41, "n0"), *pending("job/slow", 5, 45)]),
+    "a late interruption": ("thirty_seconds", request("get", "job/slow", 5, 36, WORKER, interrupted="SystemExit")),
+    "a driver is interrupted": ("errors_are_typed", request("get", "job/slow", 5, 6, interrupted="SystemExit")),
     "a foreign error": (
         "errors_are_typed",
         [fault("kill", 5, 6, "n0"), *request("get", "job/lent", 5, 6, error=["KeyError"], message="")],
