@@ -110,9 +110,10 @@ def _wait(verb: str, objects: Sequence[Named], count: int, timeout: float) -> li
 
 @contextlib.contextmanager
 def _request(verb: str, objects: Sequence[Named], **fields: Any) -> Iterator[dict[str, Any]]:
-    request = journal.ask(verb, [each.name for each in objects], **fields)
+    request = journal.unique()
     reply: dict[str, Any] = {}
     try:
+        journal.ask(request, verb, [each.name for each in objects], **fields)
         yield reply
     except Exception as error:
         listed = getattr(error, "object_refs", ())

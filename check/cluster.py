@@ -83,7 +83,7 @@ class Cluster(contextlib.ExitStack):
     def kill_node(self, machine: Machine) -> None:
         """Only the daemon: its workers have to notice by themselves."""
         assert machine.node
-        self._note_if_ended(machine)
+        self._note_if_ended(machine, machine.node)
         signal_all([machine.node], "kill")
         machine.node.wait()
         machine.node = None
@@ -94,16 +94,18 @@ class Cluster(contextlib.ExitStack):
         machine.driver = self._launch(machine, [sys.executable, "-m", "check", "drive", address, name])
 
     def stop_drivers(self) -> None:
+        for machine in self.clients:
+            self._note_if_ended(machine, machine.driver)
         drivers = [machine.driver for machine in self.clients if machine.driver and machine.driver.poll() is None]
         for driver in drivers:
             driver.terminate()
         psutil.wait_procs(drivers, timeout=FINISH_S + 40)
         for machine in self.nodes:
-            self._note_if_ended(machine)
+            self._note_if_ended(machine, machine.node)
 
-    def _note_if_ended(self, machine: Machine) -> None:
-        if machine.node and (status := machine.node.poll()) is not None:
-            message = f"The node on {machine.name} had ended by itself, with status {status}"
+    def _note_if_ended(self, machine: Machine, process: psutil.Popen | None) -> None:
+        if process and (status := process.poll()) is not None:
+            message = f"Process {process.pid} on {machine.name} had ended by itself, with status {status}"
             journal.append(self.history, "nemesis", "surprise", message=message)
 
     def cut(self, near: Iterable[Machine], way: str) -> None:

@@ -125,10 +125,11 @@ class History:
 
     def _requests(self) -> list[Request]:
         requests = {event["request"]: Request(event, end=event["time"]) for event in self.events["ask"]}
-        for event in self.events["waiting"]:
-            requests[event["request"]].end = event["time"]
-        for event in self.events["answer"]:
-            requests[event["request"]].answer, requests[event["request"]].end = event, event["time"]
+        for event in self.events["waiting"] + self.events["answer"]:
+            # A task can be interrupted while it notes a request, which it then never makes.
+            if request := requests.get(event["request"]):
+                request.end = event["time"]
+                request.answer = event if event["event"] == "answer" else {}
         return list(requests.values())
 
 

@@ -29,16 +29,14 @@ def unique() -> str:
     return uuid.uuid4().hex[:10]
 
 
-def ask(verb: str, names: list[str], **fields: Any) -> str:
+def ask(request: str, verb: str, names: list[str], **fields: Any) -> None:
     _start_witness()
-    request = unique()
     _open_requests[request] = time.time()
     note("ask", request=request, verb=verb, names=names, **fields)
-    return request
 
 
 def answer(request: str, **fields: Any) -> None:
-    del _open_requests[request]
+    _open_requests.pop(request, None)
     note("answer", request=request, **fields)
 
 
