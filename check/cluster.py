@@ -130,7 +130,10 @@ class Cluster(contextlib.ExitStack):
         }
         on_its_host = machine.network_host.entered() if machine.network_host else contextlib.nullcontext()
         with on_its_host, open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
-            process = psutil.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # In a session of its own, because a frozen process is hung up on when the shell above it exits.
+            process = psutil.Popen(
+                command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
         if not quiet:
             self._started.append(process)
         return process
