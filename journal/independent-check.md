@@ -1,0 +1,59 @@
+# The independent check
+
+`check/` was written from the documents and the command line alone, without reading Treadle's source or tests. It borrows
+only the namespaces of `tests/faultkit`. [check/PROMISES.md](../check/PROMISES.md) lists the fourteen rules and what they
+leave out; `tests/test_promises.py` breaks each rule with a doctored history. `make check-promises` repeats it in four minutes.
+
+A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
+come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
+drivers frozen; workers, owners and drivers killed; hosts cut off both ways, inwards or outwards. They last up to 14 s,
+a few 38 s, and three cuts lasted two minutes. A seed fixes the deck, not the timing. The machine was
+shared, with a load of up to 245 on 32 cores.
+
+## Runs
+
+| Commit | Where | Faults | Gets | Waits and polls | Actor calls | Found |
+|---|---|---|---|---|---|---|
+| 2608d48 | seeds 1-6 | 43 | 56,719 | 23,506 | 25,487 | a |
+| 3c5a18b | seeds 10-19 | 216 | 246,386 | 101,258 | 110,235 | **1**, **2**, a, b |
+| 583a988 | seeds 20-27 | 143 | 170,173 | 69,466 | 76,649 | a, c |
+| b8f2241 | seeds 30-37 | 227 | 300,118 | 119,736 | 137,641 | a |
+| b8f2241 | 24 machines | 29 | 178,389 | 67,878 | 84,940 | **2**, a |
+| 8da6865 | seeds 10, 12-18, 20 | 375 | 355,508 | 141,707 | 163,562 | **1** |
+| 8da6865 | seeds 11, 19, 21 | 97 | 74,896 | 30,273 | 32,866 | spoilt by c |
+| 8da6865 | 24 machines | 7 | 51,468 | 19,917 | 24,190 | **2**, d |
+| aef7428 | seeds 1-6 | 154 | 139,300 | 55,438 | 64,342 | **3** |
+| aef7428 | seeds 11, 19, 21 | 81 | 79,704 | 31,759 | 36,425 | **3** |
+| 9ed11bd | seeds 16, 20 | 54 | 48,665 | 19,176 | 22,769 | nothing |
+
+The 24 machines had one core each, and eight drivers between them. Their 36 faults were 10 power losses, 13 partitions (five
+of them 6 nodes against 18 for 38 s), 11 spells of 3-10% packet loss and 2 pauses. Faults there went by the clock, without
+waiting for waiters, so the 30 s bound is held less tightly than locally.
+
+Apart from c and d below, no run saw wrong bytes, readers that disagreed, a task before its inputs, a ready object pending
+again, a saved object lost to one failure, calls out of order or repeated, or two instances of an actor. Since a was mended,
+no waiter has been late. No submission was refused, so that rule was not put to the test.
+
+## Violations
+
+1. **Calls failed though retries were unlimited** (promise 7; 70 calls, 4 clusters). Kill the node of an actor with
+   `max_restarts=-1` and `max_task_retries=-1`, and leave it down. After 4 s its calls raised `ActorUnavailableError`.
+   Fixed in ffccd9c; two of the seeds that had shown it then passed.
+2. **`nodes()` called healthy nodes dead** (promise 5; 59 times). Just as a cut of about 15 s or more healed, a driver on the
+   side that was never cut off saw nodes of its own side with `Alive` false. No error followed.
+   426d3ce is meant to fix it, and came after the last run.
+3. **A driver that is cut off had its tasks fail for good** (promises 3 and 7; 392 times, two clusters). With no node on its
+   own host and 15 s into a cut, its tasks used up their retries without running anywhere. `wait` called them ready, and
+   `get` raised `NodeDiedError`, also after the heal. `make check-promises CLUSTERS=1 SEED=5`.
+   Open at the last run.
+
+## Where the check itself was wrong
+
+- **a.** 97 "hangs" were the recorder's. A losing attempt is stopped by `KeyboardInterrupt`, which it did not catch, so the
+  request stayed open. In 94 the same worker is seen at other work within the bound; the other 3 cannot be told. It now
+  records the interruption, and holds it to the 30 s.
+- **b.** One `OwnerDiedError` after a pause was right: the scene had dropped the lending actor. That moment is now
+  recorded, and excuses only that error, only after it.
+- **c.** Frozen processes died of `SIGHUP` when the shell that had launched the run exited. (In the first case no status was
+  recorded, so that one is inferred.) They now have sessions of their own, and any that ends by itself is a violation.
+- **d.** Four unexplained values and one error, all within the last second: the history was moved while drivers still wrote it.
