@@ -77,7 +77,6 @@ pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Option<Pid>> {
     if peer.uid != geteuid().as_raw() {
         return Err(Error::WrongUser { uid: peer.uid });
     }
-    let bytes = std::env::var("TREADLE_KNOB_UNIX_BUFFER").map_or(BUFFER_BYTES, |it| it.parse().unwrap());
-    sockopt::set_socket_send_buffer_size(&socket, bytes)?;
+    sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
     Ok(Pid::from_raw(peer.pid))
 }

@@ -42,8 +42,7 @@ fn piece_bytes(value: &Encoded) -> usize {
 }
 
 fn write_all(values: &[Encoded], total: usize) -> io::Result<Bytes> {
-    let every_segment = std::env::var_os("TREADLE_KNOB_SHARE_SEGMENTS").is_some();
-    let shared = every_segment || values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
+    let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
     let mut buffer = if shared { Buffer::recycled(total)? } else { Buffer::private(total)? };
     // A longer body is filled by several threads, which between them get its pages sooner.
     if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {
