@@ -85,6 +85,11 @@ impl Roster {
         staying.map(|listing| listing.member.id).filter(|&node| node != self.me)
     }
 
+    pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
+        let known = self.entries.get(&owner.into()).map(|entry| &entry.rumour);
+        matches!(known, Some(Rumour::Driver { moves: later, .. }) if *later > moves)
+    }
+
     /// Where a driver that has moved is now.
     pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
         match self.entries.get(&owner.into())?.rumour {

@@ -177,6 +177,10 @@ impl Node {
                 .effects
                 .push(Effect::Send { link: owner.into(), frame: Frame::Gone { owner, to: owner.into() } });
         }
+        // A call that the driver gave up on can arrive after it has settled elsewhere. Its closing means nothing.
+        if self.roster.has_moved_since(owner, moves) {
+            return;
+        }
         let guest = self.links.guests.entry(owner).or_default();
         (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);
         if !owner.is_driver() {
