@@ -16,7 +16,7 @@ from dataclasses import dataclass
 
 _CLONE_NEWNET = 0x40000000
 _OWN_NAMESPACE = "/proc/thread-self/ns/net"
-_ROUTER = ipaddress.IPv4Address("10.77.0.1")
+_ROUTER = ipaddress.IPv4Address("10.213.0.1")
 _RULES = """
 table ip faults {
     set cuts { type ipv4_addr . ipv4_addr; }
