@@ -119,6 +119,40 @@ SLOW_DRIVER = """
 """
 
 
+STRANDED_DRIVER = """
+    import time
+    treadle.init(address="{address}")
+    add = treadle.remote(lambda left, right: left + right)
+    say(treadle.get(add.remote(0, 1)))
+    input()
+    total = add.remote(add.remote(1, 2), 3)
+    try:
+        treadle.wait([total])
+    except treadle.exceptions.ObjectLostError:
+        say("lost")
+    input()
+    time.sleep(5)
+    say(treadle.get(total, timeout=30))
+    input()
+"""
+
+
+def test_a_driver_that_reaches_no_node_is_told_so_and_its_tasks_run_after_the_heal():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, *others = fleet.start(2)
+        laptop = fleet.network.add_host()
+        script = STRANDED_DRIVER.format(address=first.address)
+        with laptop.entered(), driver(script, fleet.remote_environment()) as stranded:
+            assert stranded.hear() == "1"
+            fleet.network.cut([laptop], [node.host for node in (first, *others)])
+            stranded.resume()
+            assert stranded.hear() == "lost"
+            fleet.network.heal()
+            stranded.resume()
+            assert stranded.hear() == "6"
+
+
 def test_a_driver_on_a_slow_link_is_not_taken_for_silent():
     """The value takes four seconds each way, and everything else waits behind it."""
     need(networked=True)

@@ -36,7 +36,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     ),
     "unreachable": (
         exceptions.ObjectFetchTimedOutError,
-        "a copy exists, but cannot be reached from this node. Check the network, and get() it again",
+        "it cannot be reached from here just now. Check the network, and get() it again",
     ),
     "freed": (
         exceptions.ObjectFreedError,

@@ -257,7 +257,7 @@ impl Owner {
 
     /// Backs up the attempts on suspect nodes, and writes off those on nodes that we have given up on.
     pub(super) fn reconsider_attempts(&mut self) {
-        if self.launches.busy_nodes().all(|node| self.health(node) == Health::Fine) {
+        if self.has_no_node() || self.launches.busy_nodes().all(|node| self.health(node) == Health::Fine) {
             return;
         }
         let flights =

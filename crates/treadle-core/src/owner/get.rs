@@ -116,7 +116,7 @@ impl Owner {
                 let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
                 self.tickets.reads.insert(id, ticket);
                 self.tell_own_node(OwnerToNode::Read { id, sources, picks, careful });
-                if self.link.health == crate::member::Health::GivenUp {
+                if self.has_no_node() {
                     self.answer(ticket, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
                 }
             }

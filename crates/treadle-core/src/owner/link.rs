@@ -64,6 +64,12 @@ impl Owner {
         &self.link.node
     }
 
+    /// With no node to talk to, our waiters are told that what they wait for is out of reach. That says nothing of the
+    /// tasks themselves, which keep their attempts and retries, and go on if we find a node again.
+    pub(super) fn has_no_node(&self) -> bool {
+        self.link.health == Health::GivenUp
+    }
+
     /// A driver's link broke: it asks to be reattached at once.
     pub fn link_broke(&mut self) {
         self.link.broken = true;

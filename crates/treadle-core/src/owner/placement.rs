@@ -265,7 +265,7 @@ impl Owner {
         let unschedulable =
             |node, why: &str| Failure::Unschedulable { actor: None, reason: format!("node {node} {why}") };
         let failure = match *strategy {
-            _ if self.link.health == Health::GivenUp => Failure::NodeDied(self.node().id),
+            _ if self.has_no_node() => return,
             Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
                 Some(Standing::Dead) => unschedulable(node, "is dead"),
                 Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),

@@ -7,7 +7,6 @@ use super::Owner;
 use super::record::{Record, State};
 use crate::Map;
 use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Version};
-use crate::member::Health;
 use crate::message::{Fate, OwnerToNode, RequestId};
 use crate::segment::Segment;
 use crate::wire::Blobs;
@@ -87,7 +86,7 @@ impl Owner {
         let (version, segment) = (Version { record, attempt: storing.attempt }, Segment::single(storing.piece.clone()));
         self.tell_own_node(OwnerToNode::Put { version, segment, second_copy: storing.second_copy });
         self.puts.storing.insert(record, storing);
-        if self.link.health == Health::GivenUp {
+        if self.has_no_node() {
             self.keep_unstored_puts();
         }
     }

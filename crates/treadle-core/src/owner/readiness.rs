@@ -65,6 +65,14 @@ impl Owner {
     }
 
     pub(super) fn readability(&self, object: ObjectId) -> Readability {
+        match self.readability_as_input(object) {
+            Readability::Pending if self.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
+            readability => readability,
+        }
+    }
+
+    /// A task that has not started can wait out our having no node, as nobody can wait for the task meanwhile.
+    pub(super) fn readability_as_input(&self, object: ObjectId) -> Readability {
         let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
         let Some(record) = self.records.get(&id) else { return failed(Loss::Freed) };
         match &record.state {
@@ -139,6 +147,15 @@ impl Owner {
         if let Some(record) = self.records.get_mut(&id).filter(|record| !record.watchers.is_empty()) {
             self.readiness.fired.push_back((id, mem::take(&mut record.watchers)));
         }
+    }
+
+    /// Wakes this process's own waiters, for a record that is still pending.
+    pub(super) fn fire_waiters(&mut self, id: RecordId) {
+        let watchers = &mut self.records[&id].watchers;
+        let is_waiter = |watcher: &Watcher| matches!(watcher, Watcher::Ticket(..) | Watcher::Feed { .. });
+        let waiters: SmallVec<_>;
+        (waiters, *watchers) = mem::take(watchers).into_iter().partition(is_waiter);
+        self.readiness.fired.extend((!waiters.is_empty()).then_some((id, waiters)));
     }
 
     pub(super) fn fire_one(&mut self) -> bool {

@@ -104,7 +104,9 @@ impl Owner {
         };
         self.recovery.unscanned = position;
         let (&id, _) = self.records.get_index(position).expect("it is in range");
-        if self.owns(id) {
+        if self.owns(id) && self.has_no_node() && self.records[&id].is_pending() {
+            self.fire_waiters(id);
+        } else if self.owns(id) {
             self.examine(id);
         } else if self.health(id.owner) >= Health::GivenUp {
             self.fire_watchers(id);

@@ -197,7 +197,7 @@ impl Owner {
         if !self.tables.is_in_use(id) {
             return;
         }
-        if let Readability::Failed(failure) = self.readability(record.object(0)) {
+        if let Readability::Failed(failure) = self.readability_as_input(record.object(0)) {
             self.fail_table(id, record, failure);
         }
         if self.tables.first_unreadable(id) == Some(record) {
@@ -225,7 +225,7 @@ impl Owner {
         let (records, from, watching) = (table.records.clone(), table.readable, table.watching);
         let mut first_unreadable = None;
         for (position, &record) in records.iter().enumerate().skip(from) {
-            match self.readability(record.object(0)) {
+            match self.readability_as_input(record.object(0)) {
                 Readability::Readable => continue,
                 Readability::Failed(failure) => self.fail_table(id, record, failure),
                 Readability::Pending | Readability::Doubted => {}

@@ -176,7 +176,7 @@ impl Owner {
         let asked = |question: &Question| matches!(question, Question::Reports { awaited, .. } if !awaited.is_empty());
         self.tickets.those(asked).into_iter().for_each(|ticket| self.answer_reports_if_all_in(ticket));
         self.fail_names_if_driver_is_lost();
-        if self.link.health == Health::GivenUp {
+        if self.has_no_node() {
             self.fail_reads();
             self.keep_unstored_puts();
         }

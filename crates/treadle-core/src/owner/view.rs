@@ -74,7 +74,7 @@ impl Owner {
             party if party == self.id.into() => Health::Fine,
             party if self.post.is_dead(party) => Health::Dead,
             // Without our node we can reach nobody.
-            party if party == self.node().id.into() || self.link.health == Health::GivenUp => self.link.health,
+            party if party == self.node().id.into() || self.has_no_node() => self.link.health,
             party => self.view.verdict(party),
         }
     }
@@ -148,7 +148,8 @@ impl Owner {
             self.tend_actors();
             self.reconsider_repairs();
         }
-        if (nodes && self.repairs.has_copies()) || (owners && self.holds.borrowed_records() > 0) {
+        let waiters_affected = owners && (self.holds.borrowed_records() > 0 || self.has_no_node());
+        if (nodes && self.repairs.has_copies()) || waiters_affected {
             self.recovery.examine_all(self.records.len(), owners);
         }
         if nodes || owners {
