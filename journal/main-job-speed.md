@@ -1,0 +1,60 @@
+# Following the main job's bottleneck
+
+Numbers are from a quiet 32-core machine (AMD EPYC, floor about 0.9 s) unless they say otherwise, as seconds for each run
+in order. Commit 298da36 has each choice behind a knob; runs made with the knobs did not check their digests. The first
+job on a fresh virtual machine takes two to three times as long as the next, because its host has yet to supply the
+memory (see [store-memory.md](store-memory.md)).
+
+## The baseline
+
+Commit bf8ea3d, the first to run the whole job, on a shared Intel machine with a floor of 0.74 to 0.81 s: 4.6 s embedded,
+4.3 and 5.8 s on 32 nodes, and 11.2 and 7.9 s on 400 with other work running. The driver peaked at 243 MiB.
+
+## 1. The driver
+
+It spent 3.4 s of CPU, nearly all in Python's collector: see [object-refs.md](object-refs.md). It now spends 0.9 s, most
+of it while the maps run.
+
+## 2. Other analysts waited behind stripes
+
+With a shuffle running, `neighbours.py` had a p99 of 243 ms. A one-CPU node had one thread, and a small message waited
+for a round of every busy link three times at each node that it crossed.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| One thread; a short task no longer waits 10 ms for an extra worker | 25.6 | 139 |
+| **Payloads from 32 KiB on their own connection and thread** | 11.7 | 78 |
+| The same, with all nodes in one session, so that the kernel treats them as one group | 9.4 | 79 |
+| The same, asking the kernel for short time slices | 9.0 | 74 |
+
+We had expected the kernel's scheduler to be the cause. It was our own queue, so the last two were dropped. The extra
+thread costs the shuffle nothing that we can measure (3.5 to 3.9 s before, 3.4 to 4.0 after).
+
+## 3. One node was slower than thirty-two
+
+Embedded, the job took 3.6 s with only 61 core-seconds of work, so half the cores were idle. Our first guesses were wrong:
+more threads in the node (3.3 to 3.5 s with 16), and sending a worker its next task early (no change). Sampling the kernel
+stacks of blocked threads found it. Asking for a buffer's pages in one call holds the address space's lock; `malloc`
+needs that lock exclusively to grow an arena; and so eight threads took turns.
+
+Behind that stood the core loop, which looked up each of 4 million pieces itself. Now it looks a table's segments up once,
+and the threads that write to workers pick the pieces out.
+
+| Embedded | Seconds |
+|---|---|
+| **All of these** | 2.66, 2.76 |
+| Pages asked for in one call, not touched | 3.41, 3.66, 3.65 |
+| Each piece looked up in the core loop | 3.32, 2.97, 2.93 |
+| No task sent ahead | 2.80, 2.90, 2.93 |
+| 16 threads in the node, not 8 | 2.85, 3.02, 3.01 |
+| Without telling `malloc` in workers to keep what it frees (so we do not) | 2.96, 2.79, 2.73 |
+
+## 4. What is left
+
+Embedded, the job is now about 60 core-seconds, of which 27 are its own Python. A third of all the time is in the two Unix
+socket crossings, and an eighth in first touching pages. About 0.3 s goes to starting workers and to the last large reducer.
+
+We tried memory files for every large segment in place of the first crossing (commit a7403f3, on the shared Intel machine):
+3.82, 2.35 and 2.43 s, against 2.51, 2.50 and 2.51. That is within the noise, and costs a descriptor for each segment.
+Smaller socket buffers were no better. Not tried: a ring of shared memory that is used again and again, in both
+directions, which would halve the copying; and opening TLS records in place, which is about 3% on 32 nodes.
