@@ -22,10 +22,7 @@ impl Ledger {
     pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
         let resumed = self.lives[&reader.into()].paused_until;
         let since = waiter.since.max(self.last_fault).max(resumed);
-        // A stalled disk has lost nothing. Each read of it is answered in time, but may have to wait for its turn.
-        let reads_in_turn = waiter.objects.len() > 1 || self.tally.faults > 1;
-        let limit = if reads_in_turn && self.a_disk_is_failing() { 2 * PATIENCE } else { PATIENCE };
-        if self.now - since <= limit || self.is_orphan(reader) && !reader.is_driver() {
+        if self.now - since <= PATIENCE || self.is_orphan(reader) && !reader.is_driver() {
             return;
         }
         let lost = |object: &ObjectId| {
@@ -34,7 +31,7 @@ impl Ledger {
             self.ready_since(*object).is_none()
                 && (orphaned(*object) || self.ancestry(*object).into_iter().any(never_made))
         };
-        let long_ready = |object| self.ready_since(object).is_some_and(|since| self.now - since > limit);
+        let long_ready = |object| self.ready_since(object).is_some_and(|since| self.now - since > PATIENCE);
         let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().copied().all(long_ready);
         let overdue = all_ready || waiter.needs_all && waiter.objects.iter().any(lost);
         let node_resumed = self.lives[&reader.home.into()].paused_until;

@@ -95,10 +95,6 @@ impl Ledger {
         drained || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
     }
 
-    pub(super) fn a_disk_is_failing(&self) -> bool {
-        self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk && harm.lingers_at(self.now))
-    }
-
     pub(super) fn a_disk_failed(&self) -> bool {
         self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk)
     }
