@@ -93,7 +93,7 @@ impl Node {
             Next::Store => match self.store.find(want.version, want.index) {
                 Some(Extent::Memory(piece)) => return self.check_own_copy(want, Some(piece)),
                 Some(Extent::Disk { .. }) if self.disk_has_stalled() => {
-                    self.next_holder(&mut want).or(Some(Source::Disk))
+                    self.next_holder(&mut want).or((!self.disk_is_given_up()).then_some(Source::Disk))
                 }
                 Some(Extent::Disk { .. }) => Some(Source::Disk),
                 None => {
@@ -117,6 +117,11 @@ impl Node {
     /// Until it stirs, nobody who has another copy to read is made to wait for it.
     pub(super) fn disk_has_stalled(&self) -> bool {
         self.errands.disk_due_at.is_some_and(|at| at <= self.now)
+    }
+
+    /// Nor then is anyone else. This is timed from the stall and not from each read, or a retry would wait afresh.
+    fn disk_is_given_up(&self) -> bool {
+        self.errands.disk_due_at.is_some_and(|at| at + UNREACHABLE_AFTER <= self.now)
     }
 
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
@@ -258,7 +263,7 @@ impl Node {
         let mut hopeless = Vec::new();
         for (&id, errand) in &self.errands.open {
             match errand.source {
-                Source::Disk if errand.deadline.is_some_and(|at| at > self.now) => {}
+                Source::Disk if errand.deadline.is_some_and(|at| at > self.now) && !self.disk_is_given_up() => {}
                 Source::Peer(peer, _) if self.health(peer) == Health::Fine => self.liveness.watch(self.now, peer),
                 _ => hopeless.push(id),
             }
