@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import signal
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -17,6 +16,8 @@ PAUSE_S = 10
 # After a pause, long enough for anyone who counted it as silence to act on that.
 SECOND_THOUGHTS_S = 1.5
 SAMPLE_BYTES = 32
+# How long the job runs between searches for a piece to spoil.
+FIRST_GAP_S, GAP_GROWTH = 0.002, 1.3
 
 Script = Iterator[None]
 
@@ -64,8 +65,7 @@ def pause(whom: Literal["victim", "nodes", "everyone"], scene: Scene) -> Script:
     yield
     with contextlib.ExitStack() as paused:
         if whom == "everyone":
-            scene.run.process.send_signal(signal.SIGSTOP)
-            paused.callback(scene.run.process.send_signal, signal.SIGCONT)
+            paused.enter_context(scene.run.paused())
         until = time.monotonic() + PAUSE_S
         for node in nodes:
             node.freeze()
@@ -92,18 +92,31 @@ def restart(folder: Literal["old", "older", "none"], scene: Scene) -> Script:
 
 
 def flip(where: Literal["memory", "disk"], scene: Scene) -> Script:
-    """Spoils a piece, once it is there, in the stripe that the victim gathers. That is the copy that gets read."""
+    """Spoils pieces at both ends of the stripe that the victim gathers. That is the copy that gets read.
+
+    A search can take as long as a small job, so the driver stands still for each. And a find may be only the remains of
+    an earlier run, so the searches go on until the victim notices.
+    """
     victim, job, row = scene.victim, scene.job, sorted(node.node_id for node in scene.fleet.members)
-    last_of_stripe = (row.index(victim.node_id) + 1) * job.size // len(row) - 1
-    pieces = (job.pieces_of(index)[last_of_stripe] for index in range(job.size))
-    sample = next(piece for piece in pieces if len(piece) >= SAMPLE_BYTES)[:SAMPLE_BYTES]
+    start, end = (math.ceil((row.index(victim.node_id) + edge) * job.size / len(row)) for edge in (0, 1))
+    samples = [_sample_for(reducer, job) for reducer in (start, end - 1)]
+    spoil = partial(flip_in_memory, victim.pid) if where == "memory" else partial(flip_on_disk, victim.folder)
     yield
-    flipped = 0
-    while not flipped and scene.run.process.poll() is None:
-        flipped = flip_in_memory(victim.pid, sample) if where == "memory" else flip_on_disk(victim.folder, sample)
+    gap_s = FIRST_GAP_S
+    while scene.run.process.poll() is None and not victim.metrics()["corrupt_copies_total"]:
+        with scene.run.paused():
+            for sample in samples:
+                spoil(sample)
+        time.sleep(gap_s)
+        gap_s *= GAP_GROWTH
     yield
-    if not flipped or not victim.metrics()["corrupt_copies_total"]:
+    if not victim.metrics()["corrupt_copies_total"]:
         raise Missed
+
+
+def _sample_for(reducer: int, job: Shuffle) -> bytes:
+    pieces = (job.pieces_of(index)[reducer] for index in range(job.size))
+    return next(piece for piece in pieces if len(piece) >= SAMPLE_BYTES)[:SAMPLE_BYTES]
 
 
 @simply

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import subprocess
 import sys
 import threading
@@ -79,6 +80,14 @@ class Run:
         """The node must have had no job before."""
         while not node.metrics()["jobs"] and self.process.poll() is None:
             time.sleep(0.003)
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
 
     def finish(self) -> float:
         """Checks the answer, and returns the seconds that the script's own clock gave."""
