@@ -43,6 +43,9 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// How long reads may go on missing an object that its owner can reach, before the reader is told.
 pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
+/// How long a stalled disk is waited for when it has the last copy. Readers then miss, and try again until the above, so
+/// this must fit after it: the last of their tries may be the first to meet the stall.
+pub const GIVE_UP_ON_DISK_AFTER: Duration = Duration::from_secs(5);
 /// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
 /// How long a dead process's holds last, so that whoever it passed a ref to can register.

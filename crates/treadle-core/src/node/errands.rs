@@ -13,7 +13,7 @@ use crate::member::Health;
 use crate::message::{LIST_LIMIT, Manner, NodeToNode, NodeToOwner, Referral, RequestId};
 use crate::outcome::Outcome;
 use crate::seal::Holders;
-use crate::time::{Time, UNREACHABLE_AFTER};
+use crate::time::{GIVE_UP_ON_DISK_AFTER, Time, UNREACHABLE_AFTER};
 use crate::wire::{Blobs, SHARE_FROM_BYTES};
 use crate::{Map, piece};
 
@@ -121,7 +121,7 @@ impl Node {
 
     /// Nor then is anyone else. This is timed from the stall and not from each read, or a retry would wait afresh.
     fn disk_is_given_up(&self) -> bool {
-        self.errands.disk_due_at.is_some_and(|at| at + UNREACHABLE_AFTER <= self.now)
+        self.errands.disk_due_at.is_some_and(|at| at + GIVE_UP_ON_DISK_AFTER <= self.now)
     }
 
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
