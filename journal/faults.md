@@ -76,6 +76,35 @@ looked into.
 owner had rightly recorded that it could not be scheduled, and outcomes never change. The task may now run elsewhere. The
 other let its background jobs connect to the node that it had frozen.
 
+## Tests that were changed after they failed
+
+Each was read again by someone who had not written the change.
+
+| Change | Verdict |
+|---|---|
+| The leak check uses `os.walk` | Sound. It skips only a folder that has vanished, and still lists each one that is there. |
+| A third CPU for an actor with a custom resource | Sound. Such an actor holds a CPU, as in Ray, so with two the test could deadlock. |
+| A process is gone only when its last thread is | Stricter. |
+| The storms' small gets start when due | Sound. Each is still timed from when it was due, and an error still fails the storm. |
+| The task beyond the cut may run elsewhere | Sound. Its waiters must still be told, and its result read after the healing. |
+| Background jobs attach to the first node | Sound. Other drills strike a driver's node. |
+| A trial that misses draws again, earlier | Sound. Its answer is checked first, and an error is never drawn again. |
+| `check/` records an interrupted request | Sound. It is still held to 30 s, and is a violation in a driver. |
+| `check/` records that a lender was let go | Sound. It excuses only `OwnerDiedError`, for that actor's objects, afterwards. |
+| The simulator allowed 60 s under a stalled disk | **Looser than promise 4.** It allows 30 s again. |
+| The simulator's other excuses | Limits of the design, which `docs/promises.md` now states. |
+
+**The 60 s hid a bug.** Each read of a last copy waited 21 s for a stalled disk, so a get that missed just short of its
+18 s, and tried again, could take 39 s. With 30 s restored, 20,000 ordinary seeds still passed. With the draw bent by hand
+towards long stalls and small stores, 5 of 6,000 failed. Timing the wait from the stall, and not from each read, left 1 of
+10,000, whose last try was the first to meet the disk. Cutting that wait from 18 s to 5 left 1 of 15,000, **which is still
+open**: with both disks stalled, a reader was given a rotten copy after 14 s, and its second get began the 18 s again.
+
+**The flips could miss by chance.** Even when struck at the very start, 3 of 6 on disk and 6 of 6 in memory were never read.
+The drill stopped at its first find, which could be the remains of the warm-up, and a search raced a job of 0.1 s. It now
+stops the driver for each search, and goes on until the victim notices: 20 of 20 such strikes hit. Its times now include
+those stops; the tables above are from before.
+
 ## Left as it is
 
 - Of 103 trials of a 250 x 250 job on 8 nodes, one missed its time limit: a remote driver's node killed, 0.39 s against

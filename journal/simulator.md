@@ -70,8 +70,8 @@ Each of these began as a failing seed, and is a limit of the design rather than 
 - A rerun, and a small value read after its owner died, may hold refs that have been freed. They give a lost error.
 - A driver whose TCP link is reset, and who is then unheard for 10 s, is taken for dead. It is told so.
 - A drain ends the actors and owning workers that are still there after 30 s.
-- A stalled disk behind a full store counts as a full disk. A get of several objects may wait on it more than once,
-  and is allowed 60 s.
+- A stalled disk behind a full store counts as a full disk.
+- Each fault starts a waiter's 30 s again.
 - Rot is found only when a copy is read, so rot and any later failure count as two.
 - A call that is retried on the same instance has had its turn, and may run after later ones. A constructor that was
   written off may still run; its instance never takes a call.
