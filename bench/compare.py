@@ -131,7 +131,8 @@ def draw(results: Results, chart: Path) -> None:
     for name in sorted(medians, key=medians.__getitem__, reverse=True):
         contender, median, least, most = CONTENDERS[name], medians[name], seconds[name][0], seconds[name][-1]
         bars = axes.barh(contender.label, median, height=0.65, color=contender.colour)
-        axes.bar_label(bars, [f"{median:.3g} s  ({least:.3g} to {most:.3g})"], padding=5)
+        spread = f"{least:.2f} to {most:.2f}, {len(runs[name])} runs" if len(runs[name]) > 1 else "1 run"
+        axes.bar_label(bars, [f"{median:#.3g}".rstrip(".") + f" s  ({spread})"], padding=5)
     axes.margins(x=0.35)
     axes.spines[["top", "right"]].set_visible(False)
     axes.tick_params(axis="y", length=0)
