@@ -38,17 +38,21 @@ Then:
 What is left above 371 is the arguments themselves: a piece is at least 32 bytes, and the allocator adds 16 to the row.
 Tasks that each wait for a different input share nothing, and each pays for a table too; that was not measured.
 
-## Still open: a busy node holds more than its store
+## A busy node held far more than its store
 
-The store's size bounds the copies that a node keeps, not all of its memory. In the 6 GiB shuffle with a barrier, on 8
-nodes of 4 CPUs, the largest node peaked at:
+In the 6 GiB shuffle with a barrier, on 8 nodes of 4 CPUs, the largest node peaked at 630 MiB with a store of 64, and at
+884 with a store of 256. We suspected the inputs of running tasks, frames not yet acknowledged, and the pool's warm pages.
+It was none of them. Sampling `smaps` by kind of mapping, in a 1,500 x 1,500 shuffle through stores of 64 MiB, gave for
+the largest node, in MiB:
 
-| Store | Counted as store and cache | The whole process |
-|---|---|---|
-| 64 MiB | 170 MiB | 630 MiB |
-| 256 MiB | 363 MiB | 884 MiB |
+| | The pool | Other threads' heaps | The whole process |
+|---|---|---|---|
+| A buffer for each piece read from disk | 130 | 304 | 459 |
+| Neighbouring pieces share a buffer from the pool | 137 | 10 | 173 |
 
-So the excess, 570 to 630 MiB here, hardly depends on the store. About 105 MiB of it is counted: the cache, and
-copies that wait for room.
-The rest has not been attributed. The suspects are the inputs of running tasks (a hot reducer's are over 100 MiB), frames
-not yet acknowledged, and freed pages that the pool keeps for two seconds. Until it has a bound, leave a node that much room.
+A piece of 2 KiB is too small for the pool, so it came from `malloc`, on whichever of sixteen threads read it. glibc gives
+each thread a heap of its own, and each stayed as large as it had ever been.
+
+The store's size still bounds only the copies that a node keeps. Beyond it are the cache and the inputs fetched ahead, up
+to a quarter of the store each, and the inputs and unsealed results of running tasks. In `footprint.py overflow`, a node
+with a store of 256 MiB now peaks at 457.

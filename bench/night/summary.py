@@ -63,7 +63,7 @@ SUMS = {"job": of_jobs, "small_tasks": of_small_tasks, "refs": of_rounds, "excha
 
 def main() -> int:
     kinds = defaultdict(list)
-    with fileinput.input() as lines:
+    with fileinput.input(openhook=fileinput.hook_compressed, encoding="utf-8") as lines:
         for line in map(json.loads, lines):
             kinds[line.pop("kind", "storm")].append(line)
     summary = {kind: SUMS.get(kind, list)(lines) for kind, lines in kinds.items()}

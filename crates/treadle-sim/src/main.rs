@@ -27,7 +27,7 @@ enum Command {
     },
     /// Prints everything that happens under one seed.
     Replay { seed: u64 },
-    /// Measures what it costs this many nodes to join and to sit idle, as JSON. 10,000 need about 25 GiB.
+    /// Measures what it costs this many nodes to join and to sit idle, as JSON. 10,000 need about 18 GiB.
     Grow { nodes: usize },
 }
 
