@@ -25,10 +25,19 @@ shared, with a load of up to 245 on 32 cores.
 | aef7428 | seeds 1-6 | 154 | 139,300 | 55,438 | 64,342 | **3** |
 | aef7428 | seeds 11, 19, 21 | 81 | 79,704 | 31,759 | 36,425 | **3** |
 | 9ed11bd | seeds 16, 20 | 54 | 48,665 | 19,176 | 22,769 | nothing |
+| 099db45 | seed 5 | 30 | 22,762 | 8,852 | 10,697 | nothing |
+| af2c178 | seeds 1-6 | 158 | 141,632 | 56,239 | 65,527 | nothing |
+| af2c178 | seeds 100-107 | 410 | 407,013 | 159,839 | 190,060 | nothing |
+| af2c178 | seeds 110-115 | 171 | 164,461 | 65,930 | 75,440 | nothing |
+| af2c178 | 24 machines | 18 | 128,807 | 50,287 | 60,440 | **4** |
 
-The 24 machines had one core each, and eight drivers between them. Their 36 faults were 10 power losses, 13 partitions (five
-of them 6 nodes against 18 for 38 s), 11 spells of 3-10% packet loss and 2 pauses. Faults there went by the clock, without
-waiting for waiters, so the 30 s bound is held less tightly than locally.
+The last five rows repeat the check after the fixes, with its rules and load unchanged, again without reading the source.
+Each was run once. The load on the shared machine was 20 to 30 for the three local runs of af2c178.
+
+The 24 machines had one core each, and eight drivers between them. The 36 faults of the first two runs were 10 power losses,
+13 partitions (five of them 6 nodes against 18 for 38 s), 11 spells of 3-10% packet loss and 2 pauses. The third had 6 power
+losses, 7 partitions (four of them 6 against 18, for 20 or 38 s), 4 spells of loss and a pause. Faults there went by the clock,
+without waiting for waiters, so the 30 s bound is held less tightly than locally.
 
 Apart from c and d below, no run saw wrong bytes, readers that disagreed, a task before its inputs, a ready object pending
 again, a saved object lost to one failure, calls out of order or repeated, or two instances of an actor. Since a was mended,
@@ -38,14 +47,29 @@ no waiter has been late. No submission was refused, so that rule was not put to 
 
 1. **Calls failed though retries were unlimited** (promise 7; 70 calls, 4 clusters). Kill the node of an actor with
    `max_restarts=-1` and `max_task_retries=-1`, and leave it down. After 4 s its calls raised `ActorUnavailableError`.
-   Fixed in ffccd9c; two of the seeds that had shown it then passed.
+   Fixed in ffccd9c; two of the seeds that had shown it then passed. **Fixed:** not seen at af2c178.
 2. **`nodes()` called healthy nodes dead** (promise 5; 59 times). Just as a cut of about 15 s or more healed, a driver on the
    side that was never cut off saw nodes of its own side with `Alive` false. No error followed.
-   426d3ce is meant to fix it, and came after the last run.
+   **Fixed** in 426d3ce, as far as the rule sees: none at af2c178, where the earlier runs on 24 machines had 32 and 25. The
+   rule excuses any report about a node of the smaller side, though, and one of those looks like this violation: see 4.
 3. **A driver that is cut off had its tasks fail for good** (promises 3 and 7; 392 times, two clusters). With no node on its
    own host and 15 s into a cut, its tasks used up their retries without running anywhere. `wait` called them ready, and
    `get` raised `NodeDiedError`, also after the heal. `make check-promises CLUSTERS=1 SEED=5`.
-   Open at the last run.
+   **Fixed** in 241d615. Seed 5 cut that driver off for 38 s again, and its waiters got errors of loss, none a `NodeDiedError`.
+   The rules excuse every error of a reader that is cut off, so what follows the heal was tried by hand at 3ecd71a, with a
+   38 s cut both ways, inwards and outwards. Five tasks and two actor calls, made before and during the cut, raised
+   `ObjectFetchTimedOutError` from `wait` and `get` from 15.4 s on, and all gave their values 5 s after the heal.
+4. **One machine stayed out of touch with some of its peers for up to 30 s after a heal** (promise 7, which allows 5 s;
+   22 times, on the 24 machines). **Open, and its cause is not known.**
+   - 11 to 30 s after two cuts of 38 s had healed, 20 requests raised `OwnerDiedError` (16) or `ActorUnavailableError` (4)
+     about owners and an actor that were alive. The first of these heals was followed by a power loss elsewhere and 5% packet
+     loss, the second by 10% loss on a third machine.
+   - 7 s after the last heal, two of the eight drivers got no work from that machine's node. Just before, a driver on its own
+     side of the cut was told that it was dead.
+   - All 22 involve the same machine, and only some of its links: after one heal a `get` between it and one peer
+     succeeded in 3 s, and with another only after 31 s. No local run showed this, nor either earlier run on 24 machines.
+   - That suggests the machine's network, but nothing measured the network apart from Treadle, so a node that is slow to
+     reconnect fits as well. To tell them apart, repeat the cuts with a plain TCP and UDP probe between every pair of machines.
 
 ## Where the check itself was wrong
 
