@@ -78,11 +78,17 @@ impl Links {
 impl Node {
     pub(super) fn on_frame(&mut self, link: Party, frame: Frame) {
         match (frame, link) {
+            // It may have found a node that has not heard of its death. It must not wait for us for ever.
+            (Frame::Packet(Packet { from: Party::Owner(owner), .. }), _)
+                if owner.is_driver() && self.post.is_dead(owner.into()) =>
+            {
+                self.effects.push(Effect::Send { link, frame: Frame::Gone { owner, to: owner.into() } });
+            }
             (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(packet),
             (Frame::Packet(packet), _) => self.relay(packet),
             (Frame::Gone { owner, to }, _) => {
-                self.on_death(owner.into());
                 self.send_gone(owner, to);
+                self.on_death(owner.into());
             }
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
             (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
