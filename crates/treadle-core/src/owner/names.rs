@@ -57,12 +57,18 @@ impl Owner {
 
     pub(super) fn on_named(&mut self, ticket: Ticket, holder: Option<NamedActor>) {
         if let Some(&Question::Name { claimant, .. }) = self.tickets.open.get(&ticket) {
+            let granted = claimant.filter(|_| holder.is_none());
             claimant.filter(|_| holder.is_some()).into_iter().for_each(|actor| self.withdraw_claim(actor));
             self.answer(ticket, Answer::Name(holder));
+            self.tickets.open.extend(granted.map(|actor| (ticket, Question::Granted(actor))));
         }
     }
 
+    /// Others may have found the actor by its name already, and must not wait for a constructor that never comes.
     pub(super) fn withdraw_claim(&mut self, actor: RecordId) {
+        if self.actors.is_alive(actor) {
+            self.end_actor(actor, "its creation was interrupted".to_owned(), None);
+        }
         self.release(actor.span(0..1));
     }
 

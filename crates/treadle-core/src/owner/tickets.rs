@@ -42,6 +42,8 @@ pub(super) enum Question {
     },
     /// For `explain` and `history`.
     Inquiry,
+    /// A claim that succeeded, which is withdrawn if its answer is never taken.
+    Granted(RecordId),
     Answered(Answer),
 }
 
@@ -82,17 +84,19 @@ impl Tickets {
 
 impl Owner {
     pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> {
-        if !matches!(self.tickets.open.get(&ticket), Some(Question::Answered(_))) {
+        if !matches!(self.tickets.open.get(&ticket), Some(Question::Answered(_) | Question::Granted(_))) {
             return None;
         }
-        let Some(Question::Answered(answer)) = self.tickets.open.remove(&ticket) else { unreachable!("just matched") };
-        Some(answer)
+        match self.tickets.open.remove(&ticket) {
+            Some(Question::Answered(answer)) => Some(answer),
+            _ => Some(Answer::Name(None)),
+        }
     }
 
     /// Ends a ticket of any kind. Harmless if it has ended.
     pub fn forget(&mut self, ticket: Ticket) {
         match self.tickets.open.remove(&ticket) {
-            Some(Question::Name { claimant: Some(actor), .. }) => self.withdraw_claim(actor),
+            Some(Question::Name { claimant: Some(actor), .. } | Question::Granted(actor)) => self.withdraw_claim(actor),
             Some(Question::Room) => self.tickets.blocked.retain(|&blocked| blocked != ticket),
             _ => {}
         }
