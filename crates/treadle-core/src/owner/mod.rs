@@ -227,6 +227,7 @@ impl Owner {
         self.tend_recovery();
         self.tend_repairs();
         self.tend_gets();
+        self.tend_streams();
         self.trim_records();
         self.tend_shapes();
         self.tend_functions();

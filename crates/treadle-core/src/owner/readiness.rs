@@ -66,7 +66,10 @@ impl Owner {
 
     pub(super) fn readability(&self, object: ObjectId) -> Readability {
         match self.readability_as_input(object) {
-            Readability::Pending if self.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
+            // An item that is pending may never exist, so it is its stream that fails.
+            Readability::Pending if self.has_no_node() && object.record.item == 0 => {
+                Readability::Failed(lost(object, Loss::Unreachable))
+            }
             readability => readability,
         }
     }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::Owner;
+use super::lifetime::lost;
 use super::record::State;
-use crate::failure::Failure;
+use crate::failure::{Failure, Loss};
 use crate::ids::{ObjectId, RecordId, Version};
 use crate::message::Fate;
 
@@ -61,6 +62,17 @@ impl Owner {
             record.rare().one_copy = true;
         }
         self.take_fate(version, fate);
+    }
+
+    /// A reader cannot be told that an item is out of reach without being handed it. So with no node, streams end.
+    pub(super) fn tend_streams(&mut self) {
+        if !self.has_no_node() {
+            return;
+        }
+        let read = self.streams.iter().filter(|(_, stream)| !stream.ended && stream.taken > stream.arrived);
+        for task in read.map(|(serial, _)| self.own_record(*serial)).collect::<Vec<_>>() {
+            self.fail(task, lost(task.object(0), Loss::Unreachable));
+        }
     }
 
     pub(super) fn end_stream(&mut self, task: RecordId) {
