@@ -27,6 +27,10 @@ A kill does not make the job faster. In those trials the undisturbed run came af
 their memory back, and the struck run did not. That flatters a fault by up to 0.7 s, and the script now runs both warm.
 Taken against the quickest undisturbed run above, 3.2 s, every trial is still inside its limit.
 
+Again at af2c178, on a quiet machine and with both runs warm (undisturbed, then struck): a node killed 3.6, 3.1; the first node
+3.2, 3.1; a tenth of them 3.4, 3.6; a node frozen 3.1, 4.8; the driver's 3.3, 6.0; cut off both ways 3.6, 4.5, inwards 3.4, 4.7
+and outwards 3.1, 5.1.
+
 These were on a machine that other work kept at a load of 100 and more:
 
 | Fault | Undisturbed | Struck at | Took |
@@ -103,7 +107,8 @@ open**: with both disks stalled, a reader was given a rotten copy after 14 s, an
 **The flips could miss by chance.** Even when struck at the very start, 3 of 6 on disk and 6 of 6 in memory were never read.
 The drill stopped at its first find, which could be the remains of the warm-up, and a search raced a job of 0.1 s. It now
 stops the driver for each search, and goes on until the victim notices: 20 of 20 such strikes hit. Its times now include
-those stops; the tables above are from before.
+those stops; the tables above are from before. A second reader found that change sound: it still fails unless the answer is
+right and the damage was noticed.
 
 ## Left as it is
 

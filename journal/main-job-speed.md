@@ -7,13 +7,38 @@ memory (see [store-memory.md](store-memory.md)).
 
 ## The baseline
 
-Commit bf8ea3d, the first to run the whole job, on a shared Intel machine with a floor of 0.74 to 0.81 s: 4.6 s embedded,
-4.3 and 5.8 s on 32 nodes, and 11.2 and 7.9 s on 400 with other work running. The driver peaked at 243 MiB.
+Commit bf8ea3d is the baseline. It and 372f346 were run in turn, three times each, with every answer checked:
+
+| | Baseline | 372f346 |
+|---|---|---|
+| Embedded | 3.44, 3.29, 3.26 | 2.69, 2.53, 2.40 |
+| 32 nodes, first job after `treadle up` | 6.89 (a fresh machine), 3.20, 3.15 | 3.73, 3.29, 3.33 |
+| 32 nodes, second job | 3.67, 3.30, 3.09 | 3.57, 3.18, 3.14 |
+| The driver's peak, MiB | 182 | 182 |
+
+So one node got a quarter faster, and **32 nodes got no faster at all**: what they gained is the other analysts' latency,
+and surviving faults. Nor did they get slower for everything else that was added.
+
+`bench/main_job.py` at 372f346, three runs each:
+
+| Setting | Median | Limit | Worst | Seconds |
+|---|---|---|---|---|
+| Embedded, x floor | 2.98 | 3 | 3.10 | 2.75, 2.73, 2.69 |
+| 32 nodes, x floor | **4.19** | 4 | 4.34 | 3.73, 3.48, 3.24 |
+| 400 nodes, x floor | **7.28** | 7 | 10.9 | 10.7, 6.45, 6.51 |
+| `--barrier`, x plain | 1.10 | 1.6 | 1.10 | 3.34, 3.46, 3.37 |
+| `--form puts`, x plain | 1.84 | 4 | 2.10 | 5.69, 6.43, 6.19 |
+| 5,000 x 5,000, for each object, x 2,000 x 2,000 | 0.84 | 1.3 | 0.92 | 6.53, 6.99, 6.44 |
+| Beside `neighbours.py` (p99 77 ms, none missed), x alone | 1.06 | 1.3 | 1.08 | 3.53, 3.45, 3.37 |
+
+Stores were idle again within 1.2 s. **Embedded is at its limit, not safely under it:** another machine of the same kind gave
+3.3 s, or 3.4 x, and Ray took 145 s there, so we are 44 times as fast and not a hundred. At 400 nodes the job took 5.6 s at
+about 298da36; we have not found what made it slower since.
 
 ## 1. The driver
 
-It spent 3.4 s of CPU, nearly all in Python's collector: see [object-refs.md](object-refs.md). It now spends 0.9 s, most
-of it while the maps run.
+Just before the baseline it spent 3.4 s of CPU, most of it in Python's collector: see [object-refs.md](object-refs.md). It
+now spends 0.9 s, most of it while the maps run.
 
 ## 2. Other analysts waited behind stripes
 

@@ -32,6 +32,10 @@ first is the first after `treadle up`. Dense is `bench/shuffle.py`, with its dig
 **What we chose.** A full push up to 64 nodes, and the grid beyond. Each node works that out from its roster. At 400 nodes
 a full push is 800,000 messages of 10 KB over 80,000 pairs of nodes, and messages cost more than bytes.
 
+**The price of the second copy** is memory, 7.6 GiB more for the main job, and no time that we can measure. On 32 nodes at
+372f346, with `copies=1` on the maps it took 3.61, 3.41 and 3.22 s, and just before each with two copies 3.57, 3.18 and 3.14 s.
+Every byte crosses the network once either way.
+
 **Wrong guesses.**
 
 - We expected a buddy to win for sparse readers, since striping for readers that never come looks like waste. It ties at 32

@@ -59,3 +59,8 @@ Reading the code for loops and for memory found the rest:
   passed would save it, and would miss a bit that flips later.
 - **The returns of one task, dropped in random order,** cost the square of their number: 0.1 s for 50,000, 8 s for 200,000.
 - **A driver that is being refused cannot submit the call that would unblock its backlog.** It can still cancel, kill, get and wait.
+
+## The flood on a quiet machine
+
+One run at af2c178, release build, one owner, 32 nodes: all told 4.2 s after the release; small gets p99 69 ms in the worst
+window; heartbeats p99 within 5 ms, none missed, nobody given up on.
