@@ -71,6 +71,9 @@ no waiter has been late. No submission was refused, so that rule was not put to 
    - That suggests the machine's network, but nothing measured the network apart from Treadle, so a node that is slow to
      reconnect fits as well. To tell them apart, repeat the cuts with a plain TCP and UDP probe between every pair of machines.
 
+After three later fixes, `make check-promises` was run once more on one machine, at e7bd029: 139,955 gets, no violation. The
+run on real machines was not repeated, so violation 4 stands.
+
 ## Where the check itself was wrong
 
 - **a.** 97 "hangs" were the recorder's. A losing attempt is stopped by `KeyboardInterrupt`, which it did not catch, so the

@@ -11,6 +11,11 @@ promises allow for, and once all refs are dropped nothing may be left anywhere.
 At commit d7cf199, seeds 0 to 99,999 all pass: 7.9 million tasks, 15.1 million values read and 255,023 faults,
 in 403 s on 10 threads of a machine that was busy with other work.
 
+At af2c178 seven of the same seeds failed, though the first 10,000 had passed. Four showed that a driver with no node was
+handed a stream's item that never came to exist; two, that a driver which one node took for dead was ignored by it for ever;
+and one, that an actor whose creator was cancelled just after claiming its name kept its callers waiting. With those mended, all
+100,000 pass again at e7bd029.
+
 ## Can it fail?
 
 Bugs were planted in the core one at a time, and seeds run upwards from zero.
