@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::record::State;
-use super::submit::Stage;
+use super::task::Stage;
 use super::{Owner, Submission};
 use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, OwnerId, RecordId, Version};

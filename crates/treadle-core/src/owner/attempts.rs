@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::launch::Flight;
 use super::lifetime::lost;
 use super::record::State;
-use super::submit::Stage;
+use super::task::Stage;
 use super::{Owner, Target};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, RecordId, Version};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Owner;
 use super::actors::died;
-use super::submit::Stage;
+use super::task::Stage;
 use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, RecordId, Version};
 use crate::member::Health;

@@ -3,7 +3,7 @@
 //! These questions have no deadline of their own, since silence is itself an answer. The asker forgets the ticket.
 
 use super::record::{Record, Watcher};
-use super::submit::Stage;
+use super::task::Stage;
 use super::tickets::Question;
 use super::{Answer, Owner, Status, Step, Target};
 use crate::ids::{NodeId, RecordId, Version};

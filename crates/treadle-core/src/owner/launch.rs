@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::backlog::WINDOW;
 use super::puts::HELD_BYTES;
-use super::submit::Stage;
+use super::task::Stage;
 use super::{Owner, Target};
 use crate::ids::{Attempt, FunctionId, NodeId, Party, RecordId, Version};
 use crate::message::{Batch, Call, Order, OwnerToNode};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
-use super::submit::Stage;
+use super::task::Stage;
 use super::{Owner, Target};
 use crate::BUDGET;
 use crate::failure::Failure;

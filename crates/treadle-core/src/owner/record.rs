@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use super::submit::Task;
+use super::task::Task;
 use crate::failure::Failure;
 use crate::ids::{NodeId, RecordId, Span, TableId, Ticket};
 use crate::outcome::Outcome;

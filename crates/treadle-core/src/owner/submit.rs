@@ -1,103 +1,32 @@
-//! A task's life at its owner: submitted, waiting for its inputs, queued, placed, and ended; and perhaps all over again.
+//! A task's life at its owner: what it takes hold of when it is submitted or run again, and lets go of when it ends.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::{Arc, Weak};
 
-use super::lifetime::lost;
 use super::record::State;
-use super::tables::{Gate, may_pass};
+use super::task::{Needs, Stage, Task};
 use super::tickets::Question;
 use super::{Backpressure, Owner, Submission, Target};
 use crate::failure::Failure;
-use crate::ids::{RecordId, Span, TableId};
+use crate::ids::RecordId;
 use crate::message::Picks;
-use crate::task::{Kind, Returns, Template};
-use crate::time::Time;
+use crate::task::{Kind, Returns};
 
 /// Room for well over a million small tasks.
 const BACKLOG_BYTES: usize = 768 << 20;
 /// Beyond this, finished tasks are forgotten, and their results rely on their copies alone.
 const LINEAGE_BYTES: usize = 256 << 20;
-/// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
-const TASK_BYTES: usize = 400;
 
 #[derive(Debug, Default)]
 pub(super) struct Tasks {
-    to_review: VecDeque<u64>,
+    pub to_review: VecDeque<u64>,
     pub active: usize,
     pub backlog_bytes: usize,
     /// The large arguments of unfinished tasks. They are in stores, not here, but a flood of them would fill a disk.
     put_bytes: u64,
     lineage_bytes: usize,
     last_needs: Weak<Needs>,
-}
-
-#[derive(Debug)]
-pub(super) struct Task {
-    pub template: Arc<Template>,
-    pub target: Target,
-    pub arguments: Box<[u8]>,
-    pub needs: Option<Arc<Needs>>,
-    /// Of the result that was acknowledged. A rerun must match it.
-    pub digest: u64,
-    pub attempts: u32,
-    pub retries_left: u32,
-    pub depth: u16,
-    pub stage: Stage,
-    pub cancelled: bool,
-    pub bounces: u8,
-}
-
-/// Shared by a run of tasks that need the same.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Needs {
-    pub inputs: Option<(TableId, Picks)>,
-    pub nested: Vec<Span>,
-    pub put_bytes: u64,
-    pub first_miss: Option<Time>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
-    Waiting,
-    Queued,
-    Placed,
-    /// A constructor whose actor is running.
-    Living,
-    /// Kept only so that it can be run again.
-    Lineage,
-}
-
-impl Needs {
-    pub fn table(&self) -> Option<TableId> {
-        self.inputs.as_ref().map(|(table, _)| *table)
-    }
-}
-
-impl Task {
-    pub fn is_active(&self) -> bool {
-        self.stage != Stage::Lineage
-    }
-
-    pub fn table(&self) -> Option<TableId> {
-        self.needs.as_ref()?.table()
-    }
-
-    /// Uses up one retry, if there is one.
-    pub fn take_retry(&mut self) -> bool {
-        let may = self.retries_left > 0 && !self.cancelled;
-        self.retries_left -= u32::from(may && self.retries_left != u32::MAX);
-        may
-    }
-
-    fn weight(&self) -> usize {
-        let needs = self.needs.as_ref().map_or(0, |needs| {
-            let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
-            size_of::<Needs>() + size_of_val(&needs.nested[..]) + picks
-        });
-        TASK_BYTES + self.arguments.len() + needs
-    }
 }
 
 impl Tasks {
@@ -290,51 +219,5 @@ impl Owner {
             self.recovery.examine_soon(id);
         }
         self.conclude(id, false);
-    }
-
-    pub(super) fn review_one_task(&mut self) -> bool {
-        self.tasks.to_review.pop_front().map(|serial| self.review(self.own_record(serial))).is_some()
-    }
-
-    /// Moves a task on if its inputs allow, or fails it if they never will.
-    pub(super) fn review(&mut self, id: RecordId) {
-        let Some(task) = self.task(id).filter(|task| matches!(task.stage, Stage::Waiting | Stage::Queued)) else {
-            return;
-        };
-        if self.launches.has_attempts(id.serial) && task.stage == Stage::Queued {
-            return;
-        }
-        match task.table().map_or(Gate::Open, |table| self.tables.gate(table)) {
-            _ if task.cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
-            Gate::Open if task.stage == Stage::Waiting => self.enqueue(id),
-            Gate::Open | Gate::Closed => {}
-            Gate::Failed(_, failure) if may_pass(failure) && !self.records[&id].is_pending() => {}
-            Gate::Failed(record, failure) => {
-                let failure = match **failure {
-                    Failure::Lost { object, cause } if object.record == record => {
-                        lost(self.input_from(task, record), cause)
-                    }
-                    _ => failure.clone(),
-                };
-                self.fail(id, failure);
-            }
-        }
-    }
-
-    /// Whether a queued task may be sent now. If not, it goes back to waiting.
-    pub(super) fn may_launch(&mut self, id: RecordId) -> bool {
-        let Some(task) = self.task(id).filter(|task| task.stage == Stage::Queued) else { return false };
-        let open = task.table().is_none_or(|table| matches!(self.tables.gate(table), Gate::Open));
-        if !open {
-            self.task_mut(id).stage = Stage::Waiting;
-            self.tasks.to_review.push_back(id.serial);
-        }
-        open
-    }
-
-    fn input_from(&self, task: &Task, record: RecordId) -> crate::ids::ObjectId {
-        let (table, picks) = task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()).expect("it has an input");
-        let position = self.tables.records(*table).iter().position(|&input| input == record);
-        record.object(picks.at(position.expect("the record is in the table")))
     }
 }

@@ -1,0 +1,89 @@
+//! What nodes say to each other: who is in the cluster, and copies.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::RequestId;
+use crate::ids::{NodeId, OwnerId, Version};
+use crate::member::Listing;
+use crate::segment::Segment;
+use crate::wire::Blobs;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeToNode {
+    /// Answered by `Welcome`.
+    Join(Listing),
+    Welcome(Vec<Rumour>),
+    /// Neighbours watch each other and pass on every rumour.
+    Befriend,
+    Unfriend,
+    Rumours(Vec<Rumour>),
+
+    /// Keep this copy. Answered by `Pushed`.
+    Push {
+        id: RequestId,
+        version: Version,
+        indices: Range<u32>,
+        segment: Segment,
+    },
+    Pushed {
+        id: RequestId,
+        reception: Reception,
+    },
+    Fetch {
+        id: RequestId,
+        pieces: Vec<(Version, u32)>,
+        manner: Manner,
+    },
+    /// A piece that could not be had is empty.
+    Fetched {
+        id: RequestId,
+        pieces: Blobs,
+    },
+    /// Instead of `Fetched`, for one large piece in demand: that node has it, or soon will.
+    Referral {
+        id: RequestId,
+        to: NodeId,
+    },
+}
+
+/// What became of a copy that was pushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reception {
+    Kept,
+    NoRoom,
+    /// The node is leaving, or the copy's owner is dead.
+    Declined,
+}
+
+/// How a fetch is to be served.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manner {
+    /// Check each piece first.
+    pub careful: bool,
+    /// The reader has somewhere else to try, so do not keep it waiting on a slow disk.
+    pub hurried: bool,
+    pub referral: Referral,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Referral {
+    #[default]
+    Refused,
+    Accepted,
+    /// This fetch follows one, so it is asking for a cached piece.
+    Followed,
+}
+
+/// One entry of the roster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Rumour {
+    Node(Listing),
+    /// Where a driver that left its first node is now, or `None` once it has ended.
+    Driver {
+        owner: OwnerId,
+        moves: u32,
+        at: Option<NodeId>,
+    },
+}

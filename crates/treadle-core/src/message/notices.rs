@@ -1,0 +1,89 @@
+//! What a node tells an owner.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, RequestId, Sources, runs};
+use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Ticket, Version};
+use crate::member::Listing;
+use crate::node::Report;
+use crate::resources::Resources;
+use crate::task::{Function, Job};
+use crate::time::Time;
+use crate::wire::Blobs;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeToOwner {
+    Ended(Ended),
+    /// This task has given up its slot to wait, so there is room for another.
+    Blocked(Version),
+    /// Your tasks are waiting for these resources here. `Free` follows when the resources are going spare.
+    Full(Resources),
+    Free(Resources),
+    /// `more` if others of yours are still waiting.
+    Recalled {
+        demand: Resources,
+        more: bool,
+    },
+    ActorEnded {
+        actor: RecordId,
+        epoch: Attempt,
+        reason: String,
+        may_restart: bool,
+    },
+    RenewLease {
+        asked: Time,
+    },
+
+    Subscribe(#[serde(with = "runs")] Vec<RecordId>),
+    Fetch {
+        id: RequestId,
+        objects: Vec<ObjectId>,
+    },
+    /// Which of these copies, stored by `stamp`, are unwanted? Finds what a crash left behind.
+    Audit {
+        stamp: u64,
+        versions: Vec<Version>,
+    },
+    /// We were thought to have these pieces, and have no good copy of them.
+    CopyLost {
+        version: Version,
+        indices: Range<u32>,
+    },
+    Copied {
+        id: RequestId,
+        holder: Option<NodeId>,
+    },
+    Report(Ticket, Box<Report>),
+    Explained(Ticket, Box<Finding>),
+    History(Ticket, HistoryPage),
+
+    // The rest go only to a node's own processes.
+    Outcomes(Sources),
+    Gathered {
+        id: RequestId,
+        result: Result<Blobs, ObjectId>,
+    },
+    Roster(Vec<Listing>),
+    Job(Arc<Job>),
+    Define(Arc<Function>),
+    ForgetFunctions,
+    Execute {
+        batch: Arc<Batch>,
+        executions: Vec<Execution>,
+    },
+    Interrupt {
+        version: Version,
+        children: Children,
+    },
+    /// This result could not be stored, so the refs inside it need not be kept.
+    Discarded(Version),
+    /// On this machine's clock.
+    LeaseUntil(Time),
+    /// Exit once nobody needs you or, if `now`, as soon as nothing is running.
+    Retire {
+        now: bool,
+    },
+}

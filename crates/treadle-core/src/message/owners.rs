@@ -1,0 +1,71 @@
+//! What owners say to each other: who holds what, and where objects and actors are.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Children, Finding, Lead, Printed, RequestId, Whereabouts, runs};
+use crate::failure::Loss;
+use crate::ids::{ObjectId, RecordId, Span, Ticket, Version};
+use crate::outcome::Outcome;
+use crate::owner::NamedActor;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OwnerToOwner {
+    /// Count me as a holder of these. Answered by `Held`.
+    Hold {
+        id: RequestId,
+        #[serde(with = "runs")]
+        spans: Vec<Span>,
+    },
+    Held(RequestId),
+    Release(#[serde(with = "runs")] Vec<Span>),
+    /// To a worker: answer with `Settled` once you have registered what you kept of this task's arguments.
+    Settle(Version),
+    Settled(Version),
+    /// To a worker: I have registered the refs inside this result of yours.
+    Unpin(Version),
+
+    /// I could not read this. Answered by `Located` or `Lost`.
+    Locate(ObjectId),
+    Located {
+        record: RecordId,
+        outcome: Outcome,
+    },
+    /// Holds until a `Located`.
+    Lost {
+        record: RecordId,
+        cause: Loss,
+    },
+    Cancel {
+        record: RecordId,
+        force: bool,
+        children: Children,
+    },
+
+    /// Answered by `Actor`, now and whenever that changes.
+    FollowActor(RecordId),
+    Actor {
+        actor: RecordId,
+        whereabouts: Whereabouts,
+    },
+    KillActor {
+        actor: RecordId,
+        restart: bool,
+    },
+    /// To the job's driver. Answered by `Named`.
+    Name {
+        ticket: Ticket,
+        name: String,
+        claim: Option<NamedActor>,
+    },
+    Named {
+        ticket: Ticket,
+        holder: Option<NamedActor>,
+    },
+    Unname(RecordId),
+
+    /// Answered by `Explained`.
+    Explain(Ticket, Lead),
+    Explained(Ticket, Box<Finding>),
+    /// To the job's driver.
+    Printed(Printed),
+}

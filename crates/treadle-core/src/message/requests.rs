@@ -1,0 +1,122 @@
+//! What an owner asks of a node.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Children, Ended, Order, Picks, RequestId, Sources, runs};
+use crate::ids::{Attempt, FunctionId, JobId, RecordId, TableId, Ticket, Version};
+use crate::job::Score;
+use crate::resources::Resources;
+use crate::seal::Holders;
+use crate::segment::Segment;
+use crate::task::{Function, Job};
+use crate::time::Time;
+use crate::wire::{Blob, Blobs};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OwnerToNode {
+    /// Comes before this owner's first `Run`, as do the functions and tables that a `Run` names.
+    Job(Arc<Job>),
+    Define(Arc<Function>),
+    Undefine(FunctionId),
+    /// `sources` is an encoded [`Sources`], so that it is encoded once however many nodes get it.
+    Table {
+        id: TableId,
+        sources: Blob,
+    },
+    ForgetTable(TableId),
+    Run {
+        batch: Arc<Batch>,
+        orders: Vec<Order>,
+    },
+    /// Hand back up to `most` tasks that have not started. Answered by `Recalled`.
+    Recall {
+        demand: Resources,
+        most: u32,
+    },
+    Cancel {
+        version: Version,
+        force: bool,
+        children: Children,
+    },
+    StopActor {
+        actor: RecordId,
+        epoch: Attempt,
+        force: bool,
+    },
+    /// Kill its process as if by accident. Answered by `ActorEnded`, once it can run no more calls.
+    CrashActor {
+        actor: RecordId,
+        epoch: Attempt,
+    },
+    /// Answers `RenewLease`.
+    Lease {
+        asked: Time,
+    },
+
+    Drop(Version),
+    /// Nobody holds the other pieces.
+    Keep {
+        version: Version,
+        live: Vec<Range<u32>>,
+    },
+    /// Answers `Audit`.
+    Unwanted {
+        stamp: u64,
+        versions: Vec<Version>,
+    },
+    /// Copy these pieces to a node that is not among `holders`. Answered by `Copied`.
+    Copy {
+        id: RequestId,
+        version: Version,
+        indices: Range<u32>,
+        holders: Holders,
+    },
+    /// Answers `Subscribe`.
+    Outcomes(Sources),
+    /// Answers `Fetch`. A piece that is gone is empty.
+    Fetched {
+        id: RequestId,
+        pieces: Blobs,
+    },
+    AskReport(Ticket),
+    /// Answered by `Explained`.
+    Explain(Ticket, Version),
+    /// Answered by `History`.
+    AskHistory {
+        ticket: Ticket,
+        job: JobId,
+        before: u64,
+    },
+
+    // The rest go only to the sender's own node.
+    /// Answered by `Outcomes`, as each stops being pending.
+    Watch(#[serde(with = "runs")] Vec<RecordId>),
+    /// Answered by `Gathered`.
+    Read {
+        id: RequestId,
+        sources: Sources,
+        picks: Picks,
+        careful: bool,
+    },
+    /// Answered by `Ended`.
+    Put {
+        version: Version,
+        segment: Segment,
+        second_copy: bool,
+    },
+    /// Answered by `Roster`, now and whenever it changes.
+    FollowRoster,
+    /// Once a tick at most.
+    Score(Score),
+    /// From a worker: how a task went, or an item that it yielded.
+    Ended(Ended),
+    Blocked(bool),
+    /// From a worker: an input failed its checksum. Answered by `Gathered`.
+    Reread {
+        id: RequestId,
+        version: Version,
+    },
+}

@@ -1,0 +1,79 @@
+//! What an owner keeps of one task.
+
+use std::sync::Arc;
+
+use super::Target;
+use crate::ids::{Span, TableId};
+use crate::message::Picks;
+use crate::task::Template;
+use crate::time::Time;
+
+/// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
+const TASK_BYTES: usize = 400;
+
+#[derive(Debug)]
+pub(super) struct Task {
+    pub template: Arc<Template>,
+    pub target: Target,
+    pub arguments: Box<[u8]>,
+    pub needs: Option<Arc<Needs>>,
+    /// Of the result that was acknowledged. A rerun must match it.
+    pub digest: u64,
+    pub attempts: u32,
+    pub retries_left: u32,
+    pub depth: u16,
+    pub stage: Stage,
+    pub cancelled: bool,
+    pub bounces: u8,
+}
+
+/// Shared by a run of tasks that need the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Needs {
+    pub inputs: Option<(TableId, Picks)>,
+    pub nested: Vec<Span>,
+    pub put_bytes: u64,
+    pub first_miss: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Waiting,
+    Queued,
+    Placed,
+    /// A constructor whose actor is running.
+    Living,
+    /// Kept only so that it can be run again.
+    Lineage,
+}
+
+impl Needs {
+    pub fn table(&self) -> Option<TableId> {
+        self.inputs.as_ref().map(|(table, _)| *table)
+    }
+}
+
+impl Task {
+    pub fn is_active(&self) -> bool {
+        self.stage != Stage::Lineage
+    }
+
+    pub fn table(&self) -> Option<TableId> {
+        self.needs.as_ref()?.table()
+    }
+
+    /// Uses up one retry, if there is one.
+    pub fn take_retry(&mut self) -> bool {
+        let may = self.retries_left > 0 && !self.cancelled;
+        self.retries_left -= u32::from(may && self.retries_left != u32::MAX);
+        may
+    }
+
+    pub fn weight(&self) -> usize {
+        let needs = self.needs.as_ref().map_or(0, |needs| {
+            let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
+            size_of::<Needs>() + size_of_val(&needs.nested[..]) + picks
+        });
+        TASK_BYTES + self.arguments.len() + needs
+    }
+}
