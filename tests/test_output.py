@@ -26,13 +26,18 @@ def log_of(node):
     return (node.folder / "output.log").read_text()
 
 
+def await_logged(node, text, times=1):
+    """A thread of the node writes the log, and no result waits for that disk."""
+    eventually(lambda: log_of(node).count(text) == times)
+
+
 def test_lines_are_labelled_and_have_been_shown_by_the_time_the_job_ends(job, shared_cluster, capsys):
     node = shared_cluster.list_all_nodes()[1]
     pid = treadle.get(on("b", speak).remote("one\ntwo", end=""))
     treadle.shutdown()
     label = f"(speak pid={pid}, node={node.address})"
     assert capsys.readouterr().out == f"{label} one\n{label} two\n"
-    assert f"{label} one\n{label} two\n" in log_of(node)
+    await_logged(node, f"{label} one\n{label} two\n")
 
 
 def test_standard_error_c_code_and_child_processes_are_heard(job, capsys):
@@ -78,7 +83,23 @@ def test_a_flood_is_thinned_and_counted_and_the_log_has_it_all(job, shared_clust
     shown, omitted = out.count("\n"), sum(int(n.replace(",", "")) for n in re.findall(r"([\d,]+) more lines", err))
     assert 1000 <= shown < 10_000
     assert shown + omitted == 50_000
-    assert log_of(shared_cluster.list_all_nodes()[2]).count(") flood ") == 50_000
+    await_logged(shared_cluster.list_all_nodes()[2], ") flood ", times=50_000)
+
+
+def test_workers_that_print_at_once_do_not_tear_each_others_lines(cluster, gate):
+    @treadle.remote
+    def chant():
+        gate.hold()
+        print("warp and weft\n" * 10_000, end="")
+
+    node = cluster.add_node(num_cpus=4)
+    cluster.connect()
+    chants = [chant.remote() for _ in range(4)]
+    gate.wait_for(4)
+    gate.open()
+    treadle.get(chants)
+    await_logged(node, "\n", times=40_000)
+    assert len(re.findall(r"^\(chant pid=\d+, node=[\d.:]+\) warp and weft$", log_of(node), re.MULTILINE)) == 40_000
 
 
 def test_the_driver_thins_what_many_workers_send_together(job, capsys):
@@ -94,8 +115,8 @@ def test_the_driver_thins_what_many_workers_send_together(job, capsys):
 def test_log_to_driver_off_keeps_lines_in_the_log(shared_cluster, capfd):
     with treadle.init(address=shared_cluster.address, log_to_driver=False):
         treadle.get(on("a", speak).remote("hushed"))
+    await_logged(shared_cluster.list_all_nodes()[0], "hushed")
     assert "hushed" not in "".join(capfd.readouterr())
-    assert "hushed" in log_of(shared_cluster.list_all_nodes()[0])
 
 
 def test_an_embedded_nodes_lines_are_shown_once(capfd):

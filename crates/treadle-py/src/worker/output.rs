@@ -149,8 +149,7 @@ impl Relay {
     }
 
     fn pass_on(&self, copier: &mut Copier, stream: usize, lines: Vec<String>) {
-        let logged: String = lines.iter().flat_map(|line| ["(", &copier.label, ") ", line, "\n"]).collect();
-        let _a_full_disk_must_not_stop_the_task = copier.log.write_all(logged.as_bytes());
+        let _a_full_disk_must_not_stop_the_task = copier.write_to_log(&lines);
         if self.to_driver && !lines.is_empty() {
             copier.has_printed = true;
             let printed = Printed { label: copier.label.clone(), is_stderr: stream == 1, lines, omitted: 0 };
@@ -158,6 +157,22 @@ impl Relay {
                 self.session.flush();
             }
         }
+    }
+}
+
+impl Copier {
+    /// All of a node's workers share one pipe, which keeps a write in one piece only up to `PIPE_BUF`.
+    fn write_to_log(&mut self, lines: &[String]) -> io::Result<()> {
+        let mut batch = String::new();
+        for line in lines {
+            let labelled = ["(", &self.label, ") ", line, "\n"];
+            if batch.len() + labelled.iter().map(|part| part.len()).sum::<usize>() > pipe::PIPE_BUF {
+                self.log.write_all(batch.as_bytes())?;
+                batch.clear();
+            }
+            batch.extend(labelled);
+        }
+        self.log.write_all(batch.as_bytes())
     }
 }
 
