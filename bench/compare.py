@@ -10,22 +10,18 @@ Every run is a new driver with a fresh seed, and one whose answer is wrong ends 
 """
 
 import argparse
-import contextlib
 import datetime
 import json
 import os
 import shutil
 import statistics
-import subprocess
 import sys
-import tempfile
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-BENCH = Path(__file__).resolve().parent
-TREADLE = Path(sys.executable).with_name("treadle")
+from local import BENCH, TREADLE, cluster, output_of
+
 OURS, PLAIN_PEER, REWRITTEN_PEER = "#1f6feb", "#57606a", "#afb8c1"
 
 Results = dict[str, Any]
@@ -58,32 +54,10 @@ CONTENDERS = {
 }
 
 
-def output_of(*command: object) -> str:
-    """The last line that a command prints."""
-    done = subprocess.run(list(map(str, command)), cwd=BENCH, stdout=subprocess.PIPE, text=True)
-    if done.returncode != 0:
-        sys.exit(f"{' '.join(map(str, command))} failed:\n{done.stdout}")
-    return done.stdout.strip().rpartition("\n")[2]
-
-
 def installed_versions(python: str) -> dict[str, str]:
     listing = "import importlib.metadata as m, json; print(json.dumps({d.name: d.version for d in m.distributions()}))"
-    return json.loads(output_of(python, "-c", listing)) | {"treadle": output_of(TREADLE, "--version").split()[-1]}
-
-
-@contextlib.contextmanager
-def cluster(nodes: int) -> Iterator[None]:
-    """A state folder of its own, so that `init()` finds these nodes and no others."""
-    with tempfile.TemporaryDirectory(prefix="treadle-") as home:
-        os.environ["TREADLE_HOME"] = home
-        os.environ.pop("TREADLE_ADDRESS", None)
-        try:
-            if nodes:
-                os.environ["TREADLE_ADDRESS"] = output_of(TREADLE, "up", "--nodes", nodes, "--cpus", 1)
-            yield
-        finally:
-            if nodes:
-                output_of(TREADLE, "down")
+    ours = output_of(TREADLE, "--version")[-1].split()[-1]
+    return json.loads(output_of(python, "-c", listing)[-1]) | {"treadle": ours}
 
 
 def measure(contender: Contender, args: argparse.Namespace) -> Results | None:
@@ -95,10 +69,10 @@ def measure(contender: Contender, args: argparse.Namespace) -> Results | None:
     if missing:
         print(f"{contender.label}: skipped, as {python} lacks {', '.join(missing)}", flush=True)
         return None
-    runs = []
+    runs, (script, *options) = [], contender.command.split()
     with cluster(contender.nodes):
         for _ in range(args.runs):
-            runs.append(json.loads(output_of(python, *contender.command.split(), args.size)))
+            runs.append(json.loads(output_of(python, BENCH / script, *options, args.size)[-1]))
             print(f"{contender.label}: {runs[-1]['wall_s']} s, floor {runs[-1]['floor_s']} s", flush=True)
     return {"version": versions[contender.packages[0]], "date": datetime.date.today().isoformat(), "runs": runs}
 

@@ -16,16 +16,16 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 
 import numpy as np
 import psutil
 import shuffle
+from local import MIB, fields, own_bytes
 
 import treadle
 from treadle.cluster_utils import Cluster, Node
 
-MIB, GIB = 1 << 20, 1 << 30
+GIB = 1 << 30
 COPIES = 2
 
 
@@ -36,23 +36,6 @@ def running(nodes: int, **capacity) -> Iterator[list[Node]]:
         cluster.wait_for_nodes()
         cluster.connect()
         yield started
-
-
-def fields(path: str, *names: str) -> int:
-    """The sum, in bytes, of these lines of a file in /proc."""
-    return sum(int(line.split()[1]) << 10 for line in Path(path).read_text().splitlines() if line.startswith(names))
-
-
-def own_bytes(pid: int) -> int:
-    """A process's anonymous memory, and all of each shared-memory file that it has open, mapped or not."""
-    files = {}
-    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if os.readlink(descriptor).startswith("/memfd:"):
-                status = descriptor.stat()
-                files[status.st_ino] = status.st_blocks * 512
-    status_file = f"/proc/{pid}/status"
-    return fields(status_file, "RssAnon") + max(sum(files.values()), fields(status_file, "RssShmem"))
 
 
 def disk_bytes(nodes: Iterable[Node]) -> int:

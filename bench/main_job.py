@@ -9,33 +9,20 @@ too. Nothing is left warm between runs but the nodes themselves: each waits unti
 
 import argparse
 import json
-import os
 import statistics
-import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from pathlib import Path
 from typing import Any
+
+import local
+from local import BENCH, MIB, TREADLE, output_of, own_bytes
 
 Report = dict[str, Any]
 
-HERE = Path(__file__).parent
-TREADLE = str(Path(sys.executable).with_name("treadle"))
 IDLE_MIB = 64
 IDLE_WITHIN_SECONDS = 10
-
-
-def output_of(*command: str) -> list[str]:
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
-
-
-def own_mib(pid: int) -> float:
-    """Resident memory that is not a file's, shared memory included."""
-    fields = dict(line.split(":") for line in Path(f"/proc/{pid}/status").read_text().splitlines())
-    return sum(int(fields[name].split()[0]) for name in ("RssAnon", "RssShmem")) / 1024
 
 
 class Cluster:
@@ -46,7 +33,7 @@ class Cluster:
 
     def await_idle(self) -> None:
         started = time.monotonic()
-        while (largest := max(map(own_mib, self.pids))) >= IDLE_MIB:
+        while (largest := max(map(own_bytes, self.pids)) / MIB) >= IDLE_MIB:
             if time.monotonic() - started > IDLE_WITHIN_SECONDS:
                 sys.exit(f"a node still holds {largest:.0f} MiB")
             time.sleep(0.1)
@@ -60,14 +47,12 @@ class Cluster:
 
 @contextmanager
 def cluster(nodes: int) -> Iterator[Cluster]:
-    try:
-        yield Cluster(output_of(TREADLE, "up", "--nodes", str(nodes), "--cpus", "1")[-1])
-    finally:
-        output_of(TREADLE, "down")
+    with local.cluster(nodes) as address:
+        yield Cluster(address)
 
 
 def shuffle(*options: str) -> Report:
-    report: Report = json.loads(output_of(sys.executable, str(HERE / "shuffle.py"), *options)[-1])
+    report: Report = json.loads(output_of(sys.executable, BENCH / "shuffle.py", *options)[-1])
     assert report["correct"], report
     return report
 
@@ -90,6 +75,11 @@ def against_floor(reports: list[Report], limit: float) -> Report:
     return summary(reports, [report["times_floor"] for report in reports], limit)
 
 
+def embedded(runs: int) -> Report:
+    with local.cluster(0):
+        return against_floor([shuffle() for _ in range(runs)], 3)
+
+
 def on_nodes(nodes: int, runs: int, limit: float) -> Report:
     with cluster(nodes) as running:
         reports = [running.shuffle() for _ in range(runs)]
@@ -106,12 +96,10 @@ def against_plain(runs: int, limit: float, options: list[str], plain: list[str],
 
 def among_neighbours(runs: int) -> Report:
     with cluster(32) as running:
-        one = f"{sys.executable} {HERE / 'shuffle.py'} --address {running.address}"
+        one = f"{sys.executable} {BENCH / 'shuffle.py'} --address {running.address}"
         back_to_back = ["sh", "-ec", "; ".join([one] * runs)]
         alone = [json.loads(line) for line in output_of(*back_to_back)]
-        lines = output_of(
-            sys.executable, str(HERE / "neighbours.py"), "--address", running.address, "--", *back_to_back
-        )
+        lines = output_of(sys.executable, BENCH / "neighbours.py", "--address", running.address, "--", *back_to_back)
     *reports, theirs = map(json.loads, lines)
     usual = statistics.median(report["wall_s"] for report in alone)
     result = summary(reports, [report["wall_s"] / usual for report in reports], 1.3)
@@ -121,7 +109,7 @@ def among_neighbours(runs: int) -> Report:
 
 SMALL_PIECES = ["--mean-bytes", "512"]
 SETTINGS: dict[str, Callable[[int], Report]] = {
-    "embedded": lambda runs: against_floor([shuffle() for _ in range(runs)], 3),
+    "embedded": embedded,
     "nodes_32": lambda runs: on_nodes(32, runs, 4),
     "nodes_400": lambda runs: on_nodes(400, runs, 7),
     "barrier": lambda runs: against_plain(runs, 1.6, ["--barrier"], []),
@@ -140,12 +128,10 @@ def main() -> int:
         parser.error(f"unknown settings: {', '.join(sorted(unknown))}")
 
     all_met = True
-    with tempfile.TemporaryDirectory(prefix="treadle-") as home:
-        os.environ["TREADLE_HOME"] = home
-        for name in args.settings or SETTINGS:
-            report = SETTINGS[name](args.runs)
-            all_met &= report["met"]
-            print(json.dumps({"setting": name} | report, separators=(",", ":")), flush=True)
+    for name in args.settings or SETTINGS:
+        report = SETTINGS[name](args.runs)
+        all_met &= report["met"]
+        print(json.dumps({"setting": name} | report, separators=(",", ":")), flush=True)
     return 0 if all_met else 1
 
 

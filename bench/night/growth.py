@@ -20,6 +20,7 @@ from treadle import _native
 
 sys.path.append(str(BENCH))
 import shuffle
+from local import MIB, own_bytes
 
 SETTLE_S = 8
 IDLE_S = 12
@@ -43,10 +44,6 @@ def cpu_s(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # What clock_getcpuclockid gives; /proc counts only whole ticks.
 
 
-def own_mib(pid: int) -> float:
-    return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) / 1024
-
-
 def idle_costs(pids: list[int]) -> dict:
     def totals() -> tuple[float, ...]:
         return time.monotonic(), *loopback(), sum(map(cpu_s, pids))
@@ -59,7 +56,7 @@ def idle_costs(pids: list[int]) -> dict:
         "idle_bytes_a_second": round(sent / seconds / len(pids)),
         "idle_packets_a_second": round(packets / seconds / len(pids), 1),
         "idle_cores_in_all": round(cpu / seconds, 3),
-        "memory_mib": round(sum(map(own_mib, pids)) / len(pids), 2),
+        "memory_mib": round(sum(map(own_bytes, pids)) / MIB / len(pids), 2),
         "connections": round(connection_ends() / len(pids), 1),
     }
 

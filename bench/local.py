@@ -1,0 +1,54 @@
+"""What benchmarks do on this machine: run a command, start nodes as an operator would, and weigh a process."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from unittest.mock import patch
+
+BENCH = Path(__file__).resolve().parent
+TREADLE = Path(sys.executable).with_name("treadle")
+MIB = 1 << 20
+
+
+def output_of(*command: object) -> list[str]:
+    """The lines that a command prints. Its failure ends the benchmark."""
+    words = list(map(str, command))
+    done = subprocess.run(words, stdout=subprocess.PIPE, text=True)
+    if done.returncode != 0:
+        sys.exit(f"{' '.join(words)} failed:\n{done.stdout}")
+    return done.stdout.splitlines()
+
+
+@contextlib.contextmanager
+def cluster(nodes: int) -> Iterator[str | None]:
+    """Nodes of one CPU, in a state folder of their own, so that `init()` finds these and no others.
+
+    Gives the first one's address. With none, each `init()` starts a node for itself.
+    """
+    with tempfile.TemporaryDirectory(prefix="treadle-") as home, patch.dict(os.environ, TREADLE_HOME=home):
+        os.environ.pop("TREADLE_ADDRESS", None)
+        try:
+            yield output_of(TREADLE, "up", "--nodes", nodes, "--cpus", 1)[-1] if nodes else None
+        finally:
+            output_of(TREADLE, "down")
+
+
+def fields(path: str, *names: str) -> int:
+    """The sum, in bytes, of these lines of a file in /proc."""
+    return sum(int(line.split()[1]) << 10 for line in Path(path).read_text().splitlines() if line.startswith(names))
+
+
+def own_bytes(pid: int) -> int:
+    """A process's anonymous memory, and all of each shared-memory file that it has open, mapped or not."""
+    files = {}
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(descriptor).startswith("/memfd:"):
+                status = descriptor.stat()
+                files[status.st_ino] = status.st_blocks * 512
+    status_file = f"/proc/{pid}/status"
+    return fields(status_file, "RssAnon") + max(sum(files.values()), fields(status_file, "RssShmem"))
