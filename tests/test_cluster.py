@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 import treadle
-from support import MIB, eventually
+from support import MIB, eventually, living_node_ids
 from support.processes import is_gone
 from support.tasks import Keeper, after, echo, on, stays_pending, where
 from treadle.exceptions import ActorUnschedulableError, RayActorError, TaskUnschedulableError
@@ -20,17 +20,13 @@ def first_node(cluster):
     return node
 
 
-def alive():
-    return {node["NodeID"] for node in treadle.nodes() if node["Alive"]}
-
-
 def test_added_and_removed_nodes_show_in_the_roster(cluster, first_node):
     added = cluster.add_node(num_cpus=3, resources={"a": 2}, object_store_memory=100 * MIB)
     cluster.wait_for_nodes()
-    assert alive() == {first_node.node_id, added.node_id}
+    assert living_node_ids() == {first_node.node_id, added.node_id}
     assert treadle.cluster_resources().items() >= {"CPU": 4, "a": 2}.items()
     cluster.remove_node(added)
-    eventually(lambda: alive() == {first_node.node_id})
+    eventually(lambda: living_node_ids() == {first_node.node_id})
     assert treadle.cluster_resources()["CPU"] == 1
 
 
@@ -85,7 +81,7 @@ def test_affinity_to_a_removed_node_fails_unless_it_is_soft(cluster, first_node)
     doomed = cluster.add_node(num_cpus=1)
     hard, soft = (NodeAffinitySchedulingStrategy(doomed.node_id, soft=soft) for soft in (False, True))
     cluster.remove_node(doomed)
-    eventually(lambda: alive() == {first_node.node_id})
+    eventually(lambda: living_node_ids() == {first_node.node_id})
     assert treadle.get(where.options(scheduling_strategy=soft).remote()) == first_node.node_id
     with pytest.raises(TaskUnschedulableError):
         treadle.get(where.options(scheduling_strategy=hard).remote())

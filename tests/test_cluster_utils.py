@@ -6,13 +6,10 @@ import signal
 import pytest
 
 import treadle
-from support import eventually, leaks
+from support import eventually, leaks, living_node_ids
+from support.command import free_ports
 from support.processes import driver, is_gone
 from treadle.cluster_utils import Cluster
-
-
-def alive():
-    return {node["NodeID"] for node in treadle.nodes() if node["Alive"]}
 
 
 def test_a_cluster_can_start_its_first_node_and_connect():
@@ -26,7 +23,7 @@ def test_a_cluster_can_start_its_first_node_and_connect():
 
 @pytest.mark.treadle_only("restarting at an old address")
 def test_the_first_node_can_be_killed_and_restarted_with_its_old_port_and_folder(cluster):
-    first, second = cluster.add_node(), cluster.add_node()
+    first, second = cluster.add_node(port=free_ports(1)), cluster.add_node()
     cluster.remove_node(first, allow_graceful=False)
     assert cluster.address == second.address
     assert first.folder.exists()
@@ -34,7 +31,7 @@ def test_the_first_node_can_be_killed_and_restarted_with_its_old_port_and_folder
     assert (again.address, again.folder) == (first.address, first.folder)
     cluster.wait_for_nodes()
     treadle.init(address=again.address)
-    assert alive() == {second.node_id, again.node_id}
+    assert living_node_ids() == {second.node_id, again.node_id}
 
 
 @pytest.mark.treadle_only("Ray leaves its files")

@@ -20,7 +20,8 @@ make = treadle.remote(lambda: os.urandom(SIZE))
 
 
 def assert_stored():
-    assert metrics.stored_bytes() >= SIZE
+    """A large put returns before it is stored. What was freed too soon would never come back."""
+    eventually(lambda: metrics.stored_bytes() >= SIZE)
 
 
 def assert_freed(within_s=25):

@@ -72,7 +72,9 @@ def test_an_embedded_node_goes_away_with_its_driver(ending):
 
 @pytest.mark.differs_from_ray("a Ray driver joins through the head only")
 def test_any_nodes_address_will_do(cluster):
-    for node in [cluster.add_node(num_cpus=1) for _ in range(3)]:
+    nodes = [cluster.add_node(num_cpus=1) for _ in range(3)]
+    cluster.wait_for_nodes()
+    for node in nodes:
         with treadle.init(address=node.address):
             assert treadle.get_runtime_context().get_node_id() == node.node_id
             assert len(treadle.nodes()) == 3

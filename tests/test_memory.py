@@ -77,6 +77,7 @@ class TestFromInside:
     def test_memory_stays_within_the_store_and_spill_files_go_with_their_objects(self, cluster, home):
         start(cluster, "a")
         refs = [treadle.put(noise(seed, 10 * MIB)) for seed in range(24)]
+        treadle.wait(refs, num_returns=len(refs))  # A large put returns before it is stored.
         eventually(lambda: metrics.total("treadle_store_memory_bytes") <= STORE)
         assert sum(path.stat().st_size for path in spill_files(home)) >= 240 * MIB - STORE
         del refs
@@ -85,6 +86,7 @@ class TestFromInside:
     def test_a_damaged_spill_file_never_gives_wrong_bytes(self, cluster, home):
         start(cluster, "a")
         refs = [treadle.put(noise(seed, 10 * MIB)) for seed in range(16)]
+        treadle.wait(refs, num_returns=len(refs))
         eventually(lambda: metrics.total("treadle_store_memory_bytes") <= STORE)
         with min(spill_files(home), key=os.path.getmtime).open("r+b") as file:
             file.seek(5 * MIB)

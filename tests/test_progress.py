@@ -53,7 +53,7 @@ def test_a_terminal_sees_the_bar_move(shared_cluster, gate):
 
 
 def test_a_notebook_gets_one_bar_that_updates_and_sees_what_tasks_print(shared_cluster, tmp_path, monkeypatch):
-    from jupyter_client.manager import start_new_kernel
+    from jupyter_client.manager import KernelManager
 
     for variable in ("IPYTHONDIR", "JUPYTER_RUNTIME_DIR"):
         monkeypatch.setenv(variable, str(tmp_path))
@@ -63,9 +63,13 @@ def test_a_notebook_gets_one_bar_that_updates_and_sees_what_tasks_print(shared_c
             hello = treadle.remote(lambda: print("hello"))
             treadle.progress([hello.remote() for _ in range(3)], "<script>")
     """
-    manager, client = start_new_kernel()
-    messages = []
+    # Over TCP, Jupyter picks ports a second before its kernel binds them, and another test's node may take one.
+    manager = KernelManager(transport="ipc", ip=f"@treadle-test-kernel-{os.getpid()}")
+    manager.start_kernel()
+    client, messages = manager.client(), []
     try:
+        client.start_channels()
+        client.wait_for_ready(timeout=60)
         reply = client.execute_interactive(cell, output_hook=messages.append, timeout=60)
     finally:
         client.stop_channels()

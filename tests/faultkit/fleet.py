@@ -8,7 +8,6 @@ import shutil
 import signal
 import tempfile
 import time
-import urllib.request
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,9 +17,9 @@ import psutil
 
 from faultkit.disk import Disk
 from faultkit.network import Host, Network
+from support.metrics import scrape
 from treadle import _daemon
 
-_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 _JOIN_S = 60
 
 
@@ -64,10 +63,8 @@ class Member(_daemon.Node):
 
     def metrics(self) -> dict[str, float]:
         """By name, without the `treadle_` in front."""
-        on_its_host = self.host.entered() if self.host else contextlib.nullcontext()
-        with on_its_host, _DIRECT.open(self._metrics_url, timeout=10) as response:
-            samples = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#"]
-        return {name.removeprefix("treadle_"): float(value) for name, value in samples}
+        with self.host.entered() if self.host else contextlib.nullcontext():
+            return {name.removeprefix("treadle_"): value for name, value in scrape(self._metrics_url).items()}
 
     @functools.cached_property
     def _metrics_url(self) -> str:

@@ -19,3 +19,7 @@ def eventually(condition: Callable[[], T], within_s: float = 25) -> T:
         assert time.monotonic() < deadline, f"still {result!r} after {within_s} s"
         time.sleep(0.02)
     return result
+
+
+def living_node_ids() -> set[str]:
+    return {node["NodeID"] for node in treadle.nodes() if node["Alive"]}

@@ -1,7 +1,7 @@
 """Running the `treadle` command."""
 
 import json
-import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 COMMAND = Path(sys.executable).with_name("treadle")
+PORTS_IN_A_RUN = 10
 
 
 def attempt(*arguments):
@@ -40,11 +41,24 @@ def foreground(*arguments):
 
 
 def free_ports(count):
-    """The first of a run of ports. They are below those that the kernel hands out, and apart for each test process."""
-    for first in range(10_000 + os.getpid() % 2000 * 10, 32_000, 10):
-        if not {link.laddr.port for link in psutil.net_connections()} & set(range(first, first + count)):
+    """The first of a run of ports, below those that the kernel hands out. No other test is given them."""
+    assert count <= PORTS_IN_A_RUN
+    used = {link.laddr.port for link in psutil.net_connections()}
+    for first in range(10_000, 32_000, PORTS_IN_A_RUN):
+        if used.isdisjoint(range(first, first + count)) and _claim(first):
             return first
     raise AssertionError("no free ports")
+
+
+def _claim(first):
+    """Takes a name that only one process on the machine can have, until this one ends."""
+    with socket.socket(socket.AF_UNIX) as claim:
+        try:
+            claim.bind(f"\0treadle-test-ports-{first}")
+        except OSError:
+            return False
+        claim.detach()
+        return True
 
 
 def ask(command, *arguments):

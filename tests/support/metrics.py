@@ -5,21 +5,23 @@ from collections.abc import Iterable
 
 import treadle
 
-_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+# Heeds no proxy that the environment names.
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def metrics_urls() -> list[str]:
     return [node["MetricsUrl"] for node in treadle.nodes() if node["Alive"]]
 
 
+def scrape(url: str) -> dict[str, float]:
+    with DIRECT.open(url, timeout=10) as response:
+        samples = [line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#"]
+    return {name: float(value) for name, value in samples}
+
+
 def total(*names: str, urls: Iterable[str] | None = None) -> float:
     """The sum of these metrics over these nodes, or over all."""
-    found = 0.0
-    for url in urls or metrics_urls():
-        with _DIRECT.open(url, timeout=10) as response:
-            samples = dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line[:1] != "#")
-        found += sum(float(samples[name]) for name in names)
-    return found
+    return sum(samples[name] for samples in map(scrape, urls or metrics_urls()) for name in names)
 
 
 def stored_bytes(urls: Iterable[str] | None = None) -> float:

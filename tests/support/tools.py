@@ -11,9 +11,10 @@ from pathlib import Path
 
 import pytest
 
+from support.metrics import DIRECT
+
 DEPLOY = Path(__file__).parents[2] / "deploy"
 PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
-_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def tool(name):
@@ -41,7 +42,7 @@ def running(*command, **options):
 def fetch(url, **options):
     """The status and the body. The status is 0 if nothing answers."""
     try:
-        with _DIRECT.open(urllib.request.Request(url, **options), timeout=20) as response:
+        with DIRECT.open(urllib.request.Request(url, **options), timeout=20) as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()
