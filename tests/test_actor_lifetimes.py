@@ -1,5 +1,6 @@
 """How actors end, and how they come back."""
 
+import asyncio
 import os
 import signal
 
@@ -138,6 +139,37 @@ def test_a_constructor_that_raises_fails_every_call_with_its_traceback(log):
         with pytest.raises(RayActorError, match="no such model"):
             treadle.get(ref)
     assert len(log.lines()) == 1
+
+
+def test_an_async_actors_constructor_fails_even_with_an_exception_that_is_false():
+    class Complaints(Exception):
+        def __len__(self):
+            return 0
+
+    @treadle.remote
+    class Broken:
+        def __init__(self):
+            raise Complaints
+
+        async def pid(self):
+            pass
+
+    assert_dead(Broken.remote())
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_an_actor_that_ends_in_good_order_cleans_up(log, is_async):
+    class Plain:
+        def __ray_shutdown__(self):
+            log.add("cleaned up")
+
+    class Async:
+        async def __ray_shutdown__(self):
+            await asyncio.sleep(0)
+            log.add("cleaned up")
+
+    treadle.get(treadle.remote(Async if is_async else Plain).remote().__ray_ready__.remote())
+    assert log.wait_for(1) == ["cleaned up"]
 
 
 def test_a_failed_constructor_argument_kills_the_actor():

@@ -57,6 +57,13 @@ def test_method_sets_options_and_a_call_may_override_them():
     assert treadle.get(treadle.remote(lambda handle: len(handle.split.remote())).remote(splitter)) == 2
 
 
+@pytest.mark.differs_from_ray("Ray's options cannot be chained")
+def test_a_methods_options_add_up():
+    pair = Keeper.remote(1, 2).all.options(num_returns=2).options(name="pair")
+    assert treadle.get(pair.remote()) == [1, 2]
+    assert isinstance(pair.remote(), list)
+
+
 def test_an_exception_in_a_method_leaves_the_actor_running():
     def explode(_):
         raise Boom

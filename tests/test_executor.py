@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import os
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -64,6 +65,12 @@ def test_futures_fail_when_their_job_ends(gate):
     future = treadle.Executor().submit(gate.hold)
     treadle.shutdown()
     assert isinstance(future.exception(), treadle.exceptions.RayError)
+
+
+def test_an_interrupted_submit_leaves_nothing_for_shutdown_to_wait_for(monkeypatch):
+    monkeypatch.setattr("treadle._futures.resolve", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt), treadle.Executor() as executor:
+        executor.submit(int)
 
 
 def test_asyncio_can_use_it():

@@ -56,6 +56,13 @@ def test_cancelling_a_future_does_not_cancel_its_task(gate):
     assert ref.future().result() == 1
 
 
+@pytest.mark.differs_from_ray("Ray leaves them waiting")
+def test_cancelling_a_future_wakes_those_who_wait_for_it(gate):
+    future = after.remote(gate).future()
+    assert future.cancel()
+    assert concurrent.futures.wait([future], timeout=0).done == {future}
+
+
 @pytest.mark.differs_from_ray("Ray runs callbacks on the thread that would deliver the result")
 def test_a_callback_may_submit_and_get(gate):
     results = queue.Queue()

@@ -50,6 +50,16 @@ def test_a_custom_resource_picks_the_node():
     assert {name: treadle.get(on(name, where).remote()) for name in "abc"} == node_ids()
 
 
+@pytest.mark.differs_from_ray("Ray keeps the caller's dict")
+def test_options_are_those_of_the_moment_when_they_were_given():
+    wanted, tasks = {}, {}
+    for name in "abc":
+        wanted.clear()
+        wanted[name] = 3
+        tasks[name] = where.options(resources=wanted)
+    assert {name: treadle.get(task.remote()) for name, task in tasks.items()} == node_ids()
+
+
 def test_a_long_task_strands_nothing_while_other_slots_are_free(gate):
     blocked = [after.remote(gate) for _ in range(5)]
     assert treadle.get([echo.remote(number) for number in range(200)]) == list(range(200))

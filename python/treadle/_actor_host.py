@@ -39,7 +39,10 @@ class ActorHost:
         """The actor is ending in good order."""
         instance, self._instance = self._instance, None
         if clean_up := getattr(instance, "__ray_shutdown__", None):
-            clean_up()
+            self._clean_up(clean_up)
+
+    def _clean_up(self, method: Callable[[], object]) -> None:
+        method()
 
     def _method(self, task: Task) -> Callable[..., Any]:
         name = self._names.get(task.function_id) or self._names.setdefault(task.function_id, details_of(task).method)

@@ -6,6 +6,7 @@ import asyncio
 import inspect
 import threading
 from collections.abc import AsyncIterable, Callable
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle import _current
@@ -25,15 +26,7 @@ class AsyncHost(ActorHost):
         threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
-        async def on_loop() -> BaseException | None:
-            try:
-                ActorHost.construct(self, *args, **kwargs)
-            except BaseException as error:  # A `SystemExit` would stop the loop.
-                return error
-            return None
-
-        if error := asyncio.run_coroutine_threadsafe(on_loop(), self._loop).result():
-            raise error
+        self._on_loop(partial(super().construct, *args, **kwargs))
 
     def dispatch(self, task: Task) -> None:
         self._loop.call_soon_threadsafe(self._start, task)
@@ -41,6 +34,23 @@ class AsyncHost(ActorHost):
     def cancel(self, task_id: str) -> None:
         # Two turns of the loop, so that a call dispatched just now has begun, and can report its cancellation.
         self._loop.call_soon_threadsafe(self._loop.call_soon, self._interrupt, task_id)
+
+    def _clean_up(self, method: Callable[[], object]) -> None:
+        self._on_loop(method)
+
+    def _on_loop(self, function: Callable[[], object]) -> None:
+        """Calls it there, awaits it if it is async, and raises here whatever it raised."""
+
+        async def attempt() -> BaseException | None:
+            try:
+                if inspect.iscoroutine(result := function()):
+                    await result
+            except BaseException as error:  # A `SystemExit` would stop the loop.
+                return error
+            return None
+
+        if (error := asyncio.run_coroutine_threadsafe(attempt(), self._loop).result()) is not None:
+            raise error
 
     def _run_loop(self) -> None:
         asyncio.set_event_loop(self._loop)

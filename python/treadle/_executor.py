@@ -40,13 +40,12 @@ def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -
     return _Copied(function(*args, **kwargs))
 
 
-class _Future(concurrent.futures.Future[T]):
-    """Stays pending until it is done, since nobody is told when a task starts. So it can always be cancelled."""
+class _Future(_futures.Future[T]):
+    """Cancelling it cancels its task."""
 
     def __init__(self, ref: ObjectRef[Any]) -> None:
         super().__init__()
         self._ref: ObjectRef[Any] | None = ref
-        self._settled = threading.Lock()
 
     def cancel(self) -> bool:
         ref = self._ref
@@ -55,18 +54,11 @@ class _Future(concurrent.futures.Future[T]):
         if ref is not None:
             with contextlib.suppress(RayError):  # The job has ended, and the task with it.
                 _native.cancel(ref, False, True)
-        self.settle(None, None)
         return True
 
     def settle(self, value: Any, error: Exception | None) -> None:
-        """Only the first call counts."""
         self._ref = None
-        if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
-            return
-        if error is None:
-            self.set_result(value)
-        else:
-            self.set_exception(error)
+        super().settle(value, error)
 
 
 class Executor(concurrent.futures.Executor):
@@ -79,7 +71,7 @@ class Executor(concurrent.futures.Executor):
     def __init__(self, **options: Unpack[TaskOptions]) -> None:
         if "num_returns" in options or "max_calls" in options:
             raise ValueError("An Executor takes neither 'num_returns' nor 'max_calls'.")
-        self._options = _options.checked("task", options)
+        self._options = _options.merged({}, _options.checked("task", options))
         self._unfinished: set[concurrent.futures.Future[Any]] = set()
         self._is_open = True
         self._lock = threading.Lock()
@@ -99,9 +91,10 @@ class Executor(concurrent.futures.Executor):
             named = {name: _by_value(argument) for name, argument in kwargs.items()}
             ref = task.remote(_Copied(fn), *map(_by_value, args), **named)
             future: _Future[T] = _Future(ref)
+            # In this order, so that after Ctrl-C `shutdown` does not wait for a future that nothing will settle.
+            _futures.resolve(ref, now=future.settle, later=future.settle)
             self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
-        _futures.resolve(ref, now=future.settle, later=future.settle)
         return future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import concurrent.futures
-import contextlib
+import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -18,17 +18,32 @@ T = TypeVar("T")
 Settle = Callable[[Any, Exception | None], object]
 
 
+class Future(concurrent.futures.Future[T]):
+    """Stays pending until it is done, since nobody is told when a task starts. So it can always be cancelled."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._settled = threading.Lock()
+
+    def cancel(self) -> bool:
+        if not super().cancel():
+            return False
+        self.settle(None, None)  # Only this wakes `concurrent.futures.wait` and `as_completed`.
+        return True
+
+    def settle(self, value: Any, error: Exception | None) -> None:
+        """Only the first call counts."""
+        if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
+            return
+        if error is None:
+            self.set_result(value)
+        else:
+            self.set_exception(error)
+
+
 def future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
-    result: concurrent.futures.Future[T] = concurrent.futures.Future()
-
-    def settle(value: T, error: Exception | None) -> None:
-        with contextlib.suppress(concurrent.futures.InvalidStateError):  # Its holder cancelled it.
-            if error is None:
-                result.set_result(value)
-            else:
-                result.set_exception(error)
-
-    resolve(ref, now=settle, later=settle)
+    result: Future[T] = Future()
+    resolve(ref, now=result.settle, later=result.settle)
     return result
 
 

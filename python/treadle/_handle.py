@@ -27,7 +27,7 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
         self, *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
     ) -> ActorMethod:
         """The same method, with these options in place of its own."""
-        given = _options.checked("method", {"num_returns": num_returns, **options})
+        given = _options.checked("method", options if num_returns is None else {"num_returns": num_returns, **options})
         return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
 
     def _prepare(self) -> Callable[..., Any]:

@@ -248,4 +248,11 @@ def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, A
 
 def merged(base: Options, overrides: Options) -> Options:
     """`base` with `overrides` on top, and without the options that are left at their defaults."""
-    return {name: value for name, value in (base | overrides).items() if value is not None}
+    return {name: _snapshot(value) for name, value in (base | overrides).items() if value is not None}
+
+
+def _snapshot(value: object) -> object:
+    """Options are read at the first call, and by then the caller may have changed a dict or a list of theirs."""
+    if isinstance(value, Mapping):
+        return dict(value)
+    return tuple(value) if isinstance(value, list) else value
