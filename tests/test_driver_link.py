@@ -7,7 +7,7 @@ import signal
 import pytest
 
 import treadle
-from support import KIB
+from support import KIB, eventually
 from support.tasks import echo
 
 pytestmark = pytest.mark.treadle_only("Ray's driver does not outlive its node")
@@ -63,3 +63,15 @@ def test_a_driver_leaves_a_frozen_node_and_carries_on_when_it_wakes(cluster):
     with frozen(node):
         assert treadle.get(refs, timeout=30) == values
     assert treadle.get([echo.remote(ref) for ref in refs], timeout=30) == values
+
+
+def test_a_driver_trusts_the_node_that_it_left_as_soon_as_it_hears_from_it(cluster):
+    """Unheard, that node stays suspect for 3 s, which is most of the 5 s allowed after a heal."""
+    node = attach_to_first_of(cluster, 2)
+    only_copy = treadle.put(bytes(200 * KIB), copies=1)
+    treadle.wait([only_copy])
+    here = treadle.get_runtime_context().get_node_id
+    first = here()
+    with frozen(node):
+        eventually(lambda: here() != first)
+    assert treadle.get(only_copy, timeout=2.5) == bytes(200 * KIB)

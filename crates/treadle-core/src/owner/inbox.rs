@@ -15,6 +15,7 @@ impl Owner {
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
+                self.view.heard_from(from);
                 for message in self.post.receive(self.now, packet).messages {
                     self.accept(Mail::Message(from, message));
                 }

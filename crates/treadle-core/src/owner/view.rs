@@ -18,7 +18,7 @@ pub(super) struct View {
     pub spans_machines: bool,
     /// Only those that are not fine.
     verdicts: Map<Party, Health>,
-    /// The node that a driver has just left stays suspect until its new node has had time to judge.
+    /// The node that a driver has just left stays suspect until it is heard from, or the new node has had time to judge.
     left: Option<(NodeId, Time)>,
     nodes_changed: bool,
     owners_changed: bool,
@@ -57,6 +57,11 @@ impl View {
             listing.standing = Standing::Alive;
         }
         self.note_change_in_everyone();
+    }
+
+    /// To reach us here it must have learnt of our move, so it hears as well as speaks.
+    pub fn heard_from(&mut self, party: Party) {
+        self.nodes_changed |= self.left.take_if(|(node, _)| party == (*node).into()).is_some();
     }
 
     pub fn tick(&mut self, now: Time) {
