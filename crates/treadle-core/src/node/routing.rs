@@ -82,7 +82,7 @@ impl Node {
             (Frame::Packet(Packet { from: Party::Owner(owner), .. }), _)
                 if owner.is_driver() && self.post.is_dead(owner.into()) =>
             {
-                self.effects.push(Effect::Send { link, frame: Frame::Gone { owner, to: owner.into() } });
+                self.disown(owner, link);
             }
             (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(packet),
             (Frame::Packet(packet), _) => self.relay(packet),
@@ -160,6 +160,11 @@ impl Node {
         self.send_towards(to, Frame::Gone { owner, to });
     }
 
+    /// Tells an owner that it has been taken for dead, on the link that it spoke on: no route leads to the dead.
+    fn disown(&mut self, owner: OwnerId, link: Party) {
+        self.effects.push(Effect::Send { link, frame: Frame::Gone { owner, to: owner.into() } });
+    }
+
     /// Drops the frame if there is no way to `to` just now.
     pub(super) fn send_towards(&mut self, to: Party, frame: Frame) {
         let node = match to {
@@ -179,9 +184,7 @@ impl Node {
             return self.dismiss_driver(owner);
         }
         if self.post.is_dead(owner.into()) {
-            return self
-                .effects
-                .push(Effect::Send { link: owner.into(), frame: Frame::Gone { owner, to: owner.into() } });
+            return self.disown(owner, owner.into());
         }
         // A call that the driver gave up on can arrive after it has settled elsewhere. Its closing means nothing.
         if self.roster.has_moved_since(owner, moves) {

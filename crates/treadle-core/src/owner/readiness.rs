@@ -66,12 +66,16 @@ impl Owner {
 
     pub(super) fn readability(&self, object: ObjectId) -> Readability {
         match self.readability_as_input(object) {
-            // An item that is pending may never exist, so it is its stream that fails.
-            Readability::Pending if self.has_no_node() && object.record.item == 0 => {
+            Readability::Pending if self.is_out_of_reach_while_pending(object.record) => {
                 Readability::Failed(lost(object, Loss::Unreachable))
             }
             readability => readability,
         }
+    }
+
+    /// With no node, nothing that is pending can come. But a stream's item may never exist, so it is its stream that fails.
+    pub(super) fn is_out_of_reach_while_pending(&self, id: RecordId) -> bool {
+        self.has_no_node() && id.item == 0
     }
 
     /// A task that has not started can wait out our having no node, as nobody can wait for the task meanwhile.

@@ -104,7 +104,7 @@ impl Owner {
         };
         self.recovery.unscanned = position;
         let (&id, _) = self.records.get_index(position).expect("it is in range");
-        if self.owns(id) && self.has_no_node() && self.records[&id].is_pending() && id.item == 0 {
+        if self.owns(id) && self.is_out_of_reach_while_pending(id) && self.records[&id].is_pending() {
             self.fire_waiters(id);
         } else if self.owns(id) {
             self.examine(id);
