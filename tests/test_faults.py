@@ -78,6 +78,18 @@ def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
         losses.lose_last_copy(how, fleet)
 
 
+def test_a_damaged_copy_from_a_stalled_disk_does_not_start_the_thirty_seconds_again():
+    need(disk=True)
+    with Fleet(object_store_memory="1MiB") as fleet:
+        disks = [fleet.add_disk(64 * MIB) for _ in range(2)]
+        first, _ = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        treadle.init(address=first.address)
+        try:
+            losses.lose_to_disks(disks, fleet)
+        finally:
+            treadle.shutdown()
+
+
 def test_calls_that_may_be_retried_wait_for_a_restart_that_waits_for_a_lease():
     """Off loopback a refused connection proves no death, so the old instance's lease has to run out first."""
 

@@ -5,15 +5,16 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import treadle
 from drills.waiters import PROMISE_S, Waiters, get_first, pinned, timed
-from faultkit import Fleet, Member
+from faultkit import Disk, Fleet, Member, flip_on_disk
 from support import KIB, MIB, eventually
 from support.signals import Gate, Log
-from support.tasks import Keeper, after
+from support.tasks import Keeper, after, echo
 from treadle.exceptions import ObjectLostError, RayActorError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -113,6 +114,35 @@ def lose_last_copy(how: str, fleet: Fleet) -> dict[str, float]:
     struck_at = time.monotonic()
     STRIKES[how](fleet, node)
     return {"told_s": Waiters(ref, never, safe).assert_told(struck_at)}
+
+
+def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
+    """Both disks stall. The first stirs just before its readers would be told, and gives each a damaged copy."""
+    node = fleet.members[0]
+    # No worker can start while the disk with its log is stalled.
+    keeper = pinned(Keeper, node).remote()
+    treadle.get(keeper.all.remote())
+    treadle.get(pinned(echo, node).remote(0))
+    readers = {"get": lambda ref: ref, "a task": pinned(echo, node).remote, "an actor call": keeper.add.remote}
+    refs = []
+    for seed in range(len(readers)):
+        refs.append(treadle.put(value(seed, 2 * MIB)))
+        treadle.wait(refs[-1:], fetch_local=False)
+        eventually(lambda: fleet.total("store_memory_bytes") == 0)
+        assert flip_on_disk(node.folder, value(seed, 2 * MIB)[MIB : MIB + 32]) == 1
+
+    struck_at = time.monotonic()
+    for disk in disks:
+        disk.stall()
+    outcomes = [read(ref) for read, ref in zip(readers.values(), refs, strict=True)]
+    with ThreadPoolExecutor(len(readers)) as pool:
+        answers = pool.map(lambda outcome: timed(lambda: treadle.get(outcome, timeout=2 * PROMISE_S)), outcomes)
+        time.sleep(15)
+        disks[0].resume()
+    for kind, ref, (error, at) in zip(readers, refs, answers, strict=True):
+        assert isinstance(error, ObjectLostError) and error.object_ref_hex == ref.hex(), f"{kind} got {error!r:.200}"
+        assert at - struck_at <= PROMISE_S, f"{kind} was told after {at - struck_at:.1f} s"
+    assert fleet.total("corrupt_copies_total") == len(readers)
 
 
 def heal(cut_s: float, fleet: Fleet) -> dict[str, float]:

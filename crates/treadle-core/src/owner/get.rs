@@ -6,7 +6,7 @@ use super::lifetime::lost;
 use super::readiness::Readability;
 use super::record::Watcher;
 use super::tickets::Question;
-use super::{Answer, Owner, Step};
+use super::{Answer, Owner, Retry, Step};
 use crate::failure::Loss;
 use crate::ids::{ObjectId, Span, Ticket};
 use crate::message::{OwnerToNode, Picks, RequestId, Sources};
@@ -46,13 +46,14 @@ enum Survey {
 
 impl Owner {
     /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
-    /// with `careful`: nodes then check their copies, drop the bad one and use another.
+    /// with its `Retry`: nodes then check their copies, drop the bad one and use another.
     /// The caller must hold `spans` until it has the answer or forgets the ticket.
-    pub fn get(&mut self, spans: &[Span], careful: bool) -> Step {
+    pub fn get(&mut self, spans: &[Span], retry: Option<Retry>) -> Step {
         match self.survey(spans) {
             Survey::Answer(answer) => Step::Done(answer),
             survey => {
-                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, first_miss: None };
+                let (careful, first_miss) = (retry.is_some(), retry.and_then(|retry| retry.first_miss));
+                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, first_miss };
                 let ticket = self.tickets.issue(Question::Get(get.into()));
                 self.act_on_survey(ticket, survey);
                 Step::Pending(ticket)
@@ -84,7 +85,11 @@ impl Owner {
                 pieces.push(piece.unwrap_or_default());
             }
         }
-        if elsewhere.is_empty() { Survey::Answer(Answer::Pieces(pieces)) } else { Survey::Elsewhere(pieces, elsewhere) }
+        if elsewhere.is_empty() {
+            Survey::Answer(Answer::Pieces(pieces, Retry::default()))
+        } else {
+            Survey::Elsewhere(pieces, elsewhere)
+        }
     }
 
     fn open_get(&mut self, ticket: Ticket) -> Option<&mut Get> {
@@ -137,7 +142,8 @@ impl Owner {
         match result {
             Ok(Blobs(gathered)) => {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
-                self.answer(ticket, Answer::Pieces(pieces));
+                let retry = Retry { first_miss: get.first_miss };
+                self.answer(ticket, Answer::Pieces(pieces, retry));
             }
             Err(object) if self.now - *get.first_miss.get_or_insert(since) >= UNREACHABLE_AFTER => {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));

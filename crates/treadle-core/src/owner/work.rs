@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use super::lifetime::lost;
 use super::tickets::Question;
-use super::{Answer, Assignment, Effect, Ending, Output, Owner, Step, Target};
+use super::{Answer, Assignment, Effect, Ending, Output, Owner, Retry, Step, Target};
 use crate::Map;
 use crate::failure::{Failure, Loss};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
 use crate::message::{Batch, Body, Children, Ended, Execution, Fate, OwnerToNode, Product};
 use crate::task::{Function, Kind};
-use crate::time::Time;
+use crate::time::{GIVE_UP_ON_DISK_AFTER, Time};
 use crate::wire::Blobs;
 
 /// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
@@ -174,7 +174,8 @@ impl Owner {
             Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
             Ending::Unreadable => match running.unreadable {
-                Some(object) => Fate::InputMissing { object, sought_for: took },
+                // Before we were given the damaged copy, our node may have waited for a stalled disk.
+                Some(object) => Fate::InputMissing { object, sought_for: took + GIVE_UP_ON_DISK_AFTER },
                 None => {
                     let reason = "an input kept failing its checksum".to_owned();
                     Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }
@@ -207,7 +208,7 @@ impl Owner {
             running.unreadable = result.as_ref().err().copied();
         }
         let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
-        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0)));
+        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Retry::default())));
     }
 
     /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.

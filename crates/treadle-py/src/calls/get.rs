@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use treadle_core::ids::Span;
-use treadle_core::owner::{Answer, Owner, Status};
+use treadle_core::owner::{Answer, Owner, Retry, Status};
 use treadle_core::time::Time;
 
 use super::failure::Failure;
@@ -113,24 +113,27 @@ impl<'py, 's> Reading<'py, 's> {
         let failed = |owner: &Owner, span: Span| matches!(owner.status(span.record), Status::Failed(_)).then_some(span);
         // Asking raises the failure, unless it was a loss and the object has been found again.
         for span in self.session.sift(spans, failed)? {
-            self.fetch(&[span.first().span()], false)?;
+            self.fetch(&[span.first().span()], None)?;
         }
         Ok(())
     }
 
     fn checked(&self, spans: &[Span]) -> PyResult<Vec<Checked>> {
-        for read in 0..=CAREFUL_READS {
-            if let Some(pieces) = Checked::all(self.py, self.fetch(spans, read > 0)?) {
+        let mut retry = None;
+        for _ in 0..=CAREFUL_READS {
+            let (pieces, again) = self.fetch(spans, retry)?;
+            if let Some(pieces) = Checked::all(self.py, pieces) {
                 return Ok(pieces);
             }
+            retry = Some(again);
         }
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
 
-    fn fetch(&self, spans: &[Span], careful: bool) -> PyResult<Vec<Bytes>> {
-        let question = |owner: &mut Owner| owner.get(spans, careful);
+    fn fetch(&self, spans: &[Span], retry: Option<Retry>) -> PyResult<(Vec<Bytes>, Retry)> {
+        let question = |owner: &mut Owner| owner.get(spans, retry);
         match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
-            Some(Answer::Pieces(pieces)) => Ok(pieces),
+            Some(Answer::Pieces(pieces, retry)) => Ok((pieces, retry)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
             None => Err(timed_out()),

@@ -83,7 +83,9 @@ impl Task {
             if checked.is_some() {
                 break;
             }
-            let Answer::Pieces(inputs) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else { break };
+            let Answer::Pieces(inputs, _) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
+                break;
+            };
             checked = Checked::all(py, inputs);
         }
         Ok(checked)

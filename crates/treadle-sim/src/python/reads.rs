@@ -3,7 +3,7 @@
 use treadle_core::Set;
 use treadle_core::failure::Failure;
 use treadle_core::ids::{ObjectId, RecordId, Ticket};
-use treadle_core::owner::{Answer, Status, Step, Waited};
+use treadle_core::owner::{Answer, Retry, Status, Step, Waited};
 use treadle_core::task::Kind;
 use treadle_core::time::Time;
 
@@ -15,7 +15,7 @@ use crate::ledger::Waiter;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
     Get {
-        careful: bool,
+        retry: Option<Retry>,
     },
     Wait {
         needed: usize,
@@ -48,18 +48,13 @@ impl Script {
         let most = cx.chance.of([2, 2, 12]);
         let objects = cx.chance.some(self.objects(cx), most);
         let timeout = draw_timeout(cx);
-        self.ask(cx, Question::Get { careful: false }, objects, timeout);
+        self.ask(cx, Question::Get { retry: None }, objects, timeout);
     }
 
     pub(super) fn follow_a_borrowed_ref(&mut self, cx: &mut Context) {
         let objects = self.objects(cx);
         let borrowed = objects.iter().rfind(|object| object.record.owner != cx.owner.id());
-        self.ask(
-            cx,
-            Question::Get { careful: false },
-            borrowed.or(objects.last()).into_iter().copied().collect(),
-            None,
-        );
+        self.ask(cx, Question::Get { retry: None }, borrowed.or(objects.last()).into_iter().copied().collect(), None);
     }
 
     pub(super) fn wait_for_some(&mut self, cx: &mut Context) {
@@ -91,7 +86,7 @@ impl Script {
         cx.note(format_args!("asks {question:?} of {:?}", waiter.objects));
         let spans = spans(waiter.objects.iter().copied());
         let step = match question {
-            Question::Get { careful } => cx.owner.get(&spans, careful),
+            Question::Get { retry } => cx.owner.get(&spans, retry),
             Question::Inputs => cx.owner.reread_inputs(self.task().expect("only a task has inputs")),
             Question::Name { claim } => {
                 cx.owner.resolve_name(cx.chance.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
@@ -154,18 +149,18 @@ impl Script {
 
     fn take(&mut self, cx: &mut Context, question: Question, waiter: Waiter, answer: Answer) {
         match &answer {
-            Answer::Pieces(pieces) => cx.note(format_args!("is given {} pieces", pieces.len())),
+            Answer::Pieces(pieces, _) => cx.note(format_args!("is given {} pieces", pieces.len())),
             other => cx.note(format_args!("is answered {other:?}")),
         }
         match (question, answer) {
-            (Question::Inputs, Answer::Pieces(pieces)) => self.open_inputs(cx, &pieces),
+            (Question::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(cx, &pieces),
             (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
             (Question::Name { claim }, Answer::Failed(..)) => claim.into_iter().for_each(|it| cx.ledger.abandoned(it)),
             (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
-            (Question::Get { .. }, Answer::Pieces(pieces)) => match self.open(cx, &waiter.objects, &pieces) {
+            (Question::Get { .. }, Answer::Pieces(pieces, retry)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
-                None => self.ask_since(cx, Question::Get { careful: true }, waiter, None),
+                None => self.ask_since(cx, Question::Get { retry: Some(retry) }, waiter, None),
             },
             (Question::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");

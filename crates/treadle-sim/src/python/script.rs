@@ -60,7 +60,7 @@ impl Script {
             self.step(cx);
             self.hand_over(cx);
         } else if let Some(object) = self.to_reread.pop() {
-            self.ask(cx, Question::Get { careful: false }, vec![object], None);
+            self.ask(cx, Question::Get { retry: None }, vec![object], None);
         } else {
             return self.yield_next_item(cx);
         }
