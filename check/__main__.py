@@ -1,6 +1,7 @@
-"""python -m check run | judge | drive. `make check-promises` is the short way to the first."""
+"""python -m check run | judge | drive | probe. `make check-promises` is the short way to the first."""
 
 import argparse
+import asyncio
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
@@ -10,6 +11,7 @@ from check import journal
 from check.cluster import Cluster
 from check.driver import drive
 from check.nemesis import Nemesis
+from check.probe import probe
 from check.report import report
 from faultkit.network import can_make_networks
 
@@ -51,9 +53,14 @@ def main() -> None:
     driver = commands.add_parser("drive", help="be one client of a running cluster, until SIGTERM")
     driver.add_argument("address")
     driver.add_argument("name")
+    driver.add_argument("--flood", action="store_true", help="do nothing but overload it; needs 1 GiB")
+    prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
+    prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
     if options.command == "drive":
-        drive(options.address, options.name)
+        drive(options.address, options.name, floods=options.flood)
+    elif options.command == "probe":
+        asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):
         sys.exit(1)
 

@@ -38,7 +38,9 @@ def make(names: Sequence[str], size: int, salt: str) -> list[bytes]:
 
 
 @treadle.remote
-def _produce(names: list[str], size: int, pure: bool, fails: bool, delay: float, given: list[str], *inputs: Any) -> Any:
+def _produce(
+    names: list[str], size: int, pure: bool, fails: bool, delay: float, given: list[str], *inputs: Any, ballast: bytes
+) -> Any:
     seen = dict(zip(given, map(digest, inputs), strict=True))
     journal.note("started", names=names, digests=seen)
     time.sleep(delay)
@@ -57,16 +59,20 @@ def submit(
     fails: bool = False,
     delay: float = 0.0,
     copies: int = 2,
+    ballast: int = 0,
 ) -> list[Named]:
     """One task, with a result for each name. Unless it is `pure`, each run of it gives other bytes."""
     given = [each.name for each in inputs]
     journal.note("declare", names=names, inputs=given, pure=pure, fails=fails, copies=copies)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
     task: Any = _produce.options(num_returns=len(names), scheduling_strategy="SPREAD", **options)
+    asked = time.time()
     try:
-        refs = task.remote(names, size, pure, fails, delay, given, *(each.ref for each in inputs))
+        refs = task.remote(
+            names, size, pure, fails, delay, given, *(each.ref for each in inputs), ballast=bytes(ballast)
+        )
     except treadle.exceptions.BackpressureError:
-        journal.note("refused", names=names)
+        journal.note("refused", names=names, start=asked)
         raise
     return list(map(Named, names, refs if len(names) > 1 else [refs]))
 

@@ -47,7 +47,7 @@ class Machine:
 
 
 class Cluster(contextlib.ExitStack):
-    """Drivers run beside the first two nodes, and on a host with no node."""
+    """Drivers run beside the first two nodes, and on a host with no node. One that floods runs beside the last."""
 
     def __init__(self, history: Path, nodes: int, *, networked: bool) -> None:
         super().__init__()
@@ -56,12 +56,16 @@ class Cluster(contextlib.ExitStack):
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
         self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
         self.machines = [*self.nodes, self._machine("outside")]
-        self.clients = [*self.nodes[:2], self.machines[-1]]
+        self.clients = [*self.nodes[:2], *self.machines[-2:]]
         self._started: list[psutil.Popen] = []
         self.callback(self._kill_all)
 
     def start(self) -> None:
         subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
+        for machine in self.machines:
+            others = [f"{other.name}={other.ip}" for other in self.machines if other is not machine]
+            if self.network:
+                self._launch(machine, [sys.executable, "-m", "check", "probe", *others])
         for machine in self.nodes:
             self.start_node(machine)
         for machine in self.clients:
@@ -91,7 +95,8 @@ class Cluster(contextlib.ExitStack):
     def start_driver(self, machine: Machine) -> None:
         address = (machine if machine.node else self.nodes[2]).address
         name = f"{machine.name}-{len(self._started)}"
-        machine.driver = self._launch(machine, [sys.executable, "-m", "check", "drive", address, name])
+        floods = ["--flood"] if machine is self.nodes[-1] else []
+        machine.driver = self._launch(machine, [sys.executable, "-m", "check", "drive", address, name, *floods])
 
     def stop_drivers(self) -> None:
         for machine in self.clients:

@@ -11,6 +11,7 @@ from random import Random
 
 import treadle
 from check import journal
+from check.flood import flood
 from check.scenes import CURTAIN, THREADS
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -19,12 +20,13 @@ FINISH_S = 45
 _REST_S = 0.3
 
 
-def drive(address: str, name: str) -> None:
+def drive(address: str, name: str, *, floods: bool) -> None:
     signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
     treadle.init(address=address)
-    journal.note("hello", job=name)
+    journal.note("hello", job=name, floods=floods)
+    rows = [[flood]] if floods else THREADS
     threads = [
-        threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(THREADS)
+        threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(rows)
     ]
     for thread in threads:
         thread.start()

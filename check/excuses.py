@@ -14,6 +14,8 @@ def excuse(history: History, request: Request) -> str | None:
         for ancestor in sorted(history.lineage(name)):
             if reason := _excuse_object(history, request, name, ancestor):
                 return reason
+            if _parted_late(history, request, ancestor):
+                return "the probe found the network still cut"
     return None
 
 
@@ -26,6 +28,17 @@ def harms_in_life(history: History, name: str, request: Request) -> list[Fault]:
 
 def _during(fault: Fault, request: Request) -> bool:
     return fault.overlaps(request.start, request.end, lingering=HEAL_S)
+
+
+def _parted_late(history: History, request: Request, name: str) -> bool:
+    """Whether the reader, the object's owner and its actor's hosts could not all talk, during the request."""
+    declared = history.objects[name]
+    parties = [request.ask, declared, *history.births[declared.get("actor", "")]]
+    hosts = {event["host"] for event in parties}
+    return any(
+        late.hosts <= hosts and late.start <= request.end and request.start <= late.end + HEAL_S
+        for late in history.late_heals
+    )
 
 
 def _excuse_object(history: History, request: Request, name: str, ancestor: str) -> str | None:

@@ -11,6 +11,8 @@ from typing import Any
 
 # The documents' numbers: the longest wait, a harmless pause, the time to repair copies and to recover from a cut.
 BOUND_S, PAUSE_S, REPAIR_S, HEAL_S = 30, 10, 30, 5
+# What a process may have of unfinished tasks, and how long a submission beyond that is blocked.
+BACKLOG_BYTES, BLOCKED_S = 768 << 20, 10
 # How far the clocks of two machines, or a fault and its record, may be apart.
 SKEW_S = 0.25
 
@@ -43,6 +45,15 @@ class Fault:
 
     def overlaps(self, start: float, end: float, *, lingering: float = 0) -> bool:
         return self.start - SKEW_S <= end and start <= self.end + lingering + SKEW_S
+
+
+@dataclass(frozen=True)
+class LateHeal:
+    """Two hosts that the probe found to be still parted, both ways, after their cut was recorded as healed."""
+
+    hosts: frozenset[str]
+    start: float
+    end: float
 
 
 @dataclass
@@ -78,6 +89,7 @@ class History:
             self.events[event["event"]].append(event)
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
         self.harms = [fault for fault in self.faults if not fault.harmless]
+        self.late_heals = [late for fault in self.faults for late in self._late_heals(fault)]
         self.objects = {name: event for event in self.events["declare"] for name in event["names"]}
         self.actors = {event["actor"]: event for event in self.events["actor"]}
         self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
@@ -122,6 +134,17 @@ class History:
     def hits(self, fault: Fault, process: Process) -> bool:
         spared = self.is_driver(process) and fault.kind in ("kill", "freeze")
         return process in fault.processes or (process[0] in fault.nodes and not spared)
+
+    def _late_heals(self, fault: Fault) -> Iterator[LateHeal]:
+        """Each ends at the earlier of the two hosts' last failed tries, so it has no time when one got through."""
+        ends = {
+            (outage["host"], outage["peer"]): outage["end"]
+            for outage in self.events["outage"]
+            if fault.kind == "cut" and outage["start"] < fault.end < outage["end"]
+        }
+        for (host, peer), end in ends.items():
+            if host < peer and (peer, host) in ends:
+                yield LateHeal(frozenset((host, peer)), fault.end, min(end, ends[peer, host]))
 
     def _requests(self) -> list[Request]:
         requests = {event["request"]: Request(event, end=event["time"]) for event in self.events["ask"]}

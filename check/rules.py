@@ -1,13 +1,27 @@
 """One rule for each line of PROMISES.md. A rule reads nothing but the history, and yields what breaks it."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from check.excuses import excuse
-from check.history import BOUND_S, HEAL_S, SKEW_S, Event, History, Process, Request, process_of
+from check.history import (
+    BACKLOG_BYTES,
+    BLOCKED_S,
+    BOUND_S,
+    HEAL_S,
+    SKEW_S,
+    Event,
+    History,
+    Process,
+    Request,
+    process_of,
+)
 
 Findings = Iterator[str]
+# What a busy machine may add to a timeout.
+_SLOW_TO_WAKE_S = 2
 
 
 def exact_bytes(history: History) -> Findings:
@@ -125,6 +139,22 @@ def refused_never_runs(history: History) -> Findings:
     )
 
 
+def backlog_is_bounded(history: History) -> Findings:
+    """A flood counts only its ballast, and a task has other bytes too, so the limit is held to within a tenth."""
+    opened = _finished(history, failures=False)
+    for flood in history.events["flooded"]:
+        held = opened.get(flood["gate"], math.inf) > flood["time"]
+        if flood["bytes"] < 0.9 * BACKLOG_BYTES or (held and flood["bytes"] > 1.1 * BACKLOG_BYTES):
+            yield f"{process_of(flood)} had {flood['bytes'] >> 20} MiB of tasks taken at {flood['time']:.2f}"
+    floods = {process_of(event) for event in history.events["hello"] if event.get("floods")}
+    for refusal in history.events["refused"]:
+        start, end, process = refusal["start"], refusal["time"], process_of(refusal)
+        frozen = (each for each in history.faults if each.kind == "freeze" and history.hits(each, process))
+        blocked = end - start - sum(each.end - each.start for each in frozen if each.overlaps(start, end))
+        if process not in floods or blocked > BLOCKED_S + _SLOW_TO_WAKE_S:
+            yield f"{process} was refused at {start:.2f}, after {end - start:.1f} s"
+
+
 def calls_in_order(history: History) -> Findings:
     for calls in history.grouped("called", "instance").values():
         latest: dict[str, int] = {}
@@ -196,6 +226,7 @@ RULES: list[Callable[[History], Findings]] = [
     no_needless_error,
     healthy_nodes_stay,
     refused_never_runs,
+    backlog_is_bounded,
     calls_in_order,
     calls_run_once,
     one_instance,

@@ -33,6 +33,19 @@ def fault(kind: str, start: float, end: float, *nodes: str, processes: Any = ())
     return event("fault", end, start=start, kind=kind, label=kind, nodes=nodes, processes=processes)
 
 
+def outage(start: float, end: float, host: str, peer: str) -> list[Event]:
+    """As both ends record it."""
+    return [event("outage", end, (a, 9), peer=b, start=start, end=end) for a, b in [(host, peer), (peer, host)]]
+
+
+def refusal(start: float, end: float, by: tuple[str, int] = DRIVER) -> Event:
+    return event("refused", end, by, names=["job/slow"], start=start)
+
+
+def flooded(mib: int) -> Event:
+    return event("flooded", 15, gate="job/slow", bytes=mib << 20)
+
+
 def call(number: int, time: float, instance: str = "first", actor: str = "job/actor") -> Event:
     fields = {"name": f"{actor}/call{number}", "caller": "job", "number": number}
     return event("called", time, WORKER, actor=actor, instance=instance, **fields)
@@ -44,7 +57,7 @@ def pending(name: str, start: float, end: float) -> list[Event]:
 
 SOUND = [
     event("cluster", 0, nodes=["n0", "n1"]),
-    event("hello", 0, job="job"),
+    event("hello", 0, job="job", floods=True),
     event("declare", 1, names=["job/put"]),
     event("made", 1, digests={"job/put": "a"}),
     event("declare", 1, names=["job/pure"], inputs=[], pure=True),
@@ -63,6 +76,7 @@ SOUND = [
 ]
 BYE = event("bye", 200, stuck=0, working=["n0", "n1"])
 OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", "RayError"], message="")
+CUT = fault("cut", 5, 40, "n1")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
 
 BROKEN = {
@@ -101,11 +115,29 @@ BROKEN = {
     ),
     "not recomputed": ("no_needless_error", [fault("kill", 5, 6, "n0", "n1"), *lost("job/pure", 7)]),
     "unreadable after a cut": ("no_needless_error", [fault("cut", 5, 125, "outside"), *lost("job/put", 131)]),
+    "unreadable after a late heal": (
+        "no_needless_error",
+        [CUT, *outage(5, 70, "outside", "n0"), *lost("job/lent", 76)],
+    ),
+    "another pair heals late": ("no_needless_error", [CUT, *outage(5, 70, "outside", "n1"), *lost("job/lent", 60)]),
+    "one end gets through": (
+        "no_needless_error",
+        [CUT, outage(5, 70, "outside", "n0")[0], outage(5, 41, "outside", "n0")[1], *lost("job/lent", 60)],
+    ),
+    "an outage with no cut": ("no_needless_error", [CUT, *outage(50, 70, "outside", "n0"), *lost("job/lent", 60)]),
     "an actor dies of another's fault": ("no_needless_error", [fault("kill", 5, 6, "n1"), *lost("job/reply", 7)]),
     "given up in a pause": ("healthy_nodes_stay", [fault("freeze", 5, 15, "n0"), event("given_up", 14, node="n0")]),
     "refused, and run": (
         "refused_never_runs",
-        [event("refused", 5, names=["job/slow"]), event("started", 6, names=["job/slow"], digests={})],
+        [refusal(5, 15), event("started", 16, names=["job/slow"], digests={})],
+    ),
+    "refused too soon": ("backlog_is_bounded", [flooded(100), refusal(5, 15)]),
+    "never refused": ("backlog_is_bounded", [flooded(960)]),
+    "blocked for too long": ("backlog_is_bounded", [flooded(760), refusal(5, 18)]),
+    "refused under a light load": ("backlog_is_bounded", [refusal(5, 15, WORKER)]),
+    "a notification is dropped in a flood": (
+        "thirty_seconds",
+        [flooded(760), refusal(5, 15), *pending("job/pure", 16, 47)],
     ),
     "a call overtaken": ("calls_in_order", [call(1, 4)]),
     "a call repeated after a restart": ("calls_run_once", [*RESTART, call(2, 31, "second")]),
@@ -125,6 +157,8 @@ ALLOWED = {
     "the owner is let go": [event("released", 6, actor="job/mortal"), *OWNER_DIED],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
     "the reader is cut off": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],
+    "a flood is refused": [flooded(760), refusal(5, 15)],
+    "a heal comes late": [CUT, *outage(5, 70, "outside", "n0"), *lost("job/lent", 60)],
     "the waiter is frozen": [fault("freeze", 6, 50, processes=[DRIVER]), *pending("job/slow", 5, 51)],
     "an actor moves": [*RESTART, call(3, 31, "second"), *lost("job/reply", 25)],
 }

@@ -1,0 +1,51 @@
+"""A scene for a driver of its own: it submits until it is refused, and then must hear of every task that was taken."""
+
+import contextlib
+from random import Random
+from typing import Any
+
+import treadle
+from check import client, journal, remotes
+from check.client import SMALL, Named
+from check.history import BACKLOG_BYTES
+from check.scenes import CURTAIN
+
+# Just small enough to wait with its task, and not in a store.
+_BALLAST = 90 << 10
+_BATCH, _REST_S = 200, 20
+
+
+def flood(name: str, _chance: Random) -> None:
+    fuse = _never.remote()
+    journal.note("declare", names=[f"{name}/gate"], pure=True)
+    gate = Named(f"{name}/gate", _gate.remote(f"{name}/gate", [fuse]))
+    taken: list[Named] = []
+    borrowers: list[Named] = []
+    try:
+        with contextlib.suppress(treadle.exceptions.BackpressureError):
+            while len(taken) * _BALLAST < 1.25 * BACKLOG_BYTES:
+                taken += client.submit([f"{name}/{len(taken)}"], SMALL, [gate], ballast=_BALLAST)
+                if len(taken) == _BATCH:
+                    borrowers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", list(taken), 0))
+        journal.note("flooded", gate=gate.name, bytes=len(taken) * _BALLAST)
+    finally:
+        treadle.cancel(fuse)
+    # In order and a few at a time, so that no request has more than a moment's work to wait for.
+    for start in range(0, len(taken), _BATCH):
+        batch = taken[start : start + _BATCH]
+        client.wait(batch, len(batch))
+        client.get(batch)
+    client.get(borrowers)
+    CURTAIN.wait(_REST_S)
+
+
+@treadle.remote(resources={"what no node has": 1})
+def _never() -> None:
+    """Pending until it is cancelled."""
+
+
+@treadle.remote(num_cpus=0, max_retries=-1)
+def _gate(name: str, fuse: list[Any]) -> bytes:
+    with contextlib.suppress(treadle.exceptions.ObjectLostError):
+        treadle.wait(fuse)
+    return client.make([name], SMALL, "")[0]

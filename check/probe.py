@@ -1,0 +1,86 @@
+"""Asks the network itself, in plain TCP and UDP, when this host could not talk to each of the others.
+
+Only tries that were made and failed count as an outage, so a probe that is dead, paused or starved excuses nothing.
+"""
+
+import asyncio
+import contextlib
+import socket
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from check import journal
+
+PORT = 7399
+# Each try has new sockets, so no back-off of the kernel's delays the first one after a heal.
+_EVERY_S, _PATIENCE_S = 0.5, 1.0
+
+
+@dataclass
+class _Outage:
+    """The start of each try in an unbroken row of failures."""
+
+    peer: str
+    failures: list[float] = field(default_factory=list)
+
+    def extend(self, tried: float) -> None:
+        if self.failures and tried - self.failures[-1] > 3 * _EVERY_S:
+            self.close()
+        self.failures.append(tried)
+
+    def close(self) -> None:
+        if len(self.failures) > 1:
+            journal.note("outage", peer=self.peer, start=self.failures[0], end=self.failures[-1])
+        self.failures.clear()
+
+
+async def probe(addresses: Mapping[str, str]) -> None:
+    """Answers the other hosts' probes and sends its own, until it is cancelled."""
+    loop = asyncio.get_running_loop()
+    await loop.create_server(_Hangup, "0.0.0.0", PORT)
+    await loop.create_datagram_endpoint(_Echo, ("0.0.0.0", PORT))
+    await asyncio.gather(*(_watch(peer, socket.gethostbyname(address)) for peer, address in addresses.items()))
+
+
+async def _watch(peer: str, ip: str) -> None:
+    outage = _Outage(peer)
+    tries: list[tuple[float, asyncio.Future[tuple[bool, bool]]]] = []
+    try:
+        while True:
+            both = asyncio.gather(_gets_through(ip, socket.SOCK_STREAM), _gets_through(ip, socket.SOCK_DGRAM))
+            tries.append((time.time(), both))
+            await asyncio.sleep(_EVERY_S)
+            while tries and tries[0][1].done():
+                tried, outcome = tries.pop(0)
+                outage.close() if any(outcome.result()) else outage.extend(tried)
+    finally:
+        outage.close()
+
+
+async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
+    loop = asyncio.get_running_loop()
+    with socket.socket(type=kind) as line, contextlib.suppress(OSError):
+        line.setblocking(False)
+        # A refusal has been there and back as well.
+        with contextlib.suppress(ConnectionError):
+            async with asyncio.timeout(_PATIENCE_S):
+                await loop.sock_connect(line, (ip, PORT))
+                if kind == socket.SOCK_DGRAM:
+                    line.send(b"?")
+                    await loop.sock_recv(line, 1)
+        return True
+    return False
+
+
+class _Hangup(asyncio.Protocol):
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()
+
+
+class _Echo(asyncio.DatagramProtocol):
+    def connection_made(self, transport: asyncio.DatagramTransport) -> None:  # type: ignore[override]
+        self._transport = transport
+
+    def datagram_received(self, data: bytes, sender: tuple[str, int]) -> None:
+        self._transport.sendto(data, sender)
