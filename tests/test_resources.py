@@ -1,6 +1,7 @@
 """What a task asks for decides where and when it runs."""
 
 import os
+import time
 from collections import Counter
 
 import pytest
@@ -15,6 +16,10 @@ pytestmark = pytest.mark.usefixtures("job")
 
 def node_ids():
     return {name: node["NodeID"] for node in treadle.nodes() for name in "abc" if name in node["Resources"]}
+
+
+def on_a(task, options):
+    return task.options(scheduling_strategy=NodeAffinitySchedulingStrategy(node_ids()["a"], soft=False), **options)
 
 
 def assert_available(**amounts):
@@ -139,3 +144,33 @@ def test_the_runtime_context_says_who_is_running():
 def test_the_runtime_context_says_what_was_assigned():
     assigned = treadle.remote(lambda: treadle.get_runtime_context().get_assigned_resources())
     assert treadle.get(assigned.options(num_cpus=0.5, resources={"c": 2}).remote()) == {"CPU": 0.5, "c": 2}
+
+
+@pytest.mark.treadle_only("Ray lets small tasks pass a large one for as long as they last")
+@pytest.mark.parametrize(
+    ("narrow", "wide"),
+    [({"num_cpus": 1}, {"num_cpus": 2}), ({"resources": {"a": 50}}, {"resources": {"a": 100}})],
+    ids=["cpus", "custom"],
+)
+def test_a_task_that_needs_much_is_not_passed_for_ever(gate, narrow, wide):
+    nap = on_a(treadle.remote(lambda seconds: time.sleep(seconds)), narrow)
+    naps = [nap.remote(0.05 + 0.013 * (number % 5)) for number in range(2000)]
+    treadle.get(naps[:4])
+    held = on_a(after, wide).remote(gate)
+    gate.wait_for()
+    assert len(treadle.wait(naps, num_returns=len(naps), timeout=0)[0]) < 200
+    for ref in reversed(naps):
+        treadle.cancel(ref)
+    gate.open()
+    treadle.get(held)
+
+
+def test_small_tasks_go_on_while_a_large_one_waits_for_a_long_one(gate):
+    long = on_a(after, {"num_cpus": 1}).remote(gate)
+    gate.wait_for()
+    wide = on_a(echo, {"num_cpus": 2}).remote("wide")
+    assert stays_pending(wide)
+    for number in range(20):
+        assert treadle.get(on_a(echo, {"num_cpus": 1}).remote(number), timeout=20) == number
+    gate.open()
+    assert treadle.get([long, wide])[1] == "wide"

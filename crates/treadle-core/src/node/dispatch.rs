@@ -8,6 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
+use super::claims::Claim;
 use super::queues::{JobQueues, Rank};
 use super::tasks::{Stage, Task};
 use crate::ids::{JobId, OwnerId, Version};
@@ -18,6 +19,7 @@ use crate::time::{TICK, Time};
 use crate::{BUDGET, Map};
 
 const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
+const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
 const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
 const UNSEALED_BYTES: u64 = 64 << 20;
@@ -26,6 +28,7 @@ const UNSEALED_BYTES: u64 = 64 << 20;
 pub(super) struct Dispatch {
     stirred: bool,
     overdraw_at: Option<Time>,
+    review_claim_at: Option<Time>,
     /// Tasks whose owners are to be told if they are still waiting at that time, soonest first.
     waits: VecDeque<(Time, Version)>,
     told_full: Map<(OwnerId, Resources), Time>,
@@ -38,6 +41,10 @@ impl Dispatch {
         self.stirred = true;
     }
 
+    fn next_due(&self) -> Option<Time> {
+        self.overdraw_at.into_iter().chain(self.review_claim_at).min()
+    }
+
     pub fn time_the_wait_of(&mut self, now: Time, version: Version) {
         self.waits.push_back((now + REPORT_FULL_AFTER, version));
     }
@@ -47,7 +54,7 @@ impl Node {
     /// Returns when to look again.
     pub(super) fn run_what_can_run(&mut self) -> Option<Time> {
         self.kill_overdue_workers();
-        if mem::take(&mut self.dispatch.stirred) || self.dispatch.overdraw_at.is_some_and(|at| at <= self.now) {
+        if mem::take(&mut self.dispatch.stirred) || self.dispatch.next_due().is_some_and(|at| at <= self.now) {
             self.grant_slots();
             self.report_free();
         }
@@ -57,17 +64,19 @@ impl Node {
         self.report_full();
         let waits = self.dispatch.waits.front().map(|(at, _)| *at);
         let again = self.dispatch.stirred.then_some(self.now);
-        [again, waits, self.dispatch.overdraw_at, self.workers.next_deadline()].into_iter().flatten().min()
+        [again, waits, self.dispatch.next_due(), self.workers.next_deadline()].into_iter().flatten().min()
     }
 
     fn grant_slots(&mut self) {
         for _ in 0..BUDGET {
+            let claim = self.claim();
             let mut overdraw_at = None;
             let candidates = self.jobs.iter().filter_map(|(&id, job)| {
-                let (_, version) = self.next_of(job, &mut overdraw_at)?;
+                let (_, version) = self.next_of(job, claim.as_ref(), &mut overdraw_at)?;
                 Some((job.cpu_used, job.last_turn, id, version))
             });
             let next = candidates.min();
+            self.dispatch.review_claim_at = claim.map(|_| self.now + REVIEW_CLAIM_AFTER);
             self.dispatch.overdraw_at = overdraw_at;
             let Some((_, _, job, version)) = next else { return };
             let task = &self.tasks[&version];
@@ -86,7 +95,12 @@ impl Node {
     }
 
     /// The job's best task that could start now.
-    fn next_of(&self, job: &JobQueues, overdraw_at: &mut Option<Time>) -> Option<(Rank, Version)> {
+    fn next_of(
+        &self,
+        job: &JobQueues,
+        claim: Option<&Claim>,
+        overdraw_at: &mut Option<Time>,
+    ) -> Option<(Rank, Version)> {
         if self.is_held_back(job) {
             return None;
         }
@@ -96,7 +110,7 @@ impl Node {
                 return false;
             }
             if self.slots.fits(demand) {
-                return true;
+                return claim.is_none_or(|claim| !claim.holds_back(job, task));
             }
             // A task that would be over before the wait is has nothing to gain by it.
             let short = task.batch.estimate.is_some_and(|estimate| estimate < OVERDRAW_AFTER / 2);
@@ -124,7 +138,7 @@ impl Node {
         // An actor gets a new process: one that has run tasks may own objects, which would die with the actor.
         let idle = if batch.template.kind == Kind::Function { job.idle_workers.pop() } else { None };
         let worker = idle.unwrap_or_else(|| self.start_worker(job_id));
-        let grant = self.slots.take(demand);
+        let grant = self.slots.take(self.now, demand);
         self.assign(worker, grant, handful);
         self.fetch_inputs(first);
     }

@@ -53,7 +53,7 @@ impl Node {
         for id in self.workers.on_last_task.iter().copied().collect::<Vec<_>>() {
             let Some(next) = self.next_for(id, job) else { continue };
             self.fetch_inputs(next);
-            if self.tasks.get(&next).is_some_and(Task::has_inputs) {
+            if self.tasks.get(&next).is_some_and(|task| task.has_inputs()) {
                 let handful = self.take_handful(job, next);
                 self.execute(id, &handful);
             }

@@ -3,6 +3,7 @@
 
 mod actors;
 mod cache;
+mod claims;
 mod dispatch;
 mod drain;
 mod errands;
@@ -82,7 +83,7 @@ pub struct Node {
     subscriptions: subscriptions::Subscriptions,
 
     clients: Map<OwnerId, tasks::Client>,
-    tasks: Map<Version, tasks::Task>,
+    tasks: Map<Version, Box<tasks::Task>>,
     jobs: Map<JobId, queues::JobQueues>,
     dispatch: dispatch::Dispatch,
     slots: slots::Slots,

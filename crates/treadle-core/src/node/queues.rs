@@ -50,6 +50,11 @@ impl JobQueues {
         self.queues.iter().find(|(needs, _)| needs == demand).map(|(_, queue)| queue)
     }
 
+    /// The first task of each queue.
+    pub fn heads(&self) -> impl Iterator<Item = Version> {
+        self.queues.iter().filter_map(|(_, queue)| queue.values().next().copied())
+    }
+
     pub fn insert(&mut self, demand: &Resources, rank: Rank, version: Version) {
         match self.queues.iter_mut().find(|(needs, _)| needs == demand) {
             Some((_, queue)) => _ = queue.insert(rank, version),

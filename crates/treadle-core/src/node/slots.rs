@@ -1,6 +1,7 @@
 //! The node's resources, and which of them are in use. Only CPUs can be overdrawn.
 
 use crate::resources::{GPU, Resources, UNIT};
+use crate::time::Time;
 
 #[derive(Debug)]
 pub(super) struct Slots {
@@ -17,6 +18,15 @@ pub(super) struct Grant {
     pub gpus: Vec<u32>,
     /// The task is blocked, and has given up its CPUs meanwhile.
     pub lent: bool,
+    pub since: Time,
+}
+
+impl Grant {
+    pub fn in_use(&self) -> Resources {
+        let mut in_use = self.demand.clone();
+        in_use.cpu *= u64::from(!self.lent);
+        in_use
+    }
 }
 
 impl Slots {
@@ -56,11 +66,11 @@ impl Slots {
         able.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
-    pub fn take(&mut self, demand: &Resources) -> Grant {
+    pub fn take(&mut self, now: Time, demand: &Resources) -> Grant {
         let gpus = self.choose_gpus(demand).expect("the caller checked that it fits");
         gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
         self.used.add(demand);
-        Grant { demand: demand.clone(), gpus, lent: false }
+        Grant { demand: demand.clone(), gpus, lent: false, since: now }
     }
 
     /// Returns the change in the CPUs that the grant is using. A task that wakes does not wait for its CPUs.

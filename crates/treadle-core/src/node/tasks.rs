@@ -142,7 +142,7 @@ impl Node {
                 table: inputs.map(|(table, picks)| (self.clients[&owner].tables[&table].clone(), picks)),
                 prefetched_bytes: 0,
             };
-            self.tasks.insert(version, task);
+            self.tasks.insert(version, Box::new(task));
             match batch.call {
                 Some(call) => self.queue_call(call, version),
                 None => self.enqueue(version),
@@ -231,7 +231,7 @@ impl Node {
         }
     }
 
-    pub(super) fn remove_task(&mut self, version: Version) -> Option<Task> {
+    pub(super) fn remove_task(&mut self, version: Version) -> Option<Box<Task>> {
         let task = self.tasks.remove(&version)?;
         self.dispatch.prefetched_bytes -= task.prefetched_bytes;
         if matches!(task.inputs, Inputs::Coming(_)) {
