@@ -1,6 +1,8 @@
 //! A count for each index of a record, kept as runs: 2,000 refs that are made and dropped in order cost one entry.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::{iter, mem};
 
 use smallvec::SmallVec;
 
@@ -11,13 +13,23 @@ struct Run {
     count: u32,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Tally(Runs);
+
 /// Runs ascend, do not overlap, have no zero count, and differ in count where they touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Tally(SmallVec<[Run; 1]>);
+enum Runs {
+    #[default]
+    None,
+    One(Run),
+    /// By their ends. A tree, since refs that are dropped in no order leave a run for every few of them.
+    #[expect(clippy::box_collection, reason = "every record has a tally, and few have a tree")]
+    Many(Box<BTreeMap<u32, Run>>),
+}
 
 impl Tally {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        matches!(self.0, Runs::None)
     }
 
     pub fn add(&mut self, indices: Range<u32>) {
@@ -30,13 +42,13 @@ impl Tally {
     }
 
     pub fn overlaps(&self, indices: Range<u32>) -> bool {
-        self.0.get(self.0.partition_point(|run| run.end <= indices.start)).is_some_and(|run| run.start < indices.end)
+        self.ending_from(indices.start + 1).next().is_some_and(|run| run.start < indices.end)
     }
 
     /// Whether every one of these has a count.
     pub fn covers(&self, indices: Range<u32>) -> bool {
         let mut reached = indices.start;
-        for run in &self.0[self.0.partition_point(|run| run.end <= indices.start)..] {
+        for run in self.ending_from(indices.start + 1) {
             if reached >= indices.end || run.start > reached {
                 break;
             }
@@ -46,7 +58,7 @@ impl Tally {
     }
 
     pub fn runs(&self) -> impl Iterator<Item = (Range<u32>, u32)> {
-        self.0.iter().map(|run| (run.start..run.end, run.count))
+        self.ending_from(0).map(|run| (run.start..run.end, run.count))
     }
 
     /// The indices that have a count here and none in `other`.
@@ -58,14 +70,29 @@ impl Tally {
 
     /// The indices that have a count.
     pub fn support(&self) -> Vec<Range<u32>> {
-        let touching = self.0.chunk_by(|left, right| left.end == right.start);
-        touching.map(|runs| runs[0].start..runs[runs.len() - 1].end).collect()
+        let mut support: Vec<Range<u32>> = Vec::new();
+        for (indices, _) in self.runs() {
+            match support.last_mut() {
+                Some(last) if last.end == indices.start => last.end = indices.end,
+                _ => support.push(indices),
+            }
+        }
+        support
+    }
+
+    fn ending_from(&self, least_end: u32) -> impl Iterator<Item = Run> {
+        let (mut one, mut many) = match &self.0 {
+            Runs::None => (None, None),
+            Runs::One(run) => ((run.end >= least_end).then_some(*run), None),
+            Runs::Many(runs) => (None, Some(runs.range(least_end..))),
+        };
+        iter::from_fn(move || one.take().or_else(|| many.as_mut()?.next().map(|(_, run)| *run)))
     }
 
     fn change(&mut self, indices: Range<u32>, change: impl Fn(u32) -> u32) {
         // Runs that merely touch the range are taken too, so that they can merge with it.
-        let first = self.0.partition_point(|run| run.end < indices.start);
-        let last = self.0.partition_point(|run| run.start <= indices.end);
+        let old: SmallVec<[Run; 4]> =
+            self.ending_from(indices.start).take_while(|run| run.start <= indices.end).collect();
         let mut rebuilt = SmallVec::<[Run; 4]>::new();
         let mut push = |start: u32, end: u32, count: u32| match rebuilt.last_mut() {
             _ if start >= end || count == 0 => {}
@@ -73,7 +100,7 @@ impl Tally {
             _ => rebuilt.push(Run { start, end, count }),
         };
         let mut reached = indices.start;
-        for run in &self.0[first..last] {
+        for run in &old {
             push(run.start, run.end.min(indices.start), run.count);
             push(reached, run.start.min(indices.end), change(0));
             push(run.start.max(indices.start), run.end.min(indices.end), change(run.count));
@@ -81,13 +108,25 @@ impl Tally {
             reached = reached.max(run.end);
         }
         push(reached, indices.end, change(0));
+        self.replace(&old, &rebuilt);
+    }
 
-        if rebuilt.len() == last - first {
-            self.0[first..last].copy_from_slice(&rebuilt);
-        } else {
-            self.0.drain(first..last);
-            self.0.insert_from_slice(first, &rebuilt);
-        }
+    fn replace(&mut self, old: &[Run], new: &[Run]) {
+        let mut runs = match (mem::take(&mut self.0), old, new) {
+            (Runs::None, _, []) | (Runs::One(_), [_], []) => return,
+            (Runs::None, _, &[run]) | (Runs::One(_), [_], &[run]) | (Runs::One(run), [], []) => {
+                return self.0 = Runs::One(run);
+            }
+            (Runs::None, ..) => Box::default(),
+            (Runs::One(run), ..) => Box::new(BTreeMap::from([(run.end, run)])),
+            (Runs::Many(runs), ..) => runs,
+        };
+        old.iter().for_each(|run| _ = runs.remove(&run.end));
+        runs.extend(new.iter().map(|run| (run.end, *run)));
+        self.0 = match runs.len() {
+            0 | 1 => runs.into_values().next().map_or(Runs::None, Runs::One),
+            _ => Runs::Many(runs),
+        };
     }
 }
 
@@ -96,6 +135,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_million_refs_can_be_dropped_in_any_order() {
+        let mut indices: Vec<u32> = (0..1_000_000).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut indices);
+        let (mut tally, kept) = (Tally::default(), indices[0]);
+        tally.add(0..1_000_000);
+        indices[1..].iter().for_each(|&index| tally.subtract(index..index + 1, 1));
+        assert_eq!(tally.0, Runs::One(Run { start: kept, end: kept + 1, count: 1 }));
+    }
 
     proptest! {
         #[test]
@@ -111,7 +160,7 @@ mod tests {
                     indices.for_each(|index| unrolled[index as usize] = count);
                 }
                 prop_assert_eq!(unrolled, plain);
-                prop_assert_eq!(tally.0.len(), plain.chunk_by(|a, b| a == b).filter(|run| run[0] > 0).count());
+                prop_assert_eq!(tally.runs().count(), plain.chunk_by(|a, b| a == b).filter(|run| run[0] > 0).count());
                 let (window, counts) = (start / 2..start + 1, &plain[start as usize / 2..=start as usize]);
                 prop_assert_eq!(tally.overlaps(window.clone()), counts.iter().any(|&count| count > 0));
                 prop_assert_eq!(tally.covers(window), counts.iter().all(|&count| count > 0));
