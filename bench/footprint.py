@@ -106,6 +106,43 @@ def pending(count: int = 1_000_000) -> dict:
     return {"bytes_each": each, "correct": correct, "met": each <= 400}
 
 
+def chained(count: int = 1_000_000) -> dict:
+    """So do a million that each wait for a different input, beyond the 32 bytes that name it."""
+    with Cluster(initialize_head=True, connect=True) as cluster:
+        refs = [treadle.remote(resources={"late": 1})(lambda number: number).remote(number) for number in range(1000)]
+        identity = treadle.remote(lambda value: value)
+        before = own_bytes(os.getpid())
+        refs.extend(identity.remote(refs[-1000]) for _ in range(count))
+        time.sleep(2)
+        each = round((own_bytes(os.getpid()) - before) / count)
+        cluster.add_node(num_cpus=8, resources={"late": 8})
+        correct = treadle.get(refs) == [number % 1000 for number in range(len(refs))]
+    return {"bytes_each": each, "correct": correct, "met": each - 32 <= 400}
+
+
+def scattered() -> dict:
+    """Dropping one task's returns in random order costs under 3 microseconds each, be there 20,000 or 200,000."""
+
+    def cpu_us_each(count: int) -> tuple[float, bool]:
+        refs = treadle.remote(num_returns=count)(lambda: list(range(count))).remote()
+        kept = refs[::1000]
+        treadle.wait(kept)
+        random.shuffle(refs)
+        started = time.process_time()
+        del refs
+        busy = True
+        while busy:
+            so_far = time.process_time()
+            time.sleep(0.2)
+            busy = time.process_time() - so_far > 0.01
+        return (time.process_time() - started) / count * 1e6, treadle.get(kept) == list(range(0, count, 1000))
+
+    with running(1, num_cpus=1):
+        (few, few_right), (many, many_right) = cpu_us_each(20_000), cpu_us_each(200_000)
+    figures = {"few_us_each": round(few, 2), "many_us_each": round(many, 2)}
+    return figures | {"correct": few_right and many_right, "met": max(few, many) <= 3}
+
+
 def actors(count: int = 2000) -> dict:
     """2,000 actors run at once on a local cluster."""
 
@@ -226,7 +263,10 @@ def completed() -> dict:
     return figures | {"correct": few[1] and right, "met": many <= 2 * few[0]}
 
 
-CASES = {case.__name__: case for case in (idle, pending, actors, retention, overflow, huge, fib, completed)}
+CASES = {
+    case.__name__: case
+    for case in (idle, pending, chained, scattered, actors, retention, overflow, huge, fib, completed)
+}
 
 
 def main() -> int:

@@ -3,6 +3,7 @@
 import gc
 import os
 import random
+import time
 from dataclasses import dataclass
 
 import pytest
@@ -173,3 +174,16 @@ def test_a_borrower_is_told_when_the_owner_of_a_pending_ref_dies(gate):
     for waiting in (ref, dependent):
         with pytest.raises(ObjectLostError):
             treadle.get(waiting)
+
+
+def test_thousands_of_refs_inside_one_result_outlive_their_makers_hold():
+    @treadle.remote
+    def pass_back(refs):
+        return refs
+
+    refs = [echo.remote(number) for number in range(10_000)]
+    outer = pass_back.remote(refs)
+    del refs
+    treadle.wait([outer])
+    time.sleep(1)
+    assert treadle.get(treadle.get(outer)) == list(range(10_000))

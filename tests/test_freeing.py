@@ -8,7 +8,7 @@ import pytest
 import treadle
 from support import KIB, MIB, eventually, metrics
 from support.processes import driver, is_gone
-from support.tasks import Keeper, after, echo, fail, on
+from support.tasks import Keeper, after, echo, fail, on, stays_pending
 
 pytestmark = [pytest.mark.treadle_only("reads the nodes' metrics"), pytest.mark.usefixtures("job")]
 
@@ -39,6 +39,28 @@ def test_dropping_the_last_ref_frees_every_copy(create):
     treadle.get([on(node, treadle.remote(lambda value: len(value))).remote(ref) for node in "abc"])
     assert_stored()
     del ref
+    assert_freed()
+
+
+def test_a_long_list_of_refs_lives_as_long_as_the_task_that_was_given_it(gate):
+    @treadle.remote
+    def read_later(refs):
+        gate.hold()
+        return treadle.get(refs), refs[:20]
+
+    values = [os.urandom(4 * KIB) for _ in range(2000)]
+    pieces = echo.options(num_returns=2000).remote(values)
+    result = read_later.remote(pieces[::2])
+    del pieces
+    gate.wait_for()
+    assert stays_pending(result)
+    gate.open()
+    read, passed_back = treadle.get(result)
+    del result
+    assert read == values[::2]
+    eventually(lambda: metrics.stored_bytes() < SIZE)
+    assert treadle.get(passed_back) == values[:40:2]
+    del passed_back
     assert_freed()
 
 

@@ -140,9 +140,7 @@ impl Owner {
 
     fn take_product(&mut self, version: Version, product: Product) -> State {
         if let Some((worker, nested)) = product.nested.map(|boxed| *boxed) {
-            nested.iter().for_each(|(_, spans)| self.hold(spans));
-            self.records[&version.record].rare().nested.extend(nested);
-            self.holds.once_registered(worker, OwnerToOwner::Unpin(version));
+            self.take_contents(version, worker, nested);
         }
         match product.body {
             Body::Stored(seal) => State::Stored(seal),

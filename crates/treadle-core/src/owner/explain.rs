@@ -55,7 +55,8 @@ impl Owner {
             let lead = Lead::Node(flight.node, Version { record: id, attempt: flight.attempt });
             return Finding::of(Cause::HandedOn).see(Some(lead));
         }
-        if let Some(input) = task.table().and_then(|table| self.tables.first_unreadable(table)) {
+        let loose = task.loose.iter().map(|input| input.record).find(|&input| self.status(input) == Status::Pending);
+        if let Some(input) = loose.or_else(|| self.tables.first_unreadable(task.table()?)) {
             return Finding::of(Cause::Input).see(Some(Lead::Owner(input)));
         }
         if let Target::Actor(actor) = task.target {

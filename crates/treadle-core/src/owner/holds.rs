@@ -150,7 +150,7 @@ impl Owner {
     /// For a process that is ending with nothing on loan, so that its holds need not wait out the grace period.
     pub(super) fn release_all_holds(&mut self) {
         let mut held = Map::<OwnerId, Vec<Span>>::default();
-        for (id, record) in &mut self.records {
+        for (id, record) in self.records.iter_mut() {
             let registered = record.rare.as_mut().map(|rare| mem::take(&mut rare.registered)).unwrap_or_default();
             for indices in registered.support() {
                 held.entry(id.owner).or_default().push(id.span(indices));

@@ -74,12 +74,13 @@ impl Owner {
 
     pub(super) fn hold(&mut self, spans: &[Span]) {
         for span in spans {
-            let (owned, mut new) = (self.owns(span.record), false);
-            let record = self.records.entry(span.record).or_insert_with(|| {
-                new = true;
+            let owned = self.owns(span.record);
+            let new = !self.records.contains_key(&span.record);
+            if new {
                 let state = if owned { State::Failed(lost(span.first(), Loss::Freed)) } else { State::Pending };
-                Record { state, ..Record::default() }
-            });
+                self.records.insert(span.record, Record { state, ..Record::default() });
+            }
+            let record = &mut self.records[&span.record];
             let widens = !owned && !record.refs.covers(span.indices());
             record.refs.add(span.indices());
             if widens {
@@ -90,7 +91,7 @@ impl Owner {
 
     /// Makes a record of our own, with one count on each of its objects.
     pub(super) fn create(&mut self, id: RecordId, pieces: u32) -> &mut Record {
-        let record = self.records.entry(id).insert_entry(Record::default()).into_mut();
+        let record = self.records.insert(id, Record::default());
         record.refs.add(0..pieces);
         record
     }
@@ -114,6 +115,10 @@ impl Owner {
         let (now, later) = spans.split_at(spans.len().min(BUDGET));
         now.iter().for_each(|&span| self.release(span));
         self.lifetimes.to_release.extend(later);
+    }
+
+    fn release_contents(&mut self, by_piece: Vec<(u32, Vec<Span>)>) {
+        self.lifetimes.to_release.extend(by_piece.into_iter().flat_map(|(_, spans)| spans));
     }
 
     pub(super) fn release_one(&mut self) -> bool {
@@ -183,18 +188,6 @@ impl Owner {
         true
     }
 
-    pub(super) fn unpin(&mut self, id: RecordId) {
-        let record = self.records.get_mut(&id).expect("a pinned record stays");
-        record.pins -= 1;
-        if record.pins == 0 {
-            let dropped = record.rare.as_mut().map(|rare| mem::take(&mut rare.dropped)).unwrap_or_default();
-            dropped.runs().for_each(|(indices, count)| record.refs.subtract(indices, count));
-            if !dropped.is_empty() || record.refs.is_empty() {
-                self.lifetimes.unsettle(id);
-            }
-        }
-    }
-
     pub(super) fn settle_one(&mut self) -> bool {
         let Some(id) = self.lifetimes.unsettled.pop_front() else { return false };
         match self.records.get(&id) {
@@ -214,7 +207,7 @@ impl Owner {
         let record = self.records.get_mut(&id).expect("it was just looked at");
         let nested = record.rare.as_mut().map(|rare| mem::take(&mut rare.nested)).unwrap_or_default();
         let (mentioned, stored) = (record.mentions > 0, record.seal().is_some());
-        nested.iter().for_each(|(_, spans)| self.release_all(spans));
+        self.release_contents(nested);
         self.recovery.forget(id);
         // A small value is kept for reruns, since nothing could make it again.
         if stored || !mentioned {
@@ -230,10 +223,7 @@ impl Owner {
     pub(super) fn remove_record(&mut self, id: RecordId) {
         self.fire_watchers(id);
         self.callers.forget(id);
-        self.records.swap_remove(&id);
-        if self.records.len() < self.records.capacity() / 8 {
-            self.records.shrink_to((2 * self.records.len()).max(1024));
-        }
+        self.records.remove(&id);
     }
 
     /// The one place where our own records take on and let go of values and copies.
@@ -270,7 +260,7 @@ impl Owner {
                 }
                 _ => {}
             }
-            nested.iter().for_each(|(_, spans)| self.release_all(spans));
+            self.release_contents(nested);
             if self.recovery.is_troubled(id) {
                 self.recovery.examine_soon(id);
             }

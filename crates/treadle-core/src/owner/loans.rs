@@ -68,7 +68,7 @@ impl Owner {
     }
 
     fn lend(&mut self, subject: Subject, loan: Loan) {
-        self.hold(&loan.spans);
+        self.keep_alive(&loan.spans);
         self.end_loan(subject);
         self.loans.0.insert(subject, loan);
     }
@@ -83,7 +83,7 @@ impl Owner {
 
     fn end_loan(&mut self, subject: Subject) {
         if let Some(loan) = self.loans.0.remove(&subject) {
-            self.release_all(&loan.spans);
+            self.let_go(&loan.spans);
             loan.table.into_iter().for_each(|table| self.stop_using_table(table));
         }
     }

@@ -10,6 +10,7 @@ mod attempts;
 mod backlog;
 mod calls;
 mod cancel;
+mod contents;
 mod explain;
 mod get;
 mod holds;
@@ -18,12 +19,16 @@ mod launch;
 mod lifetime;
 mod link;
 mod loans;
+mod loose;
 mod names;
+mod permit;
+mod pins;
 mod placement;
 mod printing;
 mod puts;
 mod readiness;
 mod record;
+mod records;
 mod recovery;
 mod repair;
 mod review;
@@ -42,6 +47,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::api::*;
+pub use self::permit::Permit;
 use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::member::Member;
@@ -72,8 +78,10 @@ pub struct Owner {
     link: link::Link,
     view: view::View,
 
-    records: record::Records,
+    records: records::Records,
     lifetimes: lifetime::Lifetimes,
+    pins: pins::Pins,
+    contents: contents::Contents,
     holds: holds::Holds,
     loans: loans::Loans,
     puts: puts::Puts,
@@ -84,6 +92,7 @@ pub struct Owner {
 
     tasks: submit::Tasks,
     tables: tables::Tables,
+    loose: loose::Loose,
     shapes: backlog::Shapes,
     launches: launch::Launches,
     streams: Map<u64, streams::Stream>,
@@ -121,6 +130,8 @@ impl Owner {
             link: link::Link::new(node),
             records: Default::default(),
             lifetimes: Default::default(),
+            pins: Default::default(),
+            contents: Default::default(),
             holds: Default::default(),
             loans: Default::default(),
             puts: Default::default(),
@@ -130,6 +141,7 @@ impl Owner {
             repairs: Default::default(),
             tasks: Default::default(),
             tables: Default::default(),
+            loose: Default::default(),
             shapes: Default::default(),
             launches: Default::default(),
             streams: Map::default(),
@@ -177,6 +189,7 @@ impl Owner {
         self.place_tasks();
         self.send_calls();
         self.send_runs();
+        self.hold_more_contents();
         self.register_holds();
         self.send_subscriptions();
         let hand_back_at = self.tend_work();
@@ -203,8 +216,10 @@ impl Owner {
             || self.review_one_task()
             || self.fail_one_doomed_task()
             || self.release_one()
+            || self.unpin_one()
             || self.settle_one()
             || self.examine_one_record()
+            || self.sweep_one_record()
     }
 
     /// Whether what came after the worklists in this poll has refilled them, or has not finished.
@@ -213,10 +228,13 @@ impl Owner {
             || self.tray.has_work()
             || self.readiness.has_work(&self.post)
             || self.tables.has_work()
+            || self.loose.has_work()
             || self.tasks.has_work()
             || self.lifetimes.has_work()
+            || self.pins.has_work()
             || self.shapes.has_work()
             || self.callers.has_work()
+            || self.contents.has_work()
             || self.holds.has_work()
     }
 

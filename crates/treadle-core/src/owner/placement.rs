@@ -88,18 +88,19 @@ impl Owner {
     /// A holder of the largest of a few inputs, and of equals the least busy. Siblings sample from different places, and
     /// so share out a column. They must do so evenly: a task that is taken elsewhere costs a link to all of that column.
     fn home_of_inputs(&self, id: RecordId, shape: &Shape) -> Option<NodeId> {
-        let (table, picks) = self.task(id)?.needs.as_ref()?.inputs.as_ref()?;
-        let records = self.tables.records(*table);
-        let samples = records.len().min(INPUTS_SAMPLED);
+        let task = self.task(id)?;
+        let inputs = self.input_count(task);
+        let samples = inputs.min(INPUTS_SAMPLED);
         let offset = (id.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        let positions = (0..samples).map(|nth| (offset + nth * records.len() / samples) % records.len());
+        let positions = (0..samples).map(|nth| (offset + nth * inputs / samples) % inputs);
         let homes = positions.filter_map(|position| {
-            let seal = self.records.get(&records[position])?.seal()?;
-            if seal.mean_piece_bytes() * (records.len() as u64) < NEARBY_FROM_BYTES {
+            let input = self.input(task, position);
+            let seal = self.records.get(&input.record)?.seal()?;
+            if seal.mean_piece_bytes() * (inputs as u64) < NEARBY_FROM_BYTES {
                 return None;
             }
-            let stripe = seal.stripe_of(picks.at(position));
-            let gathering = seal.row.get(stripe as usize).copied().filter(|_| records.len() > INPUTS_SAMPLED);
+            let stripe = seal.stripe_of(input.index);
+            let gathering = seal.row.get(stripe as usize).copied().filter(|_| inputs > INPUTS_SAMPLED);
             let node = gathering.into_iter().chain(seal.holders(stripe)).find(|&node| self.is_usable(node))?;
             Some((seal.mean_piece_bytes().checked_ilog(4), node))
         });

@@ -107,15 +107,22 @@ impl Owner {
         }
         // Waits that timed out leave their watchers behind. Sweeping before the list grows keeps that cheap and bounded.
         if watchers.len() == watchers.capacity() {
-            watchers.retain(|watcher| match *watcher {
-                Watcher::Table(table) => self.tables.is_in_use(table),
-                Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
-                Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
-                Watcher::Subscriber(_) => true,
-            });
+            let mut watchers = mem::take(watchers);
+            watchers.retain(|watcher| self.is_waiting(*watcher));
             watchers.reserve(watchers.len());
+            self.records[&id].watchers = watchers;
         }
-        watchers.push(watcher);
+        self.records[&id].watchers.push(watcher);
+    }
+
+    fn is_waiting(&self, watcher: Watcher) -> bool {
+        match watcher {
+            Watcher::Table(table) => self.tables.is_in_use(table),
+            Watcher::Task(serial) => self.is_loose(self.own_record(serial)),
+            Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
+            Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
+            Watcher::Subscriber(_) => true,
+        }
     }
 
     /// Records the outcome of one of our own pending records. It never changes again.
@@ -173,6 +180,7 @@ impl Owner {
         }
         match watcher {
             Watcher::Table(table) => self.on_input_changed(table, id),
+            Watcher::Task(serial) => self.on_loose_input_changed(self.own_record(serial), id),
             Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
             Watcher::Feed { feed, token } => self.feed(feed, token),
             Watcher::Subscriber(node) => self.readiness.owed.entry(node).or_default().push_back(id),

@@ -4,25 +4,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use super::task::Task;
 use crate::failure::Failure;
-use crate::ids::{NodeId, RecordId, Span, TableId, Ticket};
+use crate::ids::{NodeId, Span, TableId, Ticket};
 use crate::outcome::Outcome;
 use crate::seal::Seal;
 use crate::tally::Tally;
-
-/// Dense, so that it can be scanned a slice at a time while it changes.
-pub(super) type Records = IndexMap<RecordId, Record, FxBuildHasher>;
 
 #[derive(Debug, Default)]
 pub(super) struct Record {
     /// Refs in this process and, if it is ours, in its holders.
     pub refs: Tally,
-    /// Tables that unfinished tasks are using. While there are any, no ref is taken off.
+    /// One for each table in use, loose input and long list of refs that names it. While there are any, no ref is
+    /// taken off.
     pub pins: u32,
     /// Tables that name it, if only for a rerun. While there are any, it is not forgotten, though its copies may go.
     pub mentions: u32,
@@ -66,6 +62,8 @@ pub(super) enum State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Watcher {
     Table(TableId),
+    /// One whose inputs are loose, by its serial.
+    Task(u64),
     /// A wait or a get, and how many of its objects are in this record.
     Ticket(Ticket, u32),
     Feed {

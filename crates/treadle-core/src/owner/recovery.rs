@@ -103,7 +103,7 @@ impl Owner {
             return false;
         };
         self.recovery.unscanned = position;
-        let (&id, _) = self.records.get_index(position).expect("it is in range");
+        let id = self.records.id_at(position).expect("it is in range");
         if self.owns(id) && self.is_out_of_reach_while_pending(id) && self.records[&id].is_pending() {
             self.fire_waiters(id);
         } else if self.owns(id) {
@@ -211,6 +211,7 @@ impl Owner {
         // Nothing watches a record that was readable, so after a loss everyone who is still waiting looks again.
         if mem::take(&mut self.recovery.sweep_due) {
             self.tables.reconsider_all();
+            self.loose.reconsider_all();
             for ticket in self.tickets.those(|question| matches!(question, Question::Wait { .. })) {
                 self.wake(ticket);
             }

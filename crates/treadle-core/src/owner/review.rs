@@ -22,7 +22,11 @@ impl Owner {
         if self.launches.has_attempts(id.serial) && task.stage == Stage::Queued {
             return;
         }
-        match task.table().map_or(Gate::Open, |table| self.tables.gate(table)) {
+        let Some(gate) = self.gate(task) else {
+            self.tabulate(id);
+            return self.review(id);
+        };
+        match gate {
             _ if task.cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
             Gate::Open if task.stage == Stage::Waiting => self.enqueue(id),
             Gate::Open | Gate::Closed => {}
@@ -39,10 +43,18 @@ impl Owner {
         }
     }
 
+    /// `None` if it needs a table to tell.
+    fn gate(&self, task: &Task) -> Option<Gate<'_>> {
+        task.table().map_or_else(|| self.gate_of_loose(&task.loose), |table| Some(self.tables.gate(table)))
+    }
+
     /// Whether a queued task may be sent now. If not, it goes back to waiting.
     pub(super) fn may_launch(&mut self, id: RecordId) -> bool {
         let Some(task) = self.task(id).filter(|task| task.stage == Stage::Queued) else { return false };
-        let open = task.table().is_none_or(|table| matches!(self.tables.gate(table), Gate::Open));
+        if !task.loose.is_empty() {
+            self.tabulate(id);
+        }
+        let open = self.task_mut(id).table().is_none_or(|table| matches!(self.tables.gate(table), Gate::Open));
         if !open {
             self.task_mut(id).stage = Stage::Waiting;
             self.tasks.to_review.push_back(id.serial);
@@ -50,9 +62,19 @@ impl Owner {
         open
     }
 
+    pub(super) fn input_count(&self, task: &Task) -> usize {
+        task.table().map_or(task.loose.len(), |table| self.tables.records(table).len())
+    }
+
+    pub(super) fn input(&self, task: &Task, position: usize) -> ObjectId {
+        match task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()) {
+            Some((table, picks)) => self.tables.records(*table)[position].object(picks.at(position)),
+            None => task.loose[position],
+        }
+    }
+
     fn input_from(&self, task: &Task, record: RecordId) -> ObjectId {
-        let (table, picks) = task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()).expect("it has an input");
-        let position = self.tables.records(*table).iter().position(|&input| input == record);
-        record.object(picks.at(position.expect("the record is in the table")))
+        let mut inputs = (0..self.input_count(task)).map(|position| self.input(task, position));
+        inputs.find(|input| input.record == record).expect("the record is in the table")
     }
 }

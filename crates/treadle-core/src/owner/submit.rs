@@ -6,15 +6,11 @@ use std::sync::{Arc, Weak};
 
 use super::record::State;
 use super::task::{Needs, Stage, Task};
-use super::tickets::Question;
-use super::{Backpressure, Owner, Submission, Target};
+use super::{Owner, Submission, Target};
 use crate::failure::Failure;
 use crate::ids::RecordId;
-use crate::message::Picks;
 use crate::task::{Kind, Returns};
 
-/// Room for well over a million small tasks.
-const BACKLOG_BYTES: usize = 768 << 20;
 /// Beyond this, finished tasks are forgotten, and their results rely on their copies alone.
 const LINEAGE_BYTES: usize = 256 << 20;
 
@@ -24,7 +20,7 @@ pub(super) struct Tasks {
     pub active: usize,
     pub backlog_bytes: usize,
     /// The large arguments of unfinished tasks. They are in stores, not here, but a flood of them would fill a disk.
-    put_bytes: u64,
+    pub put_bytes: u64,
     lineage_bytes: usize,
     last_needs: Weak<Needs>,
 }
@@ -38,7 +34,7 @@ impl Tasks {
         self.to_review.extend(serials);
     }
 
-    fn share(&mut self, needs: Needs) -> Arc<Needs> {
+    pub fn share(&mut self, needs: Needs) -> Arc<Needs> {
         let shared = self.last_needs.upgrade().filter(|last| **last == needs).unwrap_or_else(|| Arc::new(needs));
         self.last_needs = Arc::downgrade(&shared);
         shared
@@ -46,36 +42,22 @@ impl Tasks {
 }
 
 impl Owner {
-    /// The caller gets one count on each object that the task returns.
-    pub fn submit(&mut self, submission: Submission) -> Result<RecordId, Backpressure> {
-        if !self.has_room() {
-            let ticket = self.tickets.issue(Question::Room);
-            self.tickets.blocked.push(ticket);
-            return Err(Backpressure(ticket));
-        }
-        let id = self.new_record_id();
+    /// Takes a task that a permit has admitted as `id`. The caller gets one count on each object that it returns.
+    pub fn submit(&mut self, id: RecordId, submission: Submission) {
         self.create(id, submission.template.returns.pieces());
         self.start(id, submission);
-        Ok(id)
-    }
-
-    fn has_room(&self) -> bool {
-        let Tasks { backlog_bytes, put_bytes, active, .. } = self.tasks;
-        let all_stores = || self.view.members().iter().map(|member| member.store_bytes).sum();
-        let puts_fit = put_bytes < BACKLOG_BYTES as u64 || put_bytes < all_stores();
-        (backlog_bytes + self.tables.bytes < BACKLOG_BYTES && puts_fit) || active == 0
     }
 
     pub(super) fn start(&mut self, id: RecordId, submission: Submission) {
         let Submission { template, target, arguments, inputs, put_bytes, nested, parent } = submission;
         self.follow_roster();
         self.scoring.score.submitted += 1;
-        let inputs = (!inputs.is_empty()).then(|| {
-            let table = self.mention_table(inputs.iter().map(|input| input.record).collect());
-            (table, Picks::of(inputs.iter().map(|input| input.index)))
-        });
-        let needs = (inputs.is_some() || !nested.is_empty())
-            .then(|| self.tasks.share(Needs { inputs, nested, put_bytes, first_miss: None }));
+        let (needs, loose) = if nested.is_empty() && put_bytes == 0 && self.may_keep_loose(id, &inputs) {
+            (None, inputs.into())
+        } else {
+            let inputs = (!inputs.is_empty()).then(|| self.mention_inputs(&inputs));
+            (Some(self.tasks.share(Needs { inputs, nested, put_bytes, first_miss: None })), Box::default())
+        };
         if template.returns == Returns::Stream {
             self.streams.insert(id.serial, Default::default());
         }
@@ -92,6 +74,7 @@ impl Owner {
             target,
             arguments: Vec::from(arguments).into(),
             needs,
+            loose,
             digest,
             attempts,
             retries_left,
@@ -116,12 +99,13 @@ impl Owner {
     fn activate(&mut self, id: RecordId) {
         let task = self.task_mut(id);
         task.stage = Stage::Waiting;
-        let (weight, needs) = (task.weight(), task.needs.clone());
+        let (weight, needs, loose) = (task.weight(), task.needs.clone(), task.loose.clone());
+        self.take_hold_of_loose(id, &loose);
         self.tasks.active += 1;
         self.tasks.backlog_bytes += weight;
         if let Some(needs) = needs {
             self.tasks.put_bytes += needs.put_bytes;
-            self.hold(&needs.nested);
+            self.keep_alive(&needs.nested);
             needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
         }
         self.review(id);
@@ -131,7 +115,8 @@ impl Owner {
     pub(super) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
         task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).first_miss = None);
-        let (weight, inputs) = (task.weight(), task.needs.as_ref().and_then(|needs| needs.inputs.clone()));
+        let (weight, Needs { inputs, nested, .. }) =
+            (task.weight(), task.needs.as_deref().cloned().unwrap_or_default());
         self.tasks.lineage_bytes -= weight;
         let mut spans = Vec::new();
         if let Some((table, picks)) = &inputs {
@@ -141,8 +126,10 @@ impl Owner {
         self.hold(&spans);
         spans.iter().for_each(|span| self.doubt_if_freed(span.first()));
         inputs.into_iter().for_each(|(table, _)| self.tables.reconsider(table));
+        self.hold(&nested);
         self.activate(id);
         self.release_all(&spans);
+        self.release_all(&nested);
     }
 
     /// Lets go of all that the task needed. Its attempts must have been landed or abandoned.
@@ -158,15 +145,16 @@ impl Owner {
         if self.records[&id].refs.is_empty() {
             self.lifetimes.unsettle(id);
         }
-        if !self.tickets.blocked.is_empty() && self.has_room() {
-            mem::take(&mut self.tickets.blocked).into_iter().for_each(|ticket| self.wake(ticket));
-        }
+        self.wake_submitters_if_room();
     }
 
     fn release_needs(&mut self, id: RecordId) {
+        let loose = mem::take(&mut self.task_mut(id).loose);
+        self.tasks.backlog_bytes -= size_of_val(&loose[..]);
+        self.let_go_of_loose(&loose);
         if let Some(needs) = self.task_mut(id).needs.clone() {
             self.tasks.put_bytes -= needs.put_bytes;
-            self.release_all(&needs.nested);
+            self.let_go(&needs.nested);
             needs.table().into_iter().for_each(|table| self.stop_using_table(table));
         }
     }

@@ -9,8 +9,8 @@ use super::Owner;
 use super::readiness::Readability;
 use super::record::Watcher;
 use crate::failure::{Failure, Loss};
-use crate::ids::{NodeId, RecordId, TableId};
-use crate::message::{OwnerToNode, Sources};
+use crate::ids::{NodeId, ObjectId, RecordId, TableId};
+use crate::message::{OwnerToNode, Picks, Sources};
 use crate::wire::{self, Blob};
 use crate::{Map, Set};
 
@@ -20,6 +20,8 @@ pub(super) struct Tables {
     by_records: Map<Arc<[RecordId]>, TableId>,
     to_examine: VecDeque<TableId>,
     last_id: u64,
+    /// The table that was last mentioned, which the next task most likely shares.
+    latest: Option<TableId>,
     pub bytes: usize,
 }
 
@@ -70,6 +72,10 @@ impl Tables {
         &self.all[&id].records
     }
 
+    pub fn latest_if_of(&self, records: impl Iterator<Item = RecordId>) -> Option<TableId> {
+        self.latest.filter(|id| self.all.get(id).is_some_and(|table| table.records.iter().copied().eq(records)))
+    }
+
     pub fn is_in_use(&self, id: TableId) -> bool {
         self.all.get(&id).is_some_and(|table| table.users > 0)
     }
@@ -111,9 +117,17 @@ impl Tables {
 }
 
 impl Owner {
-    /// The table of these records, mentioned once more.
-    pub(super) fn mention_table(&mut self, records: Vec<RecordId>) -> TableId {
-        let id = self.tables.by_records.get(&records[..]).copied().unwrap_or_else(|| {
+    /// The table of these inputs, mentioned once more.
+    pub(super) fn mention_inputs(&mut self, inputs: &[ObjectId]) -> (TableId, Picks) {
+        let records = || inputs.iter().map(|input| input.record);
+        let id = self.tables.latest_if_of(records()).unwrap_or_else(|| self.table_of(records().collect()));
+        self.tables.latest = Some(id);
+        self.tables.table(id).mentions += 1;
+        (id, Picks::of(inputs.iter().map(|input| input.index)))
+    }
+
+    fn table_of(&mut self, records: Vec<RecordId>) -> TableId {
+        self.tables.by_records.get(&records[..]).copied().unwrap_or_else(|| {
             for &record in records.iter().filter(|record| record.owner == self.id) {
                 self.records[&record].mentions += 1;
             }
@@ -123,9 +137,7 @@ impl Owner {
             self.tables.by_records.insert(records.clone(), id);
             self.tables.all.insert(id, Table { records, ..Table::default() });
             id
-        });
-        self.tables.table(id).mentions += 1;
-        id
+        })
     }
 
     pub(super) fn forget_table(&mut self, id: TableId) {
@@ -216,11 +228,14 @@ impl Owner {
     }
 
     pub(super) fn examine_one_table(&mut self) -> bool {
-        let Some(id) = self.tables.to_examine.pop_front() else { return false };
-        let Some(table) = self.tables.all.get_mut(&id) else { return true };
+        self.tables.to_examine.pop_front().map(|id| self.examine_table(id)).is_some()
+    }
+
+    pub(super) fn examine_table(&mut self, id: TableId) {
+        let Some(table) = self.tables.all.get_mut(&id) else { return };
         table.examination_due = false;
         if table.users == 0 || table.released {
-            return true;
+            return;
         }
         let (records, from, watching) = (table.records.clone(), table.readable, table.watching);
         let mut first_unreadable = None;
@@ -249,7 +264,6 @@ impl Owner {
                 self.tasks.review_all(&self.tables.all[&id].tasks);
             }
         }
-        true
     }
 
     /// Makes sure that the node has the table, which is open.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Target;
-use crate::ids::{Span, TableId};
+use crate::ids::{ObjectId, Span, TableId};
 use crate::message::Picks;
 use crate::task::Template;
 use crate::time::Time;
@@ -17,6 +17,8 @@ pub(super) struct Task {
     pub target: Target,
     pub arguments: Box<[u8]>,
     pub needs: Option<Arc<Needs>>,
+    /// Its inputs, while it has no table. It then has no other needs.
+    pub loose: Box<[ObjectId]>,
     /// Of the result that was acknowledged. A rerun must match it.
     pub digest: u64,
     pub attempts: u32,
@@ -28,7 +30,7 @@ pub(super) struct Task {
 }
 
 /// Shared by a run of tasks that need the same.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Needs {
     pub inputs: Option<(TableId, Picks)>,
     pub nested: Vec<Span>,
@@ -74,6 +76,6 @@ impl Task {
             let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
             size_of::<Needs>() + size_of_val(&needs.nested[..]) + picks
         });
-        TASK_BYTES + self.arguments.len() + needs
+        TASK_BYTES + self.arguments.len() + size_of_val(&self.loose[..]) + needs
     }
 }

@@ -1,35 +1,29 @@
 //! Submitting. All that calls have in common is prepared once, so that a call only encodes its arguments.
 
 use std::collections::BTreeMap;
-use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use std::{mem, slice};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use treadle_core::ids::{FunctionId, RecordId};
-use treadle_core::owner::{Backpressure, Submission, Target};
+use treadle_core::ids::FunctionId;
+use treadle_core::owner::{Submission, Target};
 use treadle_core::resources::Resources;
 use treadle_core::task::{self, Kind, Returns, Strategy};
 
 use super::actors;
 use super::cluster::parse_node_id;
 use super::stream::Stream;
-use crate::clock;
-use crate::hooks::Problem;
 use crate::refs::ObjectRef;
-use crate::session::waiting::{Look, Slot};
 use crate::session::{self, Session};
 use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::worker::running;
-
-/// How long a submission waits for room in the backlog.
-const BACKPRESSURE_LIMIT: Duration = Duration::from_secs(10);
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
@@ -130,8 +124,9 @@ impl Template {
         let py = args.py();
         self.check(args, kwargs)?;
         let session = self.session(py)?;
-        let task = self.submit(py, &session, &Arguments::encode(&session, args, kwargs)?)?;
-        session.flush_soon();
+        // These hold the refs that the task needs, until it is submitted.
+        let mut arguments = Arguments::encode(&session, args, kwargs)?;
+        let task = session.submit(py, self.submission(py, &session, &mut arguments)?)?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
                 session.ledger.release(task.span(0..1));
@@ -154,8 +149,8 @@ impl Template {
         let py = args.py();
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
-        let arguments = Arguments::encode(&session, args, Some(kwargs))?;
-        actors::create(py, &session, self.submission(py, &session, &arguments)?, name, description)
+        let mut arguments = Arguments::encode(&session, args, Some(kwargs))?;
+        actors::create(py, &session, self.submission(py, &session, &mut arguments)?, name, description)
     }
 }
 
@@ -179,7 +174,7 @@ impl Template {
         Ok(())
     }
 
-    fn submission(&self, py: Python<'_>, session: &Session, arguments: &Arguments) -> PyResult<Submission> {
+    fn submission(&self, py: Python<'_>, session: &Session, arguments: &mut Arguments) -> PyResult<Submission> {
         let template = Arc::clone(&self.prepared.template);
         let mut nested: Vec<_> = arguments.nested().collect();
         let target = match (&self.prepared.function, &self.actor) {
@@ -195,31 +190,8 @@ impl Template {
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
         let parent = if session.is_worker { running::current_task(py)?.map(|task| task.get().record()) } else { None };
-        let (inputs, put_bytes, arguments) = (arguments.inputs.clone(), arguments.put_bytes, arguments.to_bytes(py)?);
+        let (inputs, put_bytes, arguments) =
+            (mem::take(&mut arguments.inputs), arguments.put_bytes, arguments.to_bytes(py)?);
         Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent })
     }
-
-    /// Waits for room if the backlog is full.
-    fn submit(&self, py: Python<'_>, session: &Session, arguments: &Arguments) -> PyResult<RecordId> {
-        let deadline = clock::now() + BACKPRESSURE_LIMIT;
-        loop {
-            // A refused submission is used up, so being woken only means that it is worth making another.
-            let mut submission = Some(self.submission(py, session, arguments)?);
-            let submitted = session.block_on(py, deadline, |state, visit| {
-                match submission.take().map(|submission| state.owner.submit(submission)) {
-                    Some(Ok(task)) => Look::Found(Some(task)),
-                    Some(Err(Backpressure(ticket))) => visit.hold(&mut state.owner, ticket, Slot::GiveUp),
-                    None => Look::Found(None),
-                }
-            })?;
-            match submitted.flatten() {
-                Some(task) => return Ok(task),
-                None if clock::now() < deadline => {}
-                None => return Err(Problem::Backpressure.error(BACKLOG_FULL)),
-            }
-        }
-    }
 }
-
-const BACKLOG_FULL: &str = "This task was not submitted, because too many earlier ones are still waiting to run. Wait \
-    for some of them to finish, for example with wait() or as_completed(), and submit it again.";

@@ -29,7 +29,7 @@ pub enum Dropped {
 }
 
 impl Dropped {
-    fn apply(self, owner: &mut Owner) {
+    pub fn apply(self, owner: &mut Owner) {
         match self {
             Self::Refs(span) => owner.release(span),
             Self::Stream(task) => owner.close_stream(task),
@@ -91,18 +91,16 @@ impl Ledger {
         }
     }
 
-    /// Tells the owner of the oldest drops, and says whether there are more.
-    pub fn settle(&self, owner: &mut Owner) -> bool {
+    /// The oldest drops, and whether there are more.
+    pub fn take(&self) -> (SmallVec<[Dropped; 4]>, bool) {
         let mut dropped = lock(&self.dropped);
         let count = dropped.len().min(BATCH);
-        let batch: SmallVec<[Dropped; 4]> = dropped.drain(..count).collect();
+        let batch = dropped.drain(..count).collect();
         let more = !dropped.is_empty();
         if !more {
             dropped.shrink_to(BATCH);
         }
-        drop(dropped);
-        batch.into_iter().for_each(|item| item.apply(owner));
-        more
+        (batch, more)
     }
 }
 

@@ -66,15 +66,21 @@ impl ObjectRef {
         Self { record: Arc::new(Record { id: object.record, ledger: None }), index: object.index }
     }
 
-    fn object(&self) -> ObjectId {
+    #[inline]
+    pub fn object(&self) -> ObjectId {
         self.record.id.object(self.index)
     }
 
     /// The id, if the ref is of any use now.
     #[inline]
     pub fn id(&self) -> PyResult<ObjectId> {
+        self.check().map(|()| self.object())
+    }
+
+    #[inline]
+    pub fn check(&self) -> PyResult<()> {
         match &self.record.ledger {
-            Some(ledger) if ledger.is_open() => Ok(self.object()),
+            Some(ledger) if ledger.is_open() => Ok(()),
             _ => Err(self.stale()),
         }
     }

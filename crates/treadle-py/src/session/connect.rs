@@ -13,6 +13,7 @@ use treadle_core::owner::Owner;
 use treadle_core::task::Job;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
+use super::intake::Intake;
 use super::link::Link;
 use super::reattach::Reattachment;
 use super::turnstile::Turnstile;
@@ -95,9 +96,10 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
         ledger,
         cluster: key.fingerprint(),
         is_worker,
+        intake: Intake::new(owner.id()),
         state: Turnstile::new(State::new(owner)),
         printed: Condvar::new(),
-        last_sent: AtomicU64::new(0),
+        last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
         reattachment: (!is_worker).then(|| Reattachment::new(key)),
     });

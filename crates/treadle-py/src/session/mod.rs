@@ -6,6 +6,7 @@
 
 pub mod background;
 pub mod connect;
+mod intake;
 mod link;
 mod origin;
 mod reattach;
@@ -26,6 +27,7 @@ use treadle_core::owner::{Effect, Hints, Owner};
 use treadle_core::time::Time;
 use treadle_net::framing::Received;
 
+use self::intake::Intake;
 use self::link::Link;
 use self::reattach::Reattachment;
 use self::sleepers::Sleepers;
@@ -38,7 +40,7 @@ use crate::worker::running::Cancellation;
 
 /// How many objects the owner is asked about at once. It answers nobody else meanwhile, so long lists go in parts.
 pub const CHUNK: usize = 4096;
-/// Calls this close to the last packet are part of a burst, and share the next one.
+/// Calls this close to the last packet, or to each other, are part of a burst, and share the next one.
 const BURST: Duration = Duration::from_micros(200);
 /// The longest that the end of a burst waits to be sent.
 const LINGER: Duration = Duration::from_millis(1);
@@ -57,10 +59,12 @@ pub struct Session {
     pub cluster: ClusterId,
     pub is_worker: bool,
     state: Turnstile<State>,
+    intake: Intake,
     /// Rung when there are lines to show. Not a bell: its one waiter waits for ever, and must never take the lead.
     printed: Condvar,
     link: Link,
-    last_sent: AtomicU64,
+    /// When something was last sent, or left to be sent soon.
+    last_active: AtomicU64,
     /// The cluster has ended the job. The session stays until `shutdown`, so that no call quietly starts another.
     stopped: AtomicBool,
     /// `None` for a worker, which never outlives its node.
@@ -85,7 +89,17 @@ impl Session {
     /// The caller must run no Python until it lets go.
     pub fn state(&self) -> PyResult<MutexGuard<'_, State>> {
         self.check_open()?;
-        Ok(self.state.lock())
+        let mut state = self.state.lock();
+        self.intake.empty_into(&mut state.owner);
+        Ok(state)
+    }
+
+    /// Says whether there are more. A task takes hold of its inputs before any drop that came after it is applied.
+    fn settle_drops(&self, owner: &mut Owner) -> bool {
+        let (dropped, more) = self.ledger.take();
+        self.intake.empty_into(owner);
+        dropped.into_iter().for_each(|item| item.apply(owner));
+        more
     }
 
     /// `call` must run no Python. Nothing is sent until a flush.
@@ -138,7 +152,7 @@ impl Session {
 
     /// Tells the owner of every ref dropped so far.
     pub fn take_in_drops(&self) -> PyResult<()> {
-        while self.with(|owner| self.ledger.settle(owner))? {}
+        while self.with(|owner| self.settle_drops(owner))? {}
         Ok(())
     }
 
@@ -166,7 +180,7 @@ impl Session {
     /// Flushes now after a quiet moment, and later during a burst.
     pub fn flush_soon(&self) {
         let now = clock::now();
-        if now - Time(self.last_sent.load(Ordering::Relaxed)) < BURST {
+        if now - Time(self.last_active.swap(now.0, Ordering::Relaxed)) < BURST {
             self.ledger.alarm.ring_by(now + LINGER);
         } else {
             self.flush();
@@ -194,7 +208,7 @@ impl Session {
         let mut effects = Vec::new();
         let mut state = self.state.lock();
         let now = clock::now();
-        let more_drops = self.ledger.settle(&mut state.owner);
+        let more_drops = self.settle_drops(&mut state.owner);
         let due = state.owner.poll(now, &mut effects);
         let woken: Vec<_> = effects.iter().filter_map(|effect| state.note(effect)).collect();
         let woken: Vec<_> = woken.into_iter().flat_map(|bell| state.sleepers.take(bell)).collect();
@@ -219,7 +233,7 @@ impl Session {
         }
         self.link.write(&mut outbound);
         if sent {
-            self.last_sent.store(clock::now().0, Ordering::Relaxed);
+            self.last_active.store(clock::now().0, Ordering::Relaxed);
         }
         if more_drops { Some(now) } else { due }
     }

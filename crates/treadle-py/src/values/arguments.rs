@@ -35,7 +35,13 @@ impl Arguments {
     pub fn encode(session: &Session, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
         let mut arguments = Self::default();
         for value in args.iter_borrowed() {
-            arguments.add(session, &value)?;
+            // The same as `add` would do, in a loop tight enough for the cache misses of many refs to overlap.
+            if let Ok(reference) = value.cast_exact::<ObjectRef>() {
+                arguments.inputs.reserve_exact(if arguments.inputs.is_empty() { args.len() } else { 0 });
+                arguments.add_input(reference.get())?;
+            } else {
+                arguments.add(session, &value)?;
+            }
         }
         for (name, value) in kwargs.into_iter().flatten() {
             arguments.append(Encoded::simple(Tag::Keyword, Part::Str(name.extract()?)));
@@ -60,8 +66,10 @@ impl Arguments {
         Ok(())
     }
 
+    #[inline]
     fn add_input(&mut self, reference: &ObjectRef) -> PyResult<()> {
-        self.inputs.push(reference.id()?);
+        reference.check()?;
+        self.inputs.push(reference.object());
         self.gap += 1;
         Ok(())
     }

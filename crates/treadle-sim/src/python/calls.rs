@@ -72,7 +72,9 @@ impl Script {
         let actor = if let Target::Actor(actor) = target { Some(actor) } else { None };
         let refs = self.draw_refs(cx);
         let submission = self.draw_submission(cx, template, target, inputs.clone(), refs.clone());
-        let task = cx.owner.submit(submission).expect("no program here can fill a backlog");
+        cx.owner.renew(cx.permit).expect("no program here can fill a backlog");
+        let task = cx.permit.admit(&submission).expect("it was just renewed");
+        cx.owner.submit(task, submission);
         cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         cx.ledger.submitted(task, template.clone(), inputs, actor, self.task());
         self.record_creation(task);

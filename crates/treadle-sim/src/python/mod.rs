@@ -13,7 +13,7 @@ use std::fmt::Arguments;
 
 use treadle_core::Set;
 use treadle_core::ids::{RecordId, Ticket};
-use treadle_core::owner::Owner;
+use treadle_core::owner::{Owner, Permit};
 use treadle_core::time::Time;
 
 pub use self::actors::STAGE;
@@ -28,6 +28,7 @@ use crate::trace::Trace;
 /// All that a program can touch.
 pub struct Context<'a> {
     pub owner: &'a mut Owner,
+    pub permit: &'a mut Permit,
     pub ledger: &'a mut Ledger,
     pub chance: &'a mut Chance,
     pub trace: &'a mut Trace,

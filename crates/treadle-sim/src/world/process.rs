@@ -9,7 +9,7 @@ use treadle_core::frame::Frame;
 use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
 use treadle_core::member::Member;
 use treadle_core::node::Event;
-use treadle_core::owner::{Effect, Owner, Status};
+use treadle_core::owner::{Effect, Owner, Permit, Status};
 use treadle_core::task::Job;
 use treadle_core::time::Time;
 
@@ -25,6 +25,7 @@ const INIT_TAKES: Duration = Duration::from_millis(1500);
 #[derive(Debug)]
 pub struct Process {
     pub owner: Owner,
+    permit: Permit,
     pub python: Interpreter,
     pub site: Site,
     pub alarm: Alarm,
@@ -65,7 +66,15 @@ impl World {
 
     fn start_process(&mut self, owner: Owner, python: Interpreter, site: Site) {
         let id = owner.id();
-        let process = Process { owner, python, site, alarm: Alarm::default(), inbox: VecDeque::new(), moves: 0 };
+        let process = Process {
+            owner,
+            permit: Permit::new(id),
+            python,
+            site,
+            alarm: Alarm::default(),
+            inbox: VecDeque::new(),
+            moves: 0,
+        };
         self.processes.insert(id, process);
         self.links.connect(Wire::main(id, id.home));
         self.tell(id.home, Event::Attached { owner: id, moves: 0 });
@@ -99,7 +108,7 @@ impl World {
         if !process.alarm.rings(now) {
             return;
         }
-        let Process { owner, python, inbox, .. } = process;
+        let Process { owner, permit, python, inbox, .. } = process;
         let local = now + self.geography.uptime(process.site);
         let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(inbox.len());
         for frame in inbox.drain(..batch) {
@@ -108,7 +117,7 @@ impl World {
         }
         let steps_before = self.ledger.tally.steps;
         let (ledger, chance, trace) = (&mut self.ledger, &mut self.chance, &mut self.trace);
-        python.run(&mut Context { owner, ledger, chance, trace, features: self.plan.features, now, local });
+        python.run(&mut Context { owner, permit, ledger, chance, trace, features: self.plan.features, now, local });
 
         let mut effects = Vec::new();
         let next_poll = owner.poll(local, &mut effects).map(|time| now + (time - local));
