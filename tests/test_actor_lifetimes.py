@@ -141,6 +141,7 @@ def test_a_constructor_that_raises_fails_every_call_with_its_traceback(log):
     assert len(log.lines()) == 1
 
 
+@pytest.mark.differs_from_ray("Ray takes the constructor to have succeeded")
 def test_an_async_actors_constructor_fails_even_with_an_exception_that_is_false():
     class Complaints(Exception):
         def __len__(self):
@@ -157,7 +158,7 @@ def test_an_async_actors_constructor_fails_even_with_an_exception_that_is_false(
     assert_dead(Broken.remote())
 
 
-@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("is_async", [False, pytest.param(True, marks=pytest.mark.differs_from_ray("never awaited"))])
 def test_an_actor_that_ends_in_good_order_cleans_up(log, is_async):
     class Plain:
         def __ray_shutdown__(self):
