@@ -5,6 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
+use crate::ids::{ObjectId, Party};
+use crate::member::Health;
 use crate::seal::Seal;
 use crate::wire::Blob;
 
@@ -16,4 +18,15 @@ pub enum Outcome {
     WithOwner,
     Stored(Arc<Seal>),
     Failed(Arc<Failure>),
+}
+
+impl Outcome {
+    /// Whether one of those who could serve this object is silent, and has yet to be given up on.
+    pub(crate) fn has_suspect_keeper(&self, object: ObjectId, health: impl Fn(Party) -> Health) -> bool {
+        let is_suspect = |keeper: Party| health(keeper) == Health::Suspect;
+        match self {
+            Self::Stored(seal) => seal.holders(seal.stripe_of(object.index)).iter().any(|&it| is_suspect(it.into())),
+            _ => is_suspect(object.record.owner.into()),
+        }
+    }
 }

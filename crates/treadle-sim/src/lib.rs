@@ -5,7 +5,7 @@
 //! - `world` is everything around the two machines: the clock, links, daemons, processes, disks and faults.
 //! - `python` is what users' programs do, chosen at random.
 //! - `ledger` is the truth, which no party sees. It holds what programs are told against the promises.
-//! - `growth` stands apart: it measures thousands of idle nodes.
+//! - `crowd` stands apart: it counts what thousands of nodes cost, idle and in the main job.
 //!
 //! A broken promise is a panic, just as a broken invariant in the core is, and [`run`] reports either.
 
@@ -13,7 +13,7 @@
 
 mod agenda;
 mod chance;
-mod growth;
+mod crowd;
 mod ledger;
 mod plan;
 mod python;
@@ -22,7 +22,7 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
-pub use growth::{Growth, grow};
+pub use crowd::{Growth, Shuffled, grow, shuffle};
 pub use ledger::Tally;
 pub use plan::Weather;
 use trace::Trace;

@@ -29,6 +29,12 @@ enum Command {
     Replay { seed: u64 },
     /// Measures what it costs this many nodes to join and to sit idle, as JSON. 10,000 need about 18 GiB.
     Grow { nodes: usize },
+    /// Runs the main job on this many nodes, and counts its messages and links, as JSON.
+    Shuffle {
+        nodes: usize,
+        #[arg(long, default_value_t = 2000)]
+        size: u32,
+    },
 }
 
 fn main() -> ExitCode {
@@ -36,6 +42,10 @@ fn main() -> ExitCode {
         Command::Replay { seed } => replay(seed),
         Command::Grow { nodes } => {
             println!("{}", serde_json::json!(treadle_sim::grow(nodes)));
+            true
+        }
+        Command::Shuffle { nodes, size } => {
+            println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
             true
         }
         Command::Search { count, from, weather, first } => {

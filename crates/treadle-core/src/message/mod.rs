@@ -19,7 +19,7 @@ pub use self::owners::OwnerToOwner;
 pub use self::pieces::Pieces;
 pub use self::requests::OwnerToNode;
 pub use self::sources::{Picks, Sources};
-pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Order, Product, Whereabouts};
+pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Miss, Order, Product, Whereabouts};
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;

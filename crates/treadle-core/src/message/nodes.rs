@@ -12,9 +12,11 @@ use crate::wire::Blobs;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToNode {
-    /// Answered by `Welcome`.
+    /// Answered by `Welcome` or `Introduction`.
     Join(Listing),
     Welcome(Vec<Rumour>),
+    /// Instead of `Welcome`, in a large cluster: a few nodes to choose neighbours from, who will tell the rest.
+    Introduction(Vec<Rumour>),
     /// Neighbours watch each other and pass on every rumour.
     Befriend,
     Unfriend,

@@ -66,6 +66,8 @@ pub enum NodeToOwner {
         id: RequestId,
         result: Result<Blobs, ObjectId>,
     },
+    /// Before a driver's first `Roster`: there are no more drivers here than CPUs, so start your tasks here.
+    Uncrowded,
     Roster(Vec<Listing>),
     Job(Arc<Job>),
     Define(Arc<Function>),

@@ -110,10 +110,7 @@ pub enum Fate {
         retryable: bool,
     },
     /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
-    InputMissing {
-        object: ObjectId,
-        sought_for: Duration,
-    },
+    InputMissing(Miss),
     /// Handed back untouched.
     Unstarted,
     /// The actor is not here any more. Its owner will say what became of it.
@@ -156,4 +153,13 @@ pub enum Whereabouts {
     /// Its node is silent, and it is not to be restarted. Calls fail, but it may come back.
     Unavailable,
     Dead(Arc<Failure>),
+}
+
+/// An input that a node could not get.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Miss {
+    pub object: ObjectId,
+    pub sought_for: Duration,
+    /// One who has it is only suspect. That may be no more than slowness, which must not become an error.
+    pub may_pass: bool,
 }

@@ -107,9 +107,7 @@ impl Node {
             dropped = mem::take(&mut queue.calls);
         }
         match next.map(|(version, task)| (version, &task.inputs)) {
-            Some((version, &Inputs::Missing(object, sought_for))) => {
-                self.end_task(version, Fate::InputMissing { object, sought_for })
-            }
+            Some((version, &Inputs::Missing(miss))) => self.end_task(version, Fate::InputMissing(miss)),
             Some((version, _)) => self.fetch_inputs(version),
             None => {}
         }

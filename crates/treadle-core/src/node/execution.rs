@@ -7,7 +7,7 @@ use super::sealing::Storage;
 use super::tasks::{Inputs, Stage};
 use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
-use crate::message::{Ended, Execution, Fate, NodeToOwner, Pieces};
+use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces};
 use crate::task::Kind;
 
 /// A worker is told to forget its functions when it has this many, or this much of them.
@@ -97,7 +97,7 @@ impl Node {
             (_, Kind::Actor) => self.dismiss_actor(id, None),
             (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),
             // Later calls may have run by now, so this one cannot be tried again in its turn.
-            (&Fate::InputMissing { object, .. }, Kind::Method) => {
+            (&Fate::InputMissing(Miss { object, .. }), Kind::Method) => {
                 ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
             }
         }

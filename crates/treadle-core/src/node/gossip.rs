@@ -13,6 +13,9 @@ use crate::time::Time;
 use crate::{Map, Set};
 
 const NEIGHBOURS: usize = 3;
+/// A longer roster is not sent to each newcomer, which would cost the node that all join through the square of it.
+const WELCOME_UP_TO: usize = 128;
+const INTRODUCED: usize = 12;
 /// The first rumour goes at once. When a thousand nodes join together, the rest go in batches this far apart.
 const RUMOUR_GAP: Duration = Duration::from_millis(50);
 
@@ -22,6 +25,8 @@ pub(super) struct Gossip {
     chosen_by: Set<NodeId>,
     /// Until the roster comes we know only the node that we join through, and everyone would choose that one.
     awaiting_welcome: bool,
+    /// Until our neighbours have told us the rest of the roster.
+    introduced_by: Option<NodeId>,
     /// How far into the roster's changes each neighbour, and each local follower, has been told.
     cursors: Map<Party, u64>,
     /// All cursors were at this change, when last we looked.
@@ -86,14 +91,35 @@ impl Node {
     pub(super) fn on_join(&mut self, listing: Listing) {
         let node = listing.member.id;
         self.hear(Rumour::Node(listing), Some(node));
-        self.tell_node(node, NodeToNode::Welcome(self.roster.since(0, Some(node)).cloned().collect()));
+        let answer = if self.roster.len() <= WELCOME_UP_TO {
+            NodeToNode::Welcome(self.roster.since(0, Some(node)).cloned().collect())
+        } else {
+            NodeToNode::Introduction(self.roster.sample(&mut self.rng, INTRODUCED))
+        };
+        self.tell_node(node, answer);
+    }
+
+    pub(super) fn on_introduction(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        self.gossip.introduced_by = Some(node);
+        self.settle_in(node, rumours);
     }
 
     pub(super) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        self.settle_in(node, rumours);
+        self.effects.push(Effect::Joined);
+    }
+
+    fn settle_in(&mut self, node: NodeId, rumours: Vec<Rumour>) {
         rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node)));
         self.gossip.awaiting_welcome = false;
         self.tend_neighbours();
-        self.effects.push(Effect::Joined);
+    }
+
+    pub(super) fn on_follow_roster(&mut self, owner: OwnerId) {
+        if owner.is_driver() && self.links.drivers() <= self.cpus() {
+            self.tell_owner(owner, NodeToOwner::Uncrowded);
+        }
+        self.gossip.add_follower(owner);
     }
 
     /// A node that was cut off thinks everyone else silent, so when it comes back we do not take its word for that.
@@ -103,6 +129,9 @@ impl Node {
             rumours.retain(|rumour| !rumour.listing().is_some_and(accuses_another));
         }
         rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(from)));
+        if self.roster.len() > WELCOME_UP_TO / 2 && self.gossip.introduced_by.take().is_some() {
+            self.effects.push(Effect::Joined);
+        }
     }
 
     /// The accused is told directly, so that it can refute this however few others come to believe it.
@@ -166,7 +195,10 @@ impl Node {
         let answering = |node: &NodeId| self.health((*node).into()) < Health::GivenUp;
         let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
         if working.len() < NEIGHBOURS && !self.gossip.awaiting_welcome {
-            let strangers = self.roster.others().filter(|node| !self.gossip.chosen.contains(node));
+            // A newcomer knows few nodes, and one of them is known to every newcomer.
+            let spared = self.gossip.introduced_by.filter(|_| self.gossip.chosen.is_empty() && self.roster.len() > 2);
+            let strangers =
+                self.roster.others().filter(|&node| !self.gossip.chosen.contains(&node) && Some(node) != spared);
             let strangers: Vec<NodeId> = strangers.filter(answering).collect();
             for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
                 self.gossip.chosen.insert(node);

@@ -46,7 +46,7 @@ impl Node {
             Watch(records) => self.on_watch(owner, records),
             Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),
             Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
-            FollowRoster => self.gossip.add_follower(owner),
+            FollowRoster => self.on_follow_roster(owner),
             Score(score) => self.on_score(owner, score),
             Ended(ended) => self.on_worker_report(owner, ended),
             Blocked(blocked) => self.on_blocked(owner, blocked),
@@ -59,6 +59,7 @@ impl Node {
         match message {
             Join(listing) => self.on_join(listing),
             Welcome(rumours) => self.on_welcome(node, rumours),
+            Introduction(rumours) => self.on_introduction(node, rumours),
             Befriend => self.gossip.befriended_by(node),
             Unfriend => self.gossip.unfriended_by(node),
             Rumours(rumours) => self.on_rumours(node, rumours),

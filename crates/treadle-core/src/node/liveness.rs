@@ -13,12 +13,16 @@ use crate::time::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
 const INTEREST: Duration = Duration::from_secs(3);
 /// Heartbeats vouch for a node whose channel is silent, but only for this long: the channel is what we need.
 const HEARTBEATS_VOUCH_FOR: Duration = Duration::from_secs(6);
+/// When a third of our peers, and at least this many, are late together, the trouble is likelier ours or the network's.
+/// Turning to others would then only add to it, so they are given twice as long.
+const MANY_LATE: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Liveness {
     peers: Map<Party, Peer>,
     changes: Vec<(Party, Health)>,
     nodes_changed: bool,
+    many_are_late: bool,
 }
 
 #[derive(Debug)]
@@ -29,7 +33,24 @@ struct Peer {
     beat_at: Option<Time>,
     probed_at: Time,
     refused: bool,
+    has_answered: bool,
     unwell_at: Option<Time>,
+}
+
+/// What the nodes that we watch suggest about those that we do not.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Poll {
+    pub asked: usize,
+    pub fine: usize,
+    pub given_up: usize,
+    /// One of them has been heard from, and not given up on since.
+    pub may_answer: bool,
+}
+
+impl Poll {
+    pub fn is_discouraging(self) -> bool {
+        self.asked > 0 && 2 * self.fine <= self.asked
+    }
 }
 
 impl Peer {
@@ -39,11 +60,16 @@ impl Peer {
         vouched.map_or(on_channel, |vouched| vouched.min(on_channel))
     }
 
-    fn judge(&mut self, now: Time) -> Option<Health> {
+    fn is_late(&self, now: Time) -> bool {
+        self.silence(now) > 2 * BEAT
+    }
+
+    fn judge(&mut self, now: Time, lenient: bool) -> Option<Health> {
+        let suspect_after = if lenient && self.health == Health::Fine { 2 * SUSPECT_AFTER } else { SUSPECT_AFTER };
         let health = match self.silence(now) {
             silence if silence >= FORGET_AFTER => Health::Dead,
             silence if silence >= GIVE_UP_AFTER || self.refused => Health::GivenUp,
-            silence if silence >= SUSPECT_AFTER => Health::Suspect,
+            silence if silence >= suspect_after => Health::Suspect,
             _ => Health::Fine,
         };
         if self.health != Health::Fine {
@@ -69,6 +95,7 @@ impl Liveness {
                 beat_at: None,
                 probed_at: now,
                 refused: false,
+                has_answered: false,
                 unwell_at: None,
             }
         });
@@ -85,7 +112,7 @@ impl Liveness {
     }
 
     pub fn answered(&mut self, now: Time, party: Party) {
-        self.update(now, party, |peer| (peer.answered_at, peer.refused) = (now, false));
+        self.update(now, party, |peer| (peer.answered_at, peer.refused, peer.has_answered) = (now, false, true));
     }
 
     pub fn beat(&mut self, now: Time, node: NodeId) {
@@ -100,19 +127,22 @@ impl Liveness {
     fn update(&mut self, now: Time, party: Party, change: impl FnOnce(&mut Peer)) {
         if let Some(peer) = self.peers.get_mut(&party) {
             change(peer);
-            self.changes.extend(peer.judge(now).map(|health| (party, health)));
+            self.changes.extend(peer.judge(now, self.many_are_late).map(|health| (party, health)));
         }
     }
 
     /// Returns whom to probe. A peer that is not fine stays watched, so that its return is noticed.
     pub fn tick(&mut self, now: Time, is_dead: impl Fn(Party) -> bool) -> Vec<Party> {
+        let late = self.peers.values().filter(|peer| peer.health < Health::GivenUp && peer.is_late(now));
+        self.many_are_late = late.count() >= MANY_LATE.max(self.peers.len() / 3);
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
-            if is_dead(party) || (peer.health == Health::Fine && now - peer.wanted_at > INTEREST) {
+            let is_well = peer.health == Health::Fine && !(self.many_are_late && peer.is_late(now));
+            if is_dead(party) || (is_well && now - peer.wanted_at > INTEREST) {
                 self.nodes_changed |= matches!(party, Party::Node(_));
                 return false;
             }
-            self.changes.extend(peer.judge(now).map(|health| (party, health)));
+            self.changes.extend(peer.judge(now, self.many_are_late).map(|health| (party, health)));
             if peer.needs_probe(now) {
                 peer.probed_at = now;
                 probes.push(party);
@@ -128,14 +158,29 @@ impl Liveness {
 
     /// The nodes to send heartbeats to, if they are not the ones last returned.
     pub fn take_watched_nodes(&mut self) -> Option<Vec<NodeId>> {
-        let node = |party: &Party| if let Party::Node(node) = party { Some(*node) } else { None };
-        mem::take(&mut self.nodes_changed).then(|| self.peers.keys().filter_map(node).collect())
+        mem::take(&mut self.nodes_changed).then(|| self.watched_nodes().collect())
     }
 
-    /// Whether at most half of the watched nodes are fine, not counting those on `machine`.
-    pub fn few_answer(&self, machine: u32) -> bool {
-        let afar = self.peers.iter().filter(|(party, _)| matches!(party, Party::Node(it) if it.machine() != machine));
-        afar.map(|(_, peer)| if peer.health == Health::Fine { 1 } else { -1 }).sum::<i64>() <= 0
+    pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().map(|(node, _)| node)
+    }
+
+    /// How the watched nodes stand, not counting those on `machine`.
+    pub fn poll_beyond(&self, machine: u32) -> Poll {
+        let mut poll = Poll::default();
+        for (_, peer) in self.nodes().filter(|(node, _)| node.machine() != machine) {
+            poll.asked += 1;
+            poll.fine += usize::from(peer.health == Health::Fine);
+            poll.given_up += usize::from(peer.health >= Health::GivenUp);
+            poll.may_answer |= peer.health < Health::GivenUp && peer.has_answered;
+        }
+        poll
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.peers
+            .iter()
+            .filter_map(|(party, peer)| if let Party::Node(node) = party { Some((*node, peer)) } else { None })
     }
 
     pub fn unwell(&self) -> impl Iterator<Item = (Party, Health)> {

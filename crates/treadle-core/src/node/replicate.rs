@@ -3,18 +3,21 @@
 
 use std::ops::Range;
 
+use super::liveness::Poll;
 use super::upkeep::{Depositor, Pending};
 use super::{Chore, Extent, Node};
-use crate::Map;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
 use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
 use crate::seal::Holders;
 use crate::segment::Segment;
-use crate::time::{SUSPECT_AFTER, Time};
+use crate::{Map, Set};
 
 /// After this many nodes have had no room, the cluster is taken to be full.
 const REFUSALS: usize = 8;
+/// If this many nodes on other machines are silent, and none answers, the rest are taken to be out of reach as well.
+/// Asking them all would be the last thing that a cluster needs if it is merely overloaded.
+const WITNESSES: usize = 24;
 
 #[derive(Debug, Default)]
 pub(super) struct Pushes {
@@ -31,12 +34,12 @@ struct Push {
     /// The nodes that have a copy, and then those that refused one.
     except: Holders,
     refusals: usize,
-    since: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Reason {
-    Stripe(u32),
+    /// With the node that it is meant for.
+    Stripe(u32, NodeId),
     Repair(RequestId),
 }
 
@@ -54,8 +57,8 @@ impl Node {
     }
 
     pub(super) fn push_stripe(&mut self, version: Version, stripe: u32, cut: Segment, indices: Range<u32>, to: NodeId) {
-        let (reason, except) = (Reason::Stripe(stripe), Holders::from_elem(self.me.id, 1));
-        let push = Push { version, indices, segment: cut, reason, except, refusals: 0, since: self.now };
+        let (reason, except) = (Reason::Stripe(stripe, to), Holders::from_elem(self.me.id, 1));
+        let push = Push { version, indices, segment: cut, reason, except, refusals: 0 };
         if self.may_push_to(to) { self.send_push(push, Some(to)) } else { self.redirect(push) }
     }
 
@@ -97,7 +100,7 @@ impl Node {
             return self.tell_owner(version.record.owner, NodeToOwner::Copied { id, holder: None });
         };
         let reason = Reason::Repair(id);
-        self.redirect(Push { version, indices, segment, reason, except: holders, refusals: 0, since: self.now });
+        self.redirect(Push { version, indices, segment, reason, except: holders, refusals: 0 });
     }
 
     fn send_push(&mut self, push: Push, to: Option<NodeId>) {
@@ -115,19 +118,50 @@ impl Node {
         if push.refusals >= REFUSALS || self.post.is_dead(push.version.record.owner.into()) {
             return self.finish_push(push, None);
         }
-        let to = self.pick_holder(&push.except);
-        // One copy will do only when every other node is known to be gone. A suspect one may be back in a moment.
-        let may_return = |node: NodeId| !push.except.contains(&node) && self.health(node.into()) < Health::GivenUp;
-        if to.is_some() || self.roster.others().any(may_return) {
+        let stand_in = if let Reason::Stripe(_, node) = push.reason { self.stand_in(node, &push.except) } else { None };
+        let to = stand_in.or_else(|| self.pick_holder(&push.except));
+        if to.is_some() || self.awaits_any_but(&push.except) {
             self.send_push(push, to);
         } else {
             self.finish_push(push, None);
         }
     }
 
+    /// One copy will do only when every other node is taken to be gone. A suspect one may be back in a moment.
+    fn awaits_any_but(&self, except: &[NodeId]) -> bool {
+        let poll = self.poll_afar();
+        let all_afar_are_gone = poll.given_up >= WITNESSES && !poll.may_answer;
+        let within_reach = |node: &NodeId| !all_afar_are_gone || node.machine() == self.me.id.machine();
+        let may_return = |node: NodeId| !except.contains(&node) && self.health(node.into()) < Health::GivenUp;
+        self.roster.others().filter(within_reach).any(may_return)
+    }
+
+    pub(super) fn poll_afar(&self) -> Poll {
+        self.liveness.poll_beyond(self.me.id.machine())
+    }
+
+    /// Enough nodes on other machines have been asked, and every one of them is silent.
+    pub(super) fn seems_cut_off(&self) -> bool {
+        let poll = self.poll_afar();
+        poll.asked >= WITNESSES && poll.fine == 0
+    }
+
+    /// We may be the ones cut off. Judging several strangers at once is quicker than trying them one by one.
+    fn call_witnesses(&mut self) {
+        let poll = self.poll_afar();
+        if poll.is_discouraging() && poll.asked < WITNESSES {
+            let watched: Set<NodeId> = self.liveness.watched_nodes().collect();
+            let strangers =
+                self.roster.others().filter(|node| node.machine() != self.me.id.machine() && !watched.contains(node));
+            for node in self.rng.choose_multiple(strangers, WITNESSES - poll.asked) {
+                self.liveness.watch(self.now, node.into());
+            }
+        }
+    }
+
     fn finish_push(&mut self, push: Push, holder: Option<NodeId>) {
         match push.reason {
-            Reason::Stripe(stripe) => {
+            Reason::Stripe(stripe, _) => {
                 self.on_stripe_placed(push.version, stripe, holder, holder.is_none() && push.refusals > 0);
             }
             Reason::Repair(id) => self.tell_owner(push.version.record.owner, NodeToOwner::Copied { id, holder }),
@@ -145,20 +179,15 @@ impl Node {
     }
 
     pub(super) fn tend_pushes(&mut self) {
-        let (mut stuck, mut long_stuck) = (Vec::new(), false);
-        for (&id, (push, to)) in &self.pushes.open {
+        let mut stuck = Vec::new();
+        for (&id, (_, to)) in &self.pushes.open {
             match *to {
                 Some(node) if self.health(node.into()) == Health::Fine => self.liveness.watch(self.now, node.into()),
-                _ => {
-                    stuck.push(id);
-                    long_stuck |= to.is_none() || self.now - push.since > 2 * SUSPECT_AFTER;
-                }
+                _ => stuck.push(id),
             }
         }
-        if long_stuck && self.liveness.few_answer(self.me.id.machine()) {
-            // We may be the ones cut off. Judging everyone at once is quicker than trying them one by one. But it means
-            // dialling everyone, which is the last thing that a cluster needs if it is merely overloaded.
-            self.roster.others().for_each(|node| self.liveness.watch(self.now, node.into()));
+        if !stuck.is_empty() {
+            self.call_witnesses();
         }
         for id in stuck {
             let (push, _) = self.pushes.open.remove(&id).expect("it was just listed");

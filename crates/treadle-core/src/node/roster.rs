@@ -63,6 +63,16 @@ impl Roster {
         entries.filter(move |entry| listener.is_none() || entry.heard_from != listener).map(|entry| &entry.rumour)
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Up to `count` nodes that are alive, found without a walk over all.
+    pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<Rumour> {
+        let is_alive = |rumour: &&Rumour| rumour.listing().is_some_and(|listing| listing.standing == Standing::Alive);
+        (0..count).filter_map(|_| self.since(rng.u64(..self.last_change), None).find(is_alive)).cloned().collect()
+    }
+
     pub fn listing(&self, node: NodeId) -> Option<&Listing> {
         self.entries.get(&node.into()).and_then(|entry| entry.rumour.listing())
     }

@@ -40,6 +40,10 @@ impl Links {
         self.guests.get(&owner).is_some_and(|guest| guest.attached)
     }
 
+    pub fn drivers(&self) -> usize {
+        self.guests.iter().filter(|(id, guest)| id.is_driver() && guest.attached).count()
+    }
+
     pub fn set_worried(&mut self, owner: OwnerId, worried: bool) {
         self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.worried = worried);
     }

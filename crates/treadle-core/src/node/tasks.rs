@@ -10,7 +10,7 @@ use super::queues::{JobQueues, Rank};
 use crate::Map;
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, ObjectId, OwnerId, RecordId, TableId, Version};
-use crate::message::{Batch, Children, Ended, Fate, NodeToOwner, Order, Picks, Pieces, RequestId, Sources};
+use crate::message::{Batch, Children, Ended, Fate, Miss, NodeToOwner, Order, Picks, Pieces, RequestId, Sources};
 use crate::task::{Function, Job};
 use crate::time::Time;
 use crate::wire::{self, Blob};
@@ -82,7 +82,7 @@ pub(super) enum Inputs {
     Coming(Time),
     Here(Pieces),
     /// Only an actor's call waits in this state, for its turn to be handed back.
-    Missing(ObjectId, Duration),
+    Missing(Miss),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,18 +191,30 @@ impl Node {
     }
 
     pub(super) fn on_inputs(&mut self, version: Version, result: Result<Pieces, ObjectId>) {
-        let Some(task) = self.tasks.get_mut(&version) else { return };
-        let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
+        let Some(task) = self.tasks.get(&version) else { return };
+        let result = result.map_err(|object| self.miss(task, object));
+        let task = self.tasks.get_mut(&version).expect("it was just seen");
         match (result, task.batch.call) {
             (result, Some(call)) => {
-                task.inputs = result.map_or_else(|object| Inputs::Missing(object, sought_for), Inputs::Here);
+                task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
                 self.actors.stir(call.actor, version.record.owner);
             }
             (Ok(pieces), None) => {
                 task.inputs = Inputs::Here(pieces);
                 self.workers.stir(task.worker());
             }
-            (Err(object), None) => self.end_task(version, Fate::InputMissing { object, sought_for }),
+            (Err(miss), None) => self.end_task(version, Fate::InputMissing(miss)),
+        }
+    }
+
+    fn miss(&self, task: &Task, object: ObjectId) -> Miss {
+        let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
+        let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
+        let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
+        Miss {
+            object,
+            sought_for,
+            may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
         }
     }
 

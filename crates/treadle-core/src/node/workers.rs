@@ -85,7 +85,7 @@ impl Workers {
 }
 
 impl Node {
-    fn cpus(&self) -> usize {
+    pub(super) fn cpus(&self) -> usize {
         self.me.resources.cpu.div_ceil(UNIT) as usize
     }
 

@@ -10,9 +10,9 @@ use super::record::State;
 use super::task::Stage;
 use super::{Owner, Target};
 use crate::failure::{Failure, Loss};
-use crate::ids::{NodeId, ObjectId, RecordId, Version};
+use crate::ids::{NodeId, RecordId, Version};
 use crate::member::Health;
-use crate::message::{Body, Children, Ended, Fate, OwnerToNode, OwnerToOwner, Product};
+use crate::message::{Body, Children, Ended, Fate, Miss, OwnerToNode, OwnerToOwner, Product};
 use crate::task::Kind;
 use crate::time::UNREACHABLE_AFTER;
 
@@ -35,7 +35,7 @@ impl Owner {
         if self.puts.is_storing(version) {
             return self.on_put_ended(version, fate);
         }
-        if self.land(version).is_none() {
+        if self.land_after(version, took).is_none() {
             return self.discard(version, fate);
         }
         if let Some(worker) = borrower {
@@ -62,7 +62,7 @@ impl Owner {
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
-            (Fate::InputMissing { object, sought_for }, _) => self.on_input_missing(id, node, object, sought_for),
+            (Fate::InputMissing(miss), _) => self.on_input_missing(id, node, miss),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
             (Fate::Unstarted, _) => {
@@ -100,18 +100,24 @@ impl Owner {
 
     /// Takes an attempt off the books, if it is on them.
     pub(super) fn land(&mut self, version: Version) -> Option<Flight> {
+        self.land_after(version, None)
+    }
+
+    /// `took` if it ran.
+    fn land_after(&mut self, version: Version, took: Option<Duration>) -> Option<Flight> {
         let flight = self.launches.take(version)?;
-        self.vacate(version.record, flight);
+        self.vacate(version.record, flight, took);
         if let Some(&Target::Actor(actor)) = self.task(version.record).map(|task| &task.target) {
             self.callers.landed(actor);
         }
         Some(flight)
     }
 
-    fn vacate(&mut self, id: RecordId, flight: Flight) {
+    fn vacate(&mut self, id: RecordId, flight: Flight, took: Option<Duration>) {
         if let (Some(work), Some(task)) = (flight.work, &self.records[&id].task) {
             self.shapes.update_seat(&task.template, flight.node, |seat| {
                 (seat.placed, seat.placed_work) = (seat.placed - 1, seat.placed_work - work);
+                took.into_iter().for_each(|took| seat.note_progress(self.now, took));
             });
         }
     }
@@ -121,7 +127,7 @@ impl Owner {
         if let Some(flight) = flights.find(|flight| flight.attempt == version.attempt) {
             let before = *flight;
             flight.work = None;
-            self.vacate(version.record, before);
+            self.vacate(version.record, before, None);
         }
     }
 
@@ -201,7 +207,7 @@ impl Owner {
         self.review(id);
     }
 
-    fn on_input_missing(&mut self, id: RecordId, node: NodeId, object: ObjectId, sought_for: Duration) {
+    fn on_input_missing(&mut self, id: RecordId, node: NodeId, Miss { object, sought_for, may_pass }: Miss) {
         let now = self.now;
         let task = self.task_mut(id);
         let target = task.target.clone();
@@ -213,7 +219,7 @@ impl Owner {
         if let Target::Actor(actor) = target {
             self.take_back_calls_after(actor, id.serial);
         }
-        if missing_for >= UNREACHABLE_AFTER {
+        if missing_for >= UNREACHABLE_AFTER && !may_pass {
             return self.fail(id, lost(object, Loss::Unreachable));
         }
         self.doubt(object);

@@ -10,8 +10,9 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::locality::Column;
 use crate::failure::Failure;
-use crate::ids::NodeId;
+use crate::ids::{FunctionId, NodeId};
 use crate::resources::Resources;
 use crate::task::{Kind, Strategy, Template};
 use crate::time::Time;
@@ -46,6 +47,8 @@ pub(super) struct Shape {
     pub nearby: usize,
     /// The seat that is tried first. It moves only to spread, so a light job keeps to its warm workers.
     pub first_seat: usize,
+    /// What was launched last, and where.
+    pub latest: Option<(FunctionId, NodeId)>,
     pub stirred: bool,
     pub used_at: Time,
     pub stuck_since: Option<Time>,
@@ -62,6 +65,10 @@ pub(super) struct Seat {
     pub placed_work: Duration,
     /// Tasks whose inputs are mostly there.
     pub nearby: VecDeque<u64>,
+    /// Whose readers it has been given, since the shape last had nothing to do.
+    pub column: Option<Column>,
+    /// Until then its tasks are not recalled, and only its own column may steal them.
+    pub keeps_until: Option<Time>,
     /// The node has said that our tasks wait there, and has not yet said otherwise.
     pub full: bool,
     pub has_waiting: bool,
@@ -112,6 +119,10 @@ impl Shapes {
 impl Shape {
     pub fn queued(&self) -> usize {
         self.anywhere.len() + self.nearby
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.queued() > 0 || self.seats.values().any(|seat| seat.placed > 0)
     }
 
     pub fn is_feasible(&self) -> bool {

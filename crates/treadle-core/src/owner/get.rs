@@ -145,10 +145,14 @@ impl Owner {
                 let retry = Retry { first_miss: get.first_miss };
                 self.answer(ticket, Answer::Pieces(pieces, retry));
             }
-            Err(object) if self.now - *get.first_miss.get_or_insert(since) >= UNREACHABLE_AFTER => {
-                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+            Err(object) => {
+                let overdue = self.now - *get.first_miss.get_or_insert(since) >= UNREACHABLE_AFTER;
+                if overdue && !self.outcome_of(object.record).has_suspect_keeper(object, |who| self.health(who)) {
+                    self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+                } else {
+                    self.doubt(object);
+                }
             }
-            Err(object) => self.doubt(object),
         }
     }
 

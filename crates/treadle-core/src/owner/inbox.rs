@@ -83,6 +83,7 @@ impl Owner {
 
             Outcomes(outcomes) => outcomes.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
             Gathered { id, result } => self.on_gathered(id, result),
+            Uncrowded => self.view.has_node_to_itself = true,
             Roster(listings) => self.on_roster(listings),
             Job(job) => self.job = Some(job),
             Define(function) => self.work.define(function),

@@ -80,6 +80,10 @@ impl Launches {
         Some(flight)
     }
 
+    pub fn estimate(&self, function: FunctionId) -> Option<Duration> {
+        self.estimates.get(&function).copied()
+    }
+
     pub fn note_run_time(&mut self, function: FunctionId, took: Duration) {
         if self.estimates.len() >= MOST_ESTIMATES {
             self.estimates.clear();
@@ -100,7 +104,7 @@ impl Owner {
     /// Returns what the task counts for in its seat.
     pub(super) fn launch(&mut self, id: RecordId, node: NodeId, has_choice: bool) -> Duration {
         let task = self.task(id).expect("it is queued");
-        let estimate = self.launches.estimates.get(&task.template.function).copied();
+        let estimate = self.launches.estimate(task.template.function);
         // What cannot be tried again is not left waiting on a node, which might die and take it along.
         let precious = task.retries_left == 0 || task.template.kind == Kind::Actor;
         let work = if precious { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };

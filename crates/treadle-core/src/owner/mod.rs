@@ -19,6 +19,7 @@ mod launch;
 mod lifetime;
 mod link;
 mod loans;
+mod locality;
 mod loose;
 mod names;
 mod permit;

@@ -1,7 +1,6 @@
 //! Choosing a node for each ready task: an idle slot before a busy one, and near its inputs before anywhere. A task
 //! that waits on one node while another has an idle slot is recalled.
 
-use std::cmp::Reverse;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +18,6 @@ use crate::task::Strategy;
 
 /// Even tasks that need nothing need a process each.
 const MOST_SLOTS: u64 = 1024;
-/// Less input than this is not worth going to.
-const NEARBY_FROM_BYTES: u64 = 64 << 10;
-const INPUTS_SAMPLED: usize = 8;
 /// How long news of a node that has just joined may take to reach us.
 const NEWS_TAKES: Duration = Duration::from_secs(2);
 const FORGET_SHAPE_AFTER: Duration = Duration::from_secs(30);
@@ -56,7 +52,7 @@ impl Pass {
         let serial = match self {
             Self::IdleAnywhere | Self::BusyAnywhere => return shape.anywhere.pop_front(),
             Self::IdleNearby | Self::BusyNearby => shape.seats[seat].nearby.pop_front(),
-            Self::IdleSteal => shape.seats.values_mut().max_by_key(|seat| seat.nearby.len())?.nearby.pop_back(),
+            Self::IdleSteal => shape.steal(seat),
         };
         serial.inspect(|_| shape.nearby -= 1)
     }
@@ -70,42 +66,16 @@ impl Owner {
             return self.callers.stir(actor);
         }
         let (key, again) = (Key::of(&task.template), task.attempts > 0);
-        let goes_to_inputs = key.strategy == Strategy::Default && task.bounces == 0;
+        let may_choose = key.strategy == Strategy::Default;
         let index = self.shapes.all.get_index_of(&key).unwrap_or_else(|| self.add_shape(key));
-        let near = if goes_to_inputs { self.home_of_inputs(id, &self.shapes.all[index]) } else { None };
+        let preference = if may_choose { self.preference(id, &self.shapes.all[index]) } else { None };
         let shape = &mut self.shapes.all[index];
         (shape.stirred, shape.used_at, self.shapes.stirred) = (true, self.now, true);
-        let queue = match near.and_then(|node| shape.seats.get_mut(&node)).filter(|seat| seat.slots > 0) {
-            Some(seat) => {
-                shape.nearby += 1;
-                &mut seat.nearby
-            }
+        let queue = match preference.and_then(|preference| shape.reserve(self.now, preference)) {
+            Some(seat) => &mut seat.nearby,
             None => &mut shape.anywhere,
         };
         if again { queue.push_front(id.serial) } else { queue.push_back(id.serial) }
-    }
-
-    /// A holder of the largest of a few inputs, and of equals the least busy. Siblings sample from different places, and
-    /// so share out a column. They must do so evenly: a task that is taken elsewhere costs a link to all of that column.
-    fn home_of_inputs(&self, id: RecordId, shape: &Shape) -> Option<NodeId> {
-        let task = self.task(id)?;
-        let inputs = self.input_count(task);
-        let samples = inputs.min(INPUTS_SAMPLED);
-        let offset = (id.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        let positions = (0..samples).map(|nth| (offset + nth * inputs / samples) % inputs);
-        let homes = positions.filter_map(|position| {
-            let input = self.input(task, position);
-            let seal = self.records.get(&input.record)?.seal()?;
-            if seal.mean_piece_bytes() * (inputs as u64) < NEARBY_FROM_BYTES {
-                return None;
-            }
-            let stripe = seal.stripe_of(input.index);
-            let gathering = seal.row.get(stripe as usize).copied().filter(|_| inputs > INPUTS_SAMPLED);
-            let node = gathering.into_iter().chain(seal.holders(stripe)).find(|&node| self.is_usable(node))?;
-            Some((seal.mean_piece_bytes().checked_ilog(4), node))
-        });
-        let load = |node| shape.seats.get(&node).map_or(usize::MAX, |seat| seat.nearby.len() + seat.placed as usize);
-        homes.min_by_key(|&(size, node)| (Reverse(size), load(node))).map(|(_, node)| node)
     }
 
     fn add_shape(&mut self, key: Key) -> usize {
@@ -158,8 +128,11 @@ impl Owner {
             shape.anywhere.extend(seat.nearby.drain(..));
         }
         if first_time && !shape.seats.is_empty() {
-            // Many drivers attach to the same node, so they do not start there.
-            let here = shape.seats.get_index_of(&self.id.home).filter(|_| !self.id.is_driver());
+            // Drivers that crowd on one node do not all start there.
+            let here = shape
+                .seats
+                .get_index_of(&self.id.home)
+                .filter(|_| !self.id.is_driver() || self.view.has_node_to_itself);
             shape.first_seat = here.unwrap_or_else(|| self.rng.usize(..shape.seats.len()));
         }
         (shape.stirred, self.shapes.stirred) = (true, true);
@@ -192,6 +165,10 @@ impl Owner {
         let seats = (0..count).map(|offset| (shape.first_seat + offset) % count);
         let mut open: std::collections::VecDeque<usize> =
             seats.filter(|&seat| pass.has_room(&shape.seats[seat])).collect();
+        if pass == Pass::IdleSteal && !open.is_empty() {
+            let has_loot = shape.has_loot_for();
+            open.retain(|&seat| has_loot(&shape.seats[seat]));
+        }
         while *budget > 0
             && pass.has_tasks(&self.shapes.all[index])
             && let Some(seat) = open.pop_front()
@@ -202,7 +179,9 @@ impl Owner {
             *budget -= 1;
             if self.may_launch(id) {
                 let work = self.launch(id, node, pass == Pass::IdleAnywhere && count > 1);
+                let latest = self.task(id).map(|task| (task.template.function, node));
                 let shape = &mut self.shapes.all[index];
+                shape.latest = latest;
                 let taken = &mut shape.seats[seat];
                 (taken.placed, taken.placed_work) = (taken.placed + 1, taken.placed_work + work);
                 taken.has_waiting |= taken.full;
@@ -220,7 +199,9 @@ impl Owner {
 
     fn recall_waiting_tasks(&mut self, index: usize) {
         let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
-        let may_recall = |seat: &Seat| seat.has_waiting && seat.recalling == 0 && seat.slots > 0 && seat.placed > 0;
+        let may_recall = |seat: &Seat| {
+            seat.has_waiting && seat.recalling == 0 && seat.slots > 0 && seat.placed > 0 && seat.keeps_until.is_none()
+        };
         if shape.queued() > 0 || !shape.seats.values().any(may_recall) {
             return;
         }
@@ -241,13 +222,13 @@ impl Owner {
     }
 
     pub(super) fn tend_shapes(&mut self) {
-        self.shapes.all.retain(|_, shape| {
-            let busy = shape.queued() > 0 || shape.seats.values().any(|seat| seat.placed > 0);
-            busy || self.now - shape.used_at < FORGET_SHAPE_AFTER
-        });
+        self.shapes.all.retain(|_, shape| shape.is_busy() || self.now - shape.used_at < FORGET_SHAPE_AFTER);
         for index in 0..self.shapes.all.len() {
             let shape = &mut self.shapes.all[index];
+            let busy = shape.is_busy();
             for seat in shape.seats.values_mut() {
+                seat.column.take_if(|_| !busy);
+                shape.stirred |= seat.keeps_until.take_if(|until| *until <= self.now).is_some();
                 shape.stirred |= seat.shunned_until.take_if(|until| *until <= self.now).is_some();
             }
             self.shapes.stirred |= shape.stirred;

@@ -16,6 +16,8 @@ pub(super) struct View {
     pub following: bool,
     pub has_roster: bool,
     pub spans_machines: bool,
+    /// Its node has a CPU for each of the drivers that are attached to it.
+    pub has_node_to_itself: bool,
     /// Only those that are not fine.
     verdicts: Map<Party, Health>,
     /// The node that a driver has just left stays suspect until it is heard from, or the new node has had time to judge.
@@ -28,7 +30,17 @@ impl View {
     pub fn new(member: Arc<Member>) -> Self {
         let listings = Map::from_iter([(member.id, Listing { member, edition: 0, standing: Standing::Alive })]);
         let (following, has_roster, spans_machines, verdicts, left, nodes_changed, owners_changed) = Default::default();
-        Self { listings, following, has_roster, spans_machines, verdicts, left, nodes_changed, owners_changed }
+        Self {
+            listings,
+            following,
+            has_roster,
+            spans_machines,
+            has_node_to_itself: false,
+            verdicts,
+            left,
+            nodes_changed,
+            owners_changed,
+        }
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {

@@ -10,7 +10,7 @@ use super::{Answer, Assignment, Effect, Ending, Output, Owner, Retry, Step, Targ
 use crate::Map;
 use crate::failure::{Failure, Loss};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
-use crate::message::{Batch, Body, Children, Ended, Execution, Fate, OwnerToNode, Product};
+use crate::message::{Batch, Body, Children, Ended, Execution, Fate, Miss, OwnerToNode, Product};
 use crate::task::{Function, Kind};
 use crate::time::{GIVE_UP_ON_DISK_AFTER, Time};
 use crate::wire::Blobs;
@@ -175,7 +175,9 @@ impl Owner {
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
             Ending::Unreadable => match running.unreadable {
                 // Before we were given the damaged copy, our node may have waited for a stalled disk.
-                Some(object) => Fate::InputMissing { object, sought_for: took + GIVE_UP_ON_DISK_AFTER },
+                Some(object) => {
+                    Fate::InputMissing(Miss { object, sought_for: took + GIVE_UP_ON_DISK_AFTER, may_pass: false })
+                }
                 None => {
                     let reason = "an input kept failing its checksum".to_owned();
                     Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }

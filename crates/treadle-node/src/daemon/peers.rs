@@ -20,9 +20,11 @@ use super::Context;
 use super::accept::in_time;
 use super::pump::{self, Outbox, Outgoing, Pump};
 
-/// The pause before each try of one attempt to reach a node. The first few are quick, because a process that is being
+/// The pause before each try of the first attempt to reach a node. They are quick, because a process that is being
 /// killed still accepts calls for a moment after its links have closed.
-const PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
+const FIRST_PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
+/// Each later attempt is one try, after this pause. A longer one would delay the news of a heal.
+const LATER_PAUSE_MS: u64 = 1500;
 /// A call from a node whose link is older than this means that it has given that link up.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 const MOST_LINKS_ON_OFFER: usize = 4;
@@ -111,7 +113,7 @@ impl Peer {
             next = None;
             if redialled.is_none_or(|when| when.elapsed() > SETTLED_AFTER) {
                 redialled = Some(Instant::now());
-                next = self.connect().await;
+                next = self.connect(FIRST_PAUSES_MS.into()).await;
             }
             if next.is_none() {
                 next = self.connect_on_demand().await;
@@ -121,6 +123,7 @@ impl Peer {
 
     /// `None` when the node is leaving.
     async fn connect_on_demand(&mut self) -> Option<Pump> {
+        let mut pauses = Vec::from(FIRST_PAUSES_MS);
         loop {
             let first = tokio::select! {
                 biased;
@@ -130,18 +133,19 @@ impl Peer {
                 },
                 frame = self.outgoing.recv() => frame?,
             };
-            if let Some(mut pump) = self.connect().await {
+            if let Some(mut pump) = self.connect(pauses).await {
                 pump.queue(&first);
                 return Some(pump);
             }
             (0..self.outgoing.len()).for_each(|_| drop(self.outgoing.try_recv()));
+            pauses = vec![LATER_PAUSE_MS];
         }
     }
 
     /// Takes whichever link comes first. Our dial goes on, because the other side may have chosen to send on it.
-    async fn connect(&mut self) -> Option<Pump> {
+    async fn connect(&mut self, pauses_ms: Vec<u64>) -> Option<Pump> {
         while self.errands.try_join_next().is_some() {}
-        self.errands.spawn(self.dialler.clone().run());
+        self.errands.spawn(self.dialler.clone().run(pauses_ms));
         match self.offered.recv().await? {
             Offer::Called(link) | Offer::Dialled(Some(link)) => Some(self.pump(*link)),
             Offer::Dialled(None) => None,
@@ -183,15 +187,15 @@ struct Dialler {
 }
 
 impl Dialler {
-    async fn run(self) {
-        let link = self.dial().await;
+    async fn run(self, pauses_ms: Vec<u64>) {
+        let link = self.dial(pauses_ms).await;
         let _ = self.offers.send(Offer::Dialled(link.map(Box::new))).await;
     }
 
-    async fn dial(&self) -> Option<Link> {
+    async fn dial(&self, pauses_ms: Vec<u64>) -> Option<Link> {
         let (node, inbox) = (self.member.id, &self.context.inbox);
         let hello = Hello::Node { member: self.context.member.clone(), lane: self.lane, to: Some(node) };
-        for pause in PAUSES_MS {
+        for pause in pauses_ms {
             if pause > 0 {
                 sleep(Duration::from_millis(pause)).await;
             }

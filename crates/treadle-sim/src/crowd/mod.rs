@@ -1,0 +1,119 @@
+//! Hundreds or thousands of the real [`Node`]s in lockstep, so that they can be stepped on several cores. The seeded
+//! world checks promises on a few nodes; this counts what it costs to be one of very many.
+
+mod growth;
+mod host;
+mod shuffle;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use treadle_core::frame::Frame;
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::node::{Event, Node};
+use treadle_core::resources::{CPU, Resources};
+use treadle_core::time::{BEAT, Time};
+
+pub use self::growth::{Growth, grow};
+use self::host::Host;
+pub use self::shuffle::{Shuffled, shuffle};
+
+/// Every frame takes this long.
+const STEP: Duration = Duration::from_millis(5);
+const STARTS_A_STEP: usize = 5;
+const STEPS_A_BEAT: usize = (BEAT.as_millis() / STEP.as_millis()) as usize;
+const STEPS_A_LOOK: usize = 10;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+struct Crowd {
+    members: Vec<Arc<Member>>,
+    hosts: Vec<Host>,
+    /// What waits for one of its ends to come back: from, to, and the frame.
+    held_up: Vec<(usize, NodeId, Frame)>,
+    now: Time,
+    steps: usize,
+    /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
+    weigh_all: bool,
+}
+
+impl Crowd {
+    /// They all join through the first, a thousand a second. Returns when all know all.
+    fn gather(nodes: usize) -> Self {
+        let mut crowd = Self::default();
+        while crowd.hosts.len() < nodes || !crowd.steps.is_multiple_of(STEPS_A_LOOK) || !crowd.all_know_all() {
+            assert!(crowd.now - Time(0) < PATIENCE, "the roster has not spread");
+            (0..STARTS_A_STEP.min(nodes - crowd.hosts.len())).for_each(|_| crowd.start_node());
+            crowd.step();
+        }
+        assert!(crowd.hosts.iter().all(|host| host.has_joined), "a node knows everyone, and has not said so");
+        crowd
+    }
+
+    /// Each is on a machine of its own, whose number is its place in `hosts`.
+    fn start_node(&mut self) {
+        let number = self.hosts.len() as u32;
+        let member = Member {
+            id: NodeId::new(number, 0),
+            host: format!("machine{number}"),
+            port: 7400,
+            http_port: 7401,
+            pid: number,
+            resources: Resources::from_amounts([(CPU, 1.0)]),
+            store_bytes: 1 << 30,
+            python: Some((3, 11)),
+        };
+        self.members.push(Arc::new(member.clone()));
+        let mut host = Host::new(Node::new(member, number.into(), self.now), self.members[number as usize].clone());
+        host.inbox.push(Event::JoinThrough(self.members[0].clone()));
+        self.hosts.push(host);
+    }
+
+    fn all_know_all(&mut self) -> bool {
+        self.hosts.par_iter_mut().all(|host| self.members.iter().rev().all(|it| host.node.member(it.id).is_some()))
+    }
+
+    fn mean(&self, of: fn(&Host) -> usize) -> f64 {
+        self.hosts.iter().map(of).sum::<usize>() as f64 / self.hosts.len() as f64
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        let away: Vec<bool> = self.hosts.iter().map(|host| self.now < host.away_until).collect();
+        let connects = |from: usize, to: NodeId| !away[from] && !away[to.machine() as usize];
+        self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
+            if (self.steps + nth).is_multiple_of(STEPS_A_BEAT) {
+                host.heartbeats += host.watched.len();
+                let answered = host.watched.iter().copied().filter(|&node| connects(nth, node));
+                host.inbox.push(Event::Heartbeats(answered.collect()));
+            }
+            host.turn(self.now, self.weigh_all || nth == 0);
+        });
+        let mut under_way = mem::take(&mut self.held_up);
+        for (from, host) in self.hosts.iter_mut().enumerate() {
+            host.linked.extend(host.outbox.iter().map(|(to, _)| *to));
+            under_way.extend(host.outbox.drain(..).map(|(to, frame)| (from, to, frame)));
+        }
+        for (from, to, frame) in under_way {
+            if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: NodeId, frame: Frame) {
+        let (sender, receiver) = (&self.members[from], &mut self.hosts[to.machine() as usize]);
+        if receiver.linked.insert(sender.id) {
+            receiver.inbox.push(Event::Met(sender.clone()));
+        }
+        receiver.inbox.push(Event::Frame { link: sender.id.into(), frame });
+    }
+}

@@ -1,0 +1,159 @@
+//! The main job in a crowd, and how many nodes each has had to talk to by its end.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use treadle_core::ids::{FunctionId, ObjectId, RecordId};
+use treadle_core::owner::{Answer, Assignment, Ending, Output, Owner, Status, Step, Submission, Target};
+use treadle_core::piece;
+use treadle_core::resources::{CPU, Resources};
+use treadle_core::segment::Segment;
+use treadle_core::task::{Function, Kind, Returns, Strategy, Template};
+
+use super::{Crowd, PATIENCE, STEP};
+
+/// Small, to save memory, but enough that a reducer is placed by its inputs.
+const PIECE_BYTES: usize = 128;
+
+#[derive(Debug, Serialize)]
+pub struct Shuffled {
+    pub nodes: usize,
+    pub size: u32,
+    pub simulated_s: f64,
+    pub owner_messages: u64,
+    pub backups: u64,
+    pub peers: f64,
+    /// Of any node but the driver's, which talks to all that it uses.
+    pub most_peers: usize,
+}
+
+pub fn shuffle(nodes: usize, size: u32) -> Shuffled {
+    Crowd::gather(nodes).shuffle(size, |_| {})
+}
+
+/// A map makes each piece out of its index. A reducer adds up those of its inputs.
+pub fn perform(task: &Assignment) -> Ending {
+    let numbers: Vec<u64> = match task.template.returns.pieces() {
+        1 => vec![task.inputs.iter().map(number_in).sum()],
+        pieces => (0..pieces.into()).collect(),
+    };
+    let (mut data, mut body) = (Vec::new(), [0; PIECE_BYTES]);
+    let write = |number: u64| {
+        body[..8].copy_from_slice(&number.to_le_bytes());
+        piece::write(&mut data, 0, &body);
+        data.len() as u64
+    };
+    let ends: Vec<u64> = numbers.into_iter().map(write).collect();
+    Ending::Returned(Output { segment: Segment::new(ends, data.into()), nested: Vec::new() })
+}
+
+fn number_in(piece: &Bytes) -> u64 {
+    let (_, body) = piece::open(piece).expect("nothing spoils a piece here");
+    u64::from_le_bytes(*body.first_chunk().expect("every piece is as long"))
+}
+
+/// Submits one task for each list of inputs.
+fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<ObjectId>>) -> Vec<RecordId> {
+    let id = FunctionId(u128::from(returns).to_le_bytes());
+    let target = Target::Function(Arc::new(Function { id, code: Default::default() }));
+    let template = Arc::new(Template {
+        kind: Kind::Function,
+        function: id,
+        name: String::new(),
+        returns: Returns::Fixed(returns),
+        demand: Resources::from_amounts([(CPU, 1.0)]),
+        strategy: Strategy::Default,
+        retries: 3,
+        max_calls: 0,
+        timeout: None,
+        second_copy: true,
+        details: Default::default(),
+    });
+    let mut permit = Default::default();
+    let submit_one = |inputs| {
+        let (template, target, arguments) = (template.clone(), target.clone(), Bytes::new());
+        let submission =
+            Submission { template, target, arguments, inputs, put_bytes: 0, nested: Vec::new(), parent: None };
+        driver.renew(&mut permit).expect("the backlog has room");
+        let task = permit.admit(&submission).expect("it was just renewed");
+        driver.submit(task, submission);
+        task
+    };
+    inputs.map(submit_one).collect()
+}
+
+impl Crowd {
+    /// The driver is on the first host. `meddle` is called before each step.
+    fn shuffle(&mut self, size: u32, meddle: impl Fn(&mut Self)) -> Shuffled {
+        self.hosts[0].driver(self.now);
+        self.run_for(10 * STEP);
+        let (started, driver) = (self.now, self.hosts[0].driver(self.now));
+        let maps = submit(driver, size, (0..size).map(|_| Vec::new()));
+        let reducers = submit(driver, 1, (0..size).map(|index| maps.iter().map(|map| map.object(index)).collect()));
+        for (index, reducer) in (0..).zip(reducers) {
+            while self.hosts[0].driver(self.now).status(reducer) == Status::Pending {
+                assert!(self.now - started < PATIENCE, "the job has not ended");
+                meddle(self);
+                self.step();
+            }
+            match self.hosts[0].driver(self.now).get(&[reducer.object(0).span()], None) {
+                Step::Done(Answer::Pieces(sums, _)) => assert_eq!(number_in(&sums[0]), index * u64::from(size)),
+                other => panic!("a reducer failed: {other:?}"),
+            }
+        }
+        let census = self.hosts[0].driver(self.now).census();
+        Shuffled {
+            nodes: self.hosts.len(),
+            size,
+            simulated_s: (self.now - started).as_secs_f64(),
+            owner_messages: census.messages_sent,
+            backups: census.backups,
+            peers: self.mean(|host| host.linked.len()),
+            most_peers: self.hosts[1..].iter().map(|host| host.linked.len()).max().unwrap_or(0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use treadle_core::time::{GIVE_UP_AFTER, RECOVERY_LIMIT};
+
+    use super::*;
+
+    const NODES: usize = 256;
+    const SIZE: u32 = 1280;
+    /// A row and a column, about six neighbours, and the driver's node, whose own links add one to the mean.
+    const GRID_PEERS: f64 = 2.0 * 15.0 + 6.0 + 2.0;
+
+    #[test]
+    fn a_node_talks_only_to_its_row_and_column() {
+        let shuffled = shuffle(NODES, SIZE);
+        assert!(shuffled.peers <= GRID_PEERS + 1.0, "{shuffled:?}");
+    }
+
+    #[test]
+    fn nodes_that_are_heard_only_now_and_then_cost_few_links_and_no_error() {
+        let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
+            for host in crowd.hosts[100..108].iter_mut().filter(|host| host.away_until + 20 * STEP < crowd.now) {
+                host.away_until = crowd.now + Duration::from_secs(6);
+            }
+        });
+        assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_asks_a_few_others_before_it_settles_for_one_copy() {
+        let mut crowd = Crowd::gather(NODES);
+        let (now, host) = (crowd.now, &mut crowd.hosts[7]);
+        host.away_until = now + PATIENCE;
+        let put = host.driver(now).put(vec![0; 1 << 19].into(), Vec::new(), true).record;
+        crowd.run_for(GIVE_UP_AFTER);
+        assert_eq!(crowd.hosts[7].driver(now).status(put), Status::Pending);
+        crowd.run_for(RECOVERY_LIMIT - GIVE_UP_AFTER);
+        assert_eq!(crowd.hosts[7].driver(now).status(put), Status::Saved);
+        assert!(crowd.hosts[7].linked.len() < 40, "{}", crowd.hosts[7].linked.len());
+    }
+}
