@@ -8,6 +8,7 @@ to every other, once, over plain TCP connections that are already open.
 """
 
 import asyncio
+import resource
 import socket
 import time
 
@@ -26,13 +27,16 @@ def make_and_transpose(size: int) -> float:
 
 
 async def dial(host: str, port: int) -> socket.socket:
+    address = socket.gethostbyname(host), port
     while True:
+        connection = socket.socket()
+        connection.setblocking(False)
         try:
-            connection = await asyncio.to_thread(socket.create_connection, (host, port))
+            await asyncio.get_running_loop().sock_connect(connection, address)
         except ConnectionRefusedError:
-            await asyncio.sleep(0.2)
+            connection.close()
+            await asyncio.sleep(1)
         else:
-            connection.setblocking(False)
             return connection
 
 
@@ -55,7 +59,7 @@ async def exchange(args) -> None:
     with socket.create_server(("", args.port), backlog=len(args.hosts)) as listener:
         listener.setblocking(False)
         async with asyncio.timeout(args.start - time.time()):
-            outward = [await dial(host, args.port) for host in others]
+            outward = await asyncio.gather(*(dial(host, args.port) for host in others))
             inward = [(await asyncio.get_running_loop().sock_accept(listener))[0] for _ in others]
     for nth in range(ROUNDS):
         due = args.start + nth * args.gap
@@ -75,6 +79,8 @@ def main() -> None:
     options.add_argument("--gap", type=float, default=5, help="seconds from one round's start to the next's")
     args = options.parse_args()
     if args.part == "exchange":
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         asyncio.run(exchange(args))
     else:
         for nth in range(ROUNDS):

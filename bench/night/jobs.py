@@ -25,12 +25,12 @@ def run(seed: int, options: list[str], patience: float) -> dict:
 def main() -> None:
     options = parser(__doc__)
     options.add_argument("--seeds", type=int, nargs="+", required=True)
-    options.add_argument("--patience", type=float, default=900, help="seconds for each job")
+    options.add_argument("--patience", type=float, default=900, help="seconds for all the jobs together")
     args, passed_on = options.parse_known_args()
     sleep_until(args.start)
     for seed in args.seeds:
         launched = time.time()
-        result = run(seed, passed_on, args.patience)
+        result = run(seed, passed_on, args.start + args.patience - launched)
         record("job", launched=round(launched, 2), exited=round(time.time(), 2), **result)
 
 

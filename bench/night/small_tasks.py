@@ -15,7 +15,19 @@ import time
 from timetable import BENCH, parser, record, sleep_until
 
 sys.path.append(str(BENCH))
-from neighbours import analyst
+import neighbours
+
+
+def note_when_due(timed: list[tuple[float, float]]) -> None:
+    """The analyst tells only how long each task took. To know which ran beside a job, we listen in on its collector."""
+    collect, epoch = neighbours.collect, time.time() - time.monotonic()
+
+    def collect_and_note(ray, ref, number, due, _latencies) -> None:
+        latency = []
+        collect(ray, ref, number, due, latency)
+        timed.append((epoch + due, *latency))
+
+    neighbours.collect = collect_and_note
 
 
 def main() -> None:
@@ -29,8 +41,16 @@ def main() -> None:
     for number in (signal.SIGALRM, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())
     signal.setitimer(signal.ITIMER_REAL, args.start + args.seconds - time.time())
-    analyst(args, started, stop, reports)
-    record("small_tasks", ms=[round(it * 1000, 1) if math.isfinite(it) else None for it in reports.get()])
+    timed = []
+    note_when_due(timed)
+    neighbours.analyst(args, started, stop, reports)
+    timed += [(args.start, refused) for refused in reports.get()]
+    record(
+        "small_tasks",
+        start=args.start,
+        due_s=[round(due - args.start, 2) for due, _ in timed],
+        ms=[round(it * 1000, 1) if math.isfinite(it) else None for _, it in timed],
+    )
 
 
 if __name__ == "__main__":

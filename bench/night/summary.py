@@ -19,6 +19,8 @@ sys.path.append(str(BENCH))
 from neighbours import percentile_ms
 from shuffle import Job, digest, oracle
 
+HEARTBEAT_LIMIT_MS = 100
+
 
 @cache
 def right_digest(job: Job) -> str:
@@ -33,16 +35,29 @@ def of_jobs(lines: list[dict]) -> dict:
         "run": len(lines),
         "right": sum(it["digest"] == right_digest(job) for it, job in zip(ended, jobs, strict=True)),
         "seconds": seconds,
+        "last_launched": max(it["launched"] for it in lines),
         "median_s": round(median(seconds), 3) if seconds else None,
         "driver_peak_mib": max((it["driver_peak_mib"] for it in ended), default=None),
     }
 
 
-def of_small_tasks(lines: list[dict]) -> dict:
-    seconds = sorted(math.inf if ms is None else ms / 1000 for it in lines for ms in it["ms"])
-    shares = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1.0}
-    counts = {"drivers": len(lines), "tasks": len(seconds), "missed": seconds.count(math.inf)}
+def spread(ms: list[float | None]) -> dict:
+    seconds = sorted(math.inf if it is None else it / 1000 for it in ms)
+    shares = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1.0} if ms else {}
+    counts = {"tasks": len(seconds), "missed": seconds.count(math.inf)}
     return counts | {name: percentile_ms(seconds, share) for name, share in shares.items()}
+
+
+def of_small_tasks(lines: list[dict]) -> dict:
+    return {"drivers": len(lines)} | spread([ms for it in lines for ms in it["ms"]])
+
+
+def of_small_tasks_beside(lines: list[dict], jobs: list[dict]) -> dict:
+    """Only those that were due while a job ran, so that the quiet after it does not flatter them."""
+    timed = [(it["start"] + due, ms) for it in lines for due, ms in zip(it["due_s"], it["ms"], strict=True)]
+    beside = [ms for due, ms in timed if any(job["launched"] <= due <= job["exited"] for job in jobs)]
+    sent_until = min(it["start"] + max(it["due_s"]) for it in lines)
+    return spread(beside) | {"outlasted_the_jobs": sent_until >= max(job["exited"] for job in jobs)}
 
 
 def of_rounds(lines: list[dict]) -> dict:
@@ -55,10 +70,39 @@ def of_hosts(lines: list[dict]) -> dict:
         "hosts": len(lines),
         "least_available_mib": min(it["least_available_mib"] for it in lines),
         "killed_for_memory": sum(it["killed_for_memory"] for it in lines),
-    }
+    } | of_nodes([it for it in lines if "peers" in it])
 
 
-SUMS = {"job": of_jobs, "small_tasks": of_small_tasks, "refs": of_rounds, "exchange": of_rounds, "host": of_hosts}
+def of_nodes(lines: list[dict]) -> dict:
+    """A heartbeat's p99 is the upper edge of its bucket, or null if it is beyond them all."""
+    if not lines:
+        return {}
+    summary = {name: sum(it[name] for it in lines) for name in ("peers_suspected", "peers_given_up")}
+    for name in ("connections", "peers"):
+        summary[name] = {"median": median(it[name] for it in lines), "most": max(it[name] for it in lines)}
+    for name in ("heartbeat_p99_ms", "answered_heartbeat_p99_ms"):
+        figures = {it["host"]: math.inf if it[name] is None else it[name] for it in lines}
+        worst = max(figures, key=figures.get)
+        over = sum(figure > HEARTBEAT_LIMIT_MS for figure in figures.values())
+        summary[name] = {"worst": figures[worst] if math.isfinite(figures[worst]) else None, "on": worst, "over": over}
+    return summary
+
+
+def of_harms(lines: list[dict]) -> list[dict]:
+    times = defaultdict(list)
+    for line in lines:
+        times[line["what"]].append(line["at"])
+    return [{"what": what, "hosts": len(at), "from": min(at), "to": max(at)} for what, at in times.items()]
+
+
+SUMS = {
+    "job": of_jobs,
+    "small_tasks": of_small_tasks,
+    "refs": of_rounds,
+    "exchange": of_rounds,
+    "host": of_hosts,
+    "harm": of_harms,
+}
 
 
 def main() -> int:
@@ -67,6 +111,8 @@ def main() -> int:
         for line in map(json.loads, lines):
             kinds[line.pop("kind", "storm")].append(line)
     summary = {kind: SUMS.get(kind, list)(lines) for kind, lines in kinds.items()}
+    if kinds["job"] and kinds["small_tasks"] and "due_s" in kinds["small_tasks"][0]:
+        summary["small_tasks_beside_jobs"] = of_small_tasks_beside(kinds["small_tasks"], kinds["job"])
     print(json.dumps(summary))
     return int("job" in summary and summary["job"]["right"] < summary["job"]["run"])
 

@@ -53,7 +53,8 @@ def storm(report: Report, nodes: list[dict], owner, submitters: list, size: int,
     hot = get(owner.make.remote([gate.ref], size))
     messages, fetched = get(owner.messages.remote()), total(nodes, "treadle_fetched_bytes_total")
     get([it.submit.remote(hot, range(nth, tasks, len(submitters))) for nth, it in enumerate(submitters)])
-    until(lambda: total(nodes, "treadle_subscriptions") >= min(len(nodes), len(submitters)), "all have subscribed")
+    hosts = nodes[: len(submitters)]
+    until(lambda: total(hosts, "treadle_subscriptions") >= len(hosts), "all have subscribed")
 
     released = time.monotonic()
     gate.open()
@@ -78,7 +79,7 @@ def main() -> None:
         report, nodes = Report(args), living_nodes()
         owner = on(nodes[-1], Owner).remote()
         submitters = [on(nodes[nth % len(nodes)], Submitter).remote() for nth in range(args.submitters)]
-        heartbeats = Heartbeats(nodes)
+        heartbeats = Heartbeats(nodes[: args.scrape])
         for kib in args.kib:
             for tasks in (args.tasks // 10, args.tasks):
                 storm(report, nodes, owner, submitters, kib << 10, tasks)

@@ -134,6 +134,10 @@ def hand_out(args, gate: Gate, owners: list, waiters: list) -> tuple[list[range]
     return wanted, get(taken)
 
 
+def await_subscriptions(node: dict, count: int) -> None:
+    until(lambda: total([node], "treadle_subscriptions") >= count, f"every wait at {node['Address']} is subscribed")
+
+
 def storm(args, report: Report) -> None:
     # The last node has the frozen waiter and nothing else of note, so that it can be frozen whole.
     *nodes, last = living_nodes()
@@ -142,14 +146,15 @@ def storm(args, report: Report) -> None:
     waiters = [on(nodes[nth % len(nodes)], Waiter).remote() for nth in range(args.waiters)]
     waiters.append(on(last, Waiter).remote())
     rows = get([owner.small_objects.remote(SmallGets.OBJECTS // args.owners + 1) for owner in owners])
-    heartbeats = Heartbeats(nodes if args.freeze_node else [*nodes, last])
+    heartbeats = Heartbeats((nodes if args.freeze_node else [*nodes, last])[: args.scrape])
     small_gets = SmallGets(nodes[0], [pair for column in zip(*rows, strict=True) for pair in column])
 
     started = time.monotonic()
     wanted, pids = hand_out(args, gate, owners, waiters)
     waits = [waiter.wait.remote(WAYS[(nth + args.first_way) % len(WAYS)]) for nth, waiter in enumerate(waiters)]
-    subscriptions = sum(map(len, wanted))
-    until(lambda: total([*nodes, last], "treadle_subscriptions") >= subscriptions, "every wait has been subscribed")
+    for nth, node in enumerate(nodes[: args.waiters]):
+        await_subscriptions(node, sum(map(len, wanted[nth : args.waiters : len(nodes)])))
+    await_subscriptions(last, len(wanted[-1]))
     report.figure("set_up_s", time.monotonic() - started)
 
     ready = [square.remote(None, 3)]

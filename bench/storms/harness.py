@@ -29,6 +29,9 @@ def parser(doc: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=doc, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--address", help="a running cluster; default: start one on this machine")
     parser.add_argument("--nodes", type=int, default=32, help="how many one-CPU nodes to start, without --address")
+    parser.add_argument(
+        "--scrape", type=int, help="read only this many nodes' heartbeats, where night/host.py reads each host's own"
+    )
     return parser
 
 

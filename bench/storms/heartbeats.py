@@ -17,6 +17,8 @@ GIVEN_UP = "treadle_peers_given_up_total"
 BUCKET = re.compile(r'treadle_heartbeat_rtt_seconds_bucket\{le="(.*)"\}')
 
 Sample = dict[str, float]
+# When each round of scrapes began, and a sample of each node.
+Rounds = list[tuple[float, list[Sample]]]
 
 _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -49,6 +51,21 @@ def p99_ms(before: Sample, after: Sample, count_missed: bool) -> float:
     return next((edge * 1000 for edge, count in buckets if count >= 0.99 * sent), math.inf)
 
 
+def p99s_by_window(rounds: Rounds, count_missed: bool) -> list[list[float]]:
+    """Each node's, for the window that begins at each round."""
+    windows = []
+    for started, before in rounds[:-1]:
+        ended, after = next((later for later in rounds if later[0] >= started + WINDOW_S), rounds[-1])
+        if ended >= started + WINDOW_S or not windows:
+            windows.append([p99_ms(*pair, count_missed) for pair in zip(before, after, strict=True)])
+    return windows
+
+
+def growth(rounds: Rounds, name: str) -> float:
+    pairs = zip(rounds[0][1], rounds[-1][1], strict=True)
+    return sum(after[name] - before[name] for before, after in pairs if before and after)
+
+
 def _record(nodes: list[dict], pipe: Connection) -> None:
     rounds = [(time.monotonic(), scrape_all(nodes))]
     pipe.send("started")
@@ -74,24 +91,15 @@ class Heartbeats:
         self._pipe.send("stop")
         rounds = self._pipe.recv()
         self._process.join()
-        windows = []
-        for started, before in rounds[:-1]:
-            ended, after = next((later for later in rounds if later[0] >= started + WINDOW_S), rounds[-1])
-            if ended >= started + WINDOW_S or not windows:
-                windows.append([p99_ms(*pair, not node_is_down) for pair in zip(before, after, strict=True)])
+        windows = p99s_by_window(rounds, count_missed=not node_is_down)
         worst = [max(of_node) for of_node in zip(*windows, strict=True)]
         report.figure(f"{prefix}heartbeat_windows", len(windows))
         report.figure(f"{prefix}heartbeat_worst_p99_ms", max(worst), LIMIT_MS)
         report[f"{prefix}heartbeat_nodes_over"] = [
             node["Address"] for node, p99 in zip(self._nodes, worst, strict=True) if p99 > LIMIT_MS
         ]
-
-        def growth(name: str) -> float:
-            pairs = zip(rounds[0][1], rounds[-1][1], strict=True)
-            return sum(after[name] - before[name] for before, after in pairs if before and after)
-
-        report.figure(f"{prefix}heartbeats_answered", growth("treadle_heartbeat_rtt_seconds_count"))
-        report.figure(f"{prefix}heartbeats_missed", growth(MISSED))
-        report.figure(f"{prefix}peers_suspected", growth("treadle_peers_suspected_total"))
-        report.figure(f"{prefix}peers_given_up", growth(GIVEN_UP))
-        report.check(f"{prefix}nobody is given up on", may_give_up or growth(GIVEN_UP) == 0)
+        report.figure(f"{prefix}heartbeats_answered", growth(rounds, "treadle_heartbeat_rtt_seconds_count"))
+        report.figure(f"{prefix}heartbeats_missed", growth(rounds, MISSED))
+        report.figure(f"{prefix}peers_suspected", growth(rounds, "treadle_peers_suspected_total"))
+        report.figure(f"{prefix}peers_given_up", growth(rounds, GIVEN_UP))
+        report.check(f"{prefix}nobody is given up on", may_give_up or growth(rounds, GIVEN_UP) == 0)

@@ -123,7 +123,7 @@ def is_right(ref, number: int, error) -> bool:
 
 def storm(args, report: Report, role: str, victim: dict) -> None:
     others = [node for node in living_nodes() if node != victim]
-    gate, heartbeats = Gate(), Heartbeats(others)
+    gate, heartbeats = Gate(), Heartbeats(others[: args.scrape])
     small_gets = SmallGets(others[-1], small_objects(SmallGets.OBJECTS))
     refs, error, _kept = ROLES[role](victim, gate, args.tasks)
     report.check(f"{role}: no task ends early", not treadle.wait(refs, timeout=1)[0])
@@ -142,7 +142,10 @@ def storm(args, report: Report, role: str, victim: dict) -> None:
     heartbeats.stop(report, f"{role}_", node_is_down=True, may_give_up=True)
     right = sum(is_right(ref, number, error) for number, ref in enumerate(refs))
     report.check(f"{role}: every task ends as it should", right == ended == args.tasks)
-    report.check(f"{role}: no other node is given up on", all(node in living_nodes() for node in others))
+    report.check(
+        f"{role}: no other node is given up on",
+        {it["NodeID"] for it in others} <= {it["NodeID"] for it in living_nodes()},
+    )
     if args.freeze:
         os.kill(victim["Pid"], signal.SIGKILL)
     until(lambda: victim not in living_nodes(), "the node is known to be down")

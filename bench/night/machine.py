@@ -1,0 +1,78 @@
+"""One host of the night: starting its nodes, and the harm that it can do to itself. Cuts need root and `nft`."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from timetable import record
+
+FIRST_PORT, FIRST_HTTP_PORT, LAST_PORT = 7400, 7450, 7499
+TRIES_TO_JOIN = 12
+# Only what comes in is dropped, since a sender is told of its own firewall. So both sides of a cut must make it.
+CUT = """
+table ip night {{
+    set others {{ type ipv4_addr; elements = {{ {others} }}; }}
+    chain input {{
+        type filter hook input priority 0;
+        ip saddr @others meta l4proto {{ tcp, udp }} th dport {ports} drop
+        ip saddr @others meta l4proto {{ tcp, udp }} th sport {ports} drop
+    }}
+}}
+"""
+
+
+@dataclass
+class Machine:
+    hosts: list[str]
+    me: int
+    nodes: int
+    key_file: str
+
+    @property
+    def address(self) -> str:
+        return f"{self.hosts[self.me]}:{FIRST_PORT}"
+
+    @property
+    def metrics(self) -> list[str]:
+        return [f"http://127.0.0.1:{FIRST_HTTP_PORT + nth}/metrics" for nth in range(self.nodes)]
+
+    def start_nodes(self) -> None:
+        options = {
+            "nodes": self.nodes,
+            "key-file": self.key_file,
+            "python": sys.executable,
+            "listen": "0.0.0.0",
+            "advertise": self.hosts[self.me],
+            "port": FIRST_PORT,
+            "http-port": FIRST_HTTP_PORT,
+        } | ({"join": f"{self.hosts[0]}:{FIRST_PORT}"} if self.me else {})
+        command = ["treadle", "up", *(f"--{name}={value}" for name, value in options.items())]
+        for _ in range(TRIES_TO_JOIN):
+            if subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode == 0:
+                return
+        sys.exit("could not join the first host")
+
+    def kill_nodes(self) -> None:
+        for entry in Path(os.environ["TREADLE_HOME"]).glob("*.json"):
+            os.kill(json.loads(entry.read_text())["pid"], signal.SIGKILL)
+        record("harm", what="killed", at=round(time.time(), 2))
+        subprocess.run(["treadle", "down"], stdout=subprocess.DEVNULL, check=True)  # Clears away what they left.
+
+    def cut(self, side: Iterable[int]) -> None:
+        """Parts the hosts of `side` from the rest."""
+        side = set(side)
+        others = (host for nth, host in enumerate(self.hosts) if (nth in side) != (self.me in side))
+        rules = CUT.format(others=", ".join(map(socket.gethostbyname, others)), ports=f"{FIRST_PORT}-{LAST_PORT}")
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        record("harm", what="cut", at=round(time.time(), 2))
+
+    def heal(self) -> None:
+        subprocess.run(["nft", "delete", "table", "ip", "night"], check=True)
+        record("harm", what="healed", at=round(time.time(), 2))

@@ -1,0 +1,214 @@
+"""This host's part in the night. Every host runs the same command but for --me, and keeps to the same timetable.
+
+    python night.py --hosts A B C --me N --key-file FILE --out FOLDER up
+    python night.py --hosts A B C --me N --key-file FILE --out FOLDER --start TIME headline cut many=150
+
+Each run has a fixed number of seconds, which NAME=SECONDS changes, so that the hosts need not talk to each other. Its
+lines go to FOLDER/NAME.jsonl. Jobs start from the first hosts, and harm comes to the last.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from machine import FIRST_PORT, Machine
+from timetable import BENCH, parser, record, sleep_until
+
+import treadle
+
+# Programs are started this long before their run, and all that it started has ended this long before the next.
+LEAD_S = 3
+ANALYSTS = 40
+OUTAGE_S = 10
+HALVES_APART_S = 60
+
+
+@dataclass
+class Run:
+    args: argparse.Namespace
+    machine: Machine
+    start: float
+    seconds: float
+    programs: list[subprocess.Popen] = field(default_factory=list)
+
+    def launch(self, program: str, *words: object) -> None:
+        self.programs.append(subprocess.Popen([sys.executable, BENCH / program, *map(str, words)]))
+
+    def at(self, seconds: float) -> None:
+        sleep_until(self.start + seconds)
+
+    def last(self, count: int) -> range:
+        return range(len(self.machine.hosts))[-count:]
+
+    def jobs(self, *options: object, hosts: int = 1, count: int = 1, after: float = 0) -> None:
+        if self.machine.me < hosts:
+            start = self.start + after
+            seeds = [int(start) % 100_000 * 1000 + self.machine.me * count + nth for nth in range(count)]
+            timing = ["--start", start, "--patience", self.seconds - after, "--seeds", *seeds]
+            self.launch("night/jobs.py", *timing, "--address", self.machine.address, "--size", self.args.size, *options)
+
+    def small_tasks(self, first_host: int) -> None:
+        if 0 < (self.machine.me - first_host + 1) % len(self.machine.hosts) < ANALYSTS:
+            timing = ["--start", self.start, "--seconds", self.seconds]
+            self.launch("night/small_tasks.py", *timing, "--address", self.machine.address)
+
+    def storm(self, name: str, *words: object) -> None:
+        if self.machine.me == 0:
+            self.at(0)
+            self.launch(f"storms/{name}.py", "--address", self.machine.address, "--scrape=1", *words)
+
+    def cut(self, side: range, seconds: float) -> None:
+        self.machine.cut(side)
+        time.sleep(seconds)
+        self.machine.heal()
+
+    def lose(self, victims: range, silent_for: float, down_for: float) -> None:
+        """The victims' nodes end without a word to anyone, and later new ones take their place."""
+        self.machine.cut(victims)
+        if self.machine.me in victims:
+            time.sleep(0.2)  # The others' firewalls must be up, or they would hear its links close.
+            self.machine.kill_nodes()
+        time.sleep(silent_for)
+        self.machine.heal()
+        if self.machine.me in victims:
+            time.sleep(down_for - silent_for)
+            self.machine.start_nodes()
+
+    def job_in_trouble(self) -> float:
+        """A job to compare with, and then another. Returns in the middle of that, with how long harm may last."""
+        self.jobs()
+        self.jobs(after=self.seconds * 0.3)
+        self.at(self.seconds * 0.3 + self.args.mid_job)
+        return self.seconds * 0.5
+
+
+def floor(run: Run) -> None:
+    machine, ready = run.machine, run.seconds - 15
+    if machine.me == 0:
+        run.launch("night/floor.py", "refs")
+        run.programs[-1].wait()
+    run.at(0)
+    run.launch(
+        "night/floor.py", "exchange", "--start", run.start + ready, "--me", machine.me, "--hosts", *machine.hosts
+    )
+
+
+def headline(run: Run) -> None:
+    run.jobs(count=5)
+    run.small_tasks(first_host=1)
+
+
+def many(run: Run) -> None:
+    run.jobs(hosts=ANALYSTS)
+
+
+def troubled(run: Run) -> None:
+    run.jobs(hosts=ANALYSTS)
+    run.small_tasks(first_host=ANALYSTS)
+    run.at(run.args.peak)
+    run.cut(run.last(1), 3 * OUTAGE_S)
+
+
+def cut(run: Run) -> None:
+    run.cut(run.last(1), run.job_in_trouble())
+
+
+def power(run: Run) -> None:
+    down_for = run.job_in_trouble()
+    run.lose(run.last(1), 1, down_for)
+
+
+def ten(run: Run) -> None:
+    down_for = run.job_in_trouble()
+    run.lose(run.last(min(10, len(run.machine.hosts) // 4)), down_for, down_for)
+
+
+def halves(run: Run) -> None:
+    half, ready = run.last(len(run.machine.hosts) // 2), 20
+    if run.machine.me in (0, half.start):
+        timing = ["--start", run.start + ready, "--seconds", HALVES_APART_S]
+        run.launch("night/halves.py", *timing, "--address", run.machine.address)
+    run.at(ready)
+    run.cut(half, HALVES_APART_S)
+
+
+def death(run: Run) -> None:
+    run.storm("node_death", "--victim", f"{run.machine.hosts[-1]}:{FIRST_PORT}", "owner")
+    run.at(run.seconds - 45)
+    run.lose(run.last(1), 35, 35)
+
+
+RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
+    "headline": (headline, 50),
+    "cut": (cut, 40),
+    "power": (power, 40),
+    "ten": (ten, 45),
+    "many": (many, 100),
+    "troubled": (troubled, 110),
+    "large": (lambda run: run.jobs("--size", run.args.size * 5 // 2), 60),
+    "puts": (lambda run: run.jobs("--form", "puts"), 70),
+    "flood": (lambda run: run.storm("flood"), 130),
+    "fan_out": (lambda run: run.storm("fan_out"), 55),
+    "death": (death, 65),
+    "halves": (halves, 115),
+    "floor": (floor, 40),
+}
+
+
+def play(run: Run, part: Callable[[Run], None]) -> None:
+    run.launch("night/host.py", "--start", run.start, "--seconds", run.seconds, "--metrics", *run.machine.metrics)
+    part(run)
+    for program in run.programs:
+        try:
+            program.wait(run.start + run.seconds + LEAD_S - time.time())
+        except subprocess.TimeoutExpired:
+            program.kill()
+            record("overran", program=program.args[1].name)
+
+
+def up(machine: Machine) -> None:
+    started = time.time()
+    machine.start_nodes()
+    if machine.me == 0:
+        with treadle.init(address=machine.address):
+            while (alive := sum(node["Alive"] for node in treadle.nodes())) < len(machine.hosts) * machine.nodes:
+                if time.time() > started + 90:
+                    break
+                time.sleep(0.5)
+        record("up", nodes=alive, seconds=round(time.time() - started, 1), at=round(time.time()))
+
+
+def main() -> None:
+    options = parser(__doc__)
+    options.add_argument("runs", nargs="+", metavar="RUN", help=f"up, or any of {', '.join(RUNS)}")
+    options.add_argument("--hosts", nargs="+", required=True)
+    options.add_argument("--me", type=int, required=True)
+    options.add_argument("--nodes", type=int, default=1, help="on each host")
+    options.add_argument("--key-file", required=True)
+    options.add_argument("--out", type=Path, required=True)
+    options.add_argument("--size", type=int, default=2000)
+    options.add_argument("--mid-job", type=float, default=1.5, help="seconds into one job at which harm comes")
+    options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
+    args = options.parse_args()
+    machine, start = Machine(args.hosts, args.me, args.nodes, args.key_file), args.start
+    if args.runs == ["up"]:
+        return up(machine)
+    for name, _, seconds in (run.partition("=") for run in args.runs):
+        part, usual = RUNS[name]
+        run = Run(args, machine, start, float(seconds or usual))
+        sleep_until(start - LEAD_S)
+        with (args.out / f"{name}.jsonl").open("a") as lines:
+            os.dup2(lines.fileno(), sys.stdout.fileno())
+        if time.time() > start:
+            record("late", seconds=round(time.time() - start, 1))
+        play(run, part)
+        start += run.seconds + 2 * LEAD_S
+
+
+if __name__ == "__main__":
+    main()
