@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use treadle_core::ids::{FunctionId, ObjectId, RecordId};
-use treadle_core::owner::{Answer, Assignment, Ending, Output, Owner, Status, Step, Submission, Target};
+use treadle_core::owner::{Answer, Assignment, Ending, Output, Owner, Permit, Status, Step, Submission, Target};
 use treadle_core::piece;
 use treadle_core::resources::{CPU, Resources};
 use treadle_core::segment::Segment;
@@ -70,7 +70,7 @@ fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<Obj
         second_copy: true,
         details: Default::default(),
     });
-    let mut permit = Default::default();
+    let mut permit = Permit::new(driver.id());
     let submit_one = |inputs| {
         let (template, target, arguments) = (template.clone(), target.clone(), Bytes::new());
         let submission =
