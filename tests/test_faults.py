@@ -3,12 +3,16 @@
 import contextlib
 import os
 import sys
+import threading
+import time
 
 import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY
 from support.processes import driver
+from support.signals import Gate
+from support.tasks import echo
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -16,7 +20,8 @@ if ON_RAY:
 from drills import copies, losses
 from drills.faults import FAULTS
 from drills.main_job import drill
-from faultkit import Fleet, can_make_disks, can_make_networks
+from drills.waiters import pinned
+from faultkit import Fleet, can_make_disks, can_make_networks, flip_in_memory
 from treadle import _daemon
 from treadle.exceptions import OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -78,16 +83,57 @@ def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
         losses.lose_last_copy(how, fleet)
 
 
-def test_a_damaged_copy_from_a_stalled_disk_does_not_start_the_thirty_seconds_again():
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_damaged_copy_from_a_stalled_disk_does_not_start_the_thirty_seconds_again(nodes):
     need(disk=True)
     with Fleet(object_store_memory="1MiB") as fleet:
-        disks = [fleet.add_disk(64 * MIB) for _ in range(2)]
-        first, _ = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        disks = [fleet.add_disk(64 * MIB) for _ in range(nodes)]
+        first, *_ = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
         treadle.init(address=first.address)
         try:
             losses.lose_to_disks(disks, fleet)
         finally:
             treadle.shutdown()
+
+
+@pytest.mark.parametrize("reader", ["get", "task"])
+def test_what_is_lost_in_the_middle_of_a_long_read_is_computed_again(reader):
+    """The read has by then lasted longer than reads may go on missing."""
+    with driving(2, networked=True) as fleet:
+        near, far = fleet.members
+        there = NodeAffinitySchedulingStrategy(far.node_id, soft=True)
+        ref = treadle.remote(losses.value).options(copies=1, scheduling_strategy=there).remote(0, 40 * MIB)
+        treadle.wait([ref], fetch_local=False)
+        fleet.network.throttle(far.host, mbit_s=8)
+        killing = threading.Timer(20, fleet.kill, [far])
+        killing.start()
+        outcome = ref if reader == "get" else pinned(echo, near).remote(ref)
+        assert treadle.get(outcome, timeout=60) == losses.value(0, 40 * MIB)
+        assert not far.is_running()
+        killing.join()
+
+
+def test_a_miss_long_ago_does_not_count_against_a_task(tmp_path):
+    """Its input is damaged, and made again, both before a long first attempt and before the second."""
+    gate, content = Gate(tmp_path / "gate"), losses.value(0, 200 * KIB)
+
+    @treadle.remote(retry_exceptions=True)
+    def fail_once(value):
+        gate.hold()
+        assert len(gate.arrivals()) > 1
+        return len(value)
+
+    with driving(1) as fleet:
+        ref = treadle.remote(losses.value).remote(0, len(content))
+        treadle.wait([ref], fetch_local=False)
+        assert flip_in_memory(fleet.members[0].pid, content[1000:1032])
+        outcome = fail_once.remote(ref)
+        gate.wait_for()
+        time.sleep(31)
+        assert flip_in_memory(fleet.members[0].pid, content[1000:1032])
+        gate.open()
+        assert treadle.get(outcome, timeout=30) == len(content)
+        assert fleet.total("corrupt_copies_total") == 2
 
 
 def test_calls_that_may_be_retried_wait_for_a_restart_that_waits_for_a_lease():

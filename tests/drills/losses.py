@@ -69,6 +69,13 @@ def wait_beyond_the_cut(refs: list[Any], log: Log) -> None:
     log.add(f"{isinstance(error, ObjectLostError) and error.object_ref_hex} {at}")
 
 
+@treadle.remote(num_cpus=0)
+def make_only_once(seed: int, size: int, runs: Log) -> bytes:
+    if runs.add() > 1:
+        time.sleep(2 * PROMISE_S)
+    return value(seed, size)
+
+
 class Loan:
     """An owner on the last node, with waiters of every kind on the second."""
 
@@ -117,7 +124,10 @@ def lose_last_copy(how: str, fleet: Fleet) -> dict[str, float]:
 
 
 def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
-    """Both disks stall. The first stirs just before its readers would be told, and gives each a damaged copy."""
+    """Every disk stalls. The first stirs just before its readers would be told, and gives each a damaged copy.
+
+    With two, the other copy stays out of reach. With one, the objects are computed again, which never ends.
+    """
     node = fleet.members[0]
     # No worker can start while the disk with its log is stalled.
     keeper = pinned(Keeper, node).remote()
@@ -126,7 +136,7 @@ def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
     readers = {"get": lambda ref: ref, "a task": pinned(echo, node).remote, "an actor call": keeper.add.remote}
     refs = []
     for seed in range(len(readers)):
-        refs.append(treadle.put(value(seed, 2 * MIB)))
+        refs.append(make_only_once.remote(seed, 2 * MIB, Log(fleet.folder / f"runs-{seed}")))
         treadle.wait(refs[-1:], fetch_local=False)
         eventually(lambda: fleet.total("store_memory_bytes") == 0)
         assert flip_on_disk(node.folder, value(seed, 2 * MIB)[MIB : MIB + 32]) == 1

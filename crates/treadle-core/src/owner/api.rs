@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Misses;
 use crate::failure::Failure;
 use crate::frame::Frame;
 use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
@@ -14,7 +15,6 @@ use crate::message::{Finding, HistoryPage, Sources};
 use crate::node::Report;
 use crate::segment::Segment;
 use crate::task::{Function, Template};
-use crate::time::Time;
 use crate::wire::Blob;
 
 #[derive(Debug)]
@@ -111,16 +111,11 @@ pub enum Step {
     Pending(Ticket),
 }
 
-/// What a get carries into the next, if its pieces fail their checksums, so that damage does not start its clock again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Retry {
-    pub(super) first_miss: Option<Time>,
-}
-
 #[derive(Debug)]
 pub enum Answer {
-    /// In the order asked for, and not yet checked against their checksums.
-    Pieces(Vec<Bytes>, Retry),
+    /// In the order asked for, and not yet checked against their checksums. If one fails, the next get is given the
+    /// misses so far, so that damage does not start its clock again.
+    Pieces(Vec<Bytes>, Misses),
     /// The first object found to have failed.
     Failed(ObjectId, Arc<Failure>),
     /// Who has the name. After a claim, `None` means that the claim succeeded.

@@ -14,7 +14,6 @@ use crate::ids::{NodeId, RecordId, Version};
 use crate::member::Health;
 use crate::message::{Body, Children, Ended, Fate, Miss, OwnerToNode, OwnerToOwner, Product};
 use crate::task::Kind;
-use crate::time::UNREACHABLE_AFTER;
 
 /// How long a node is passed over after it could not read an input, and after it had no room for a result.
 const SHUN_FOR: Duration = Duration::from_secs(1);
@@ -212,17 +211,16 @@ impl Owner {
         let task = self.task_mut(id);
         let target = task.target.clone();
         let needs = Arc::make_mut(task.needs.as_mut().expect("it missed an input"));
-        let (table, missing_for) = (
-            needs.table().expect("it missed an input"),
-            now - *needs.first_miss.get_or_insert(now.earlier_by(sought_for)),
-        );
+        let (table, is_hopeless) =
+            (needs.table().expect("it missed an input"), needs.misses.add(now, sought_for, may_pass));
         if let Target::Actor(actor) = target {
             self.take_back_calls_after(actor, id.serial);
         }
-        if missing_for >= UNREACHABLE_AFTER && !may_pass {
+        if is_hopeless {
             return self.fail(id, lost(object, Loss::Unreachable));
         }
         self.doubt(object);
+        self.recovery.missed_inputs.insert(id, object);
         if !self.owns(object.record) || !self.recovery.is_troubled(object.record) {
             self.shun(id, node, SHUN_FOR);
         }

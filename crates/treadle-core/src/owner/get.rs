@@ -6,11 +6,11 @@ use super::lifetime::lost;
 use super::readiness::Readability;
 use super::record::Watcher;
 use super::tickets::Question;
-use super::{Answer, Owner, Retry, Step};
+use super::{Answer, Misses, Owner, Step};
 use crate::failure::Loss;
 use crate::ids::{ObjectId, Span, Ticket};
 use crate::message::{OwnerToNode, Picks, RequestId, Sources};
-use crate::time::{Time, UNREACHABLE_AFTER};
+use crate::time::Time;
 use crate::wire::Blobs;
 
 #[derive(Debug)]
@@ -20,8 +20,7 @@ pub(super) struct Get {
     /// The watchers that have not fired.
     pub missing: usize,
     stage: Stage,
-    /// When the first read that missed began. A stalled disk takes a long time to miss.
-    first_miss: Option<Time>,
+    misses: Misses,
 }
 
 #[derive(Debug)]
@@ -46,14 +45,14 @@ enum Survey {
 
 impl Owner {
     /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
-    /// with its `Retry`: nodes then check their copies, drop the bad one and use another.
+    /// with its `Misses`: nodes then check their copies, drop the bad one and use another.
     /// The caller must hold `spans` until it has the answer or forgets the ticket.
-    pub fn get(&mut self, spans: &[Span], retry: Option<Retry>) -> Step {
+    pub fn get(&mut self, spans: &[Span], retry: Option<Misses>) -> Step {
         match self.survey(spans) {
             Survey::Answer(answer) => Step::Done(answer),
             survey => {
-                let (careful, first_miss) = (retry.is_some(), retry.and_then(|retry| retry.first_miss));
-                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, first_miss };
+                let (careful, misses) = (retry.is_some(), retry.unwrap_or_default());
+                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, misses };
                 let ticket = self.tickets.issue(Question::Get(get.into()));
                 self.act_on_survey(ticket, survey);
                 Step::Pending(ticket)
@@ -86,7 +85,7 @@ impl Owner {
             }
         }
         if elsewhere.is_empty() {
-            Survey::Answer(Answer::Pieces(pieces, Retry::default()))
+            Survey::Answer(Answer::Pieces(pieces, Misses::default()))
         } else {
             Survey::Elsewhere(pieces, elsewhere)
         }
@@ -100,7 +99,14 @@ impl Owner {
         if let Some(Question::Get(get)) = self.tickets.open.get(&ticket) {
             match self.survey(&get.spans) {
                 Survey::Answer(answer) => self.answer(ticket, answer),
-                _ if get.missing > 0 || matches!(get.stage, Stage::Reading { .. }) => {}
+                _ if matches!(get.stage, Stage::Reading { .. }) => {}
+                Survey::Unready(spans)
+                    if get.misses.are_overdue(self.now) && !self.has_suspect_keeper(spans[0].first()) =>
+                {
+                    let object = spans[0].first();
+                    self.answer(ticket, Answer::Failed(object, lost(object, Loss::RerunTooSlow)));
+                }
+                _ if get.missing > 0 => {}
                 survey => self.act_on_survey(ticket, survey),
             }
         }
@@ -130,6 +136,7 @@ impl Owner {
 
     pub(super) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
         let Some(ticket) = self.tickets.reads.remove(&id) else { return };
+        let may_pass = result.as_ref().is_err_and(|&object| self.has_suspect_keeper(object));
         let get = match self.tickets.open.get_mut(&ticket) {
             Some(Question::Get(get)) => get,
             Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
@@ -142,24 +149,25 @@ impl Owner {
         match result {
             Ok(Blobs(gathered)) => {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
-                let retry = Retry { first_miss: get.first_miss };
-                self.answer(ticket, Answer::Pieces(pieces, retry));
+                let misses = get.misses;
+                self.answer(ticket, Answer::Pieces(pieces, misses));
             }
-            Err(object) => {
-                let overdue = self.now - *get.first_miss.get_or_insert(since) >= UNREACHABLE_AFTER;
-                if overdue && !self.outcome_of(object.record).has_suspect_keeper(object, |who| self.health(who)) {
-                    self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
-                } else {
-                    self.doubt(object);
-                }
+            Err(object) if get.misses.add(self.now, self.now - since, may_pass) => {
+                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
+            Err(object) => self.doubt(object),
         }
     }
 
+    pub(super) fn has_suspect_keeper(&self, object: ObjectId) -> bool {
+        self.outcome_of(object.record).has_suspect_keeper(object, |party| self.health(party))
+    }
+
     pub(super) fn tend_gets(&mut self) {
-        let resting =
-            |question: &Question| matches!(question, Question::Get(get) if matches!(get.stage, Stage::Resting));
-        self.tickets.those(resting).into_iter().for_each(|ticket| self.advance_get(ticket));
+        let is_due = |get: &Get| matches!(get.stage, Stage::Resting) || get.misses.are_overdue(self.now);
+        for ticket in self.tickets.those(|question| matches!(question, Question::Get(get) if is_due(get))) {
+            self.advance_get(ticket);
+        }
     }
 
     /// After a move: the old node may never answer.

@@ -21,6 +21,7 @@ mod link;
 mod loans;
 mod locality;
 mod loose;
+mod misses;
 mod names;
 mod permit;
 mod pins;
@@ -48,6 +49,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::api::*;
+pub use self::misses::Misses;
 pub use self::permit::Permit;
 use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, RecordId};

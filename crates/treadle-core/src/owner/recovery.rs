@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use super::Owner;
+use super::lifetime::lost;
 use super::record::{Record, State};
 use super::tickets::Question;
 use crate::failure::Loss;
@@ -24,6 +25,8 @@ pub(super) struct Recovery {
     unscanned: usize,
     /// Something that was readable no longer is, and those who counted on it have not looked since.
     sweep_due: bool,
+    /// Tasks that lately could not read an input, and which.
+    pub missed_inputs: Map<RecordId, ObjectId>,
     pub reruns: u64,
 }
 
@@ -202,7 +205,23 @@ impl Owner {
         }
     }
 
+    /// Fails each task whose input is still being made again, when the task's own time has run out.
+    fn tend_missed_inputs(&mut self) {
+        for (id, input) in mem::take(&mut self.recovery.missed_inputs) {
+            let Some(task) = self.task(id).filter(|_| self.records[&id].is_pending()) else { continue };
+            if !task.needs.as_ref().is_some_and(|needs| needs.misses.are_overdue(self.now)) {
+                self.recovery.missed_inputs.insert(id, input);
+            } else if self.recovery.is_troubled(input.record)
+                && !self.has_suspect_keeper(input)
+                && !self.launches.has_attempts(id.serial)
+            {
+                self.fail(id, lost(input, Loss::RerunTooSlow));
+            }
+        }
+    }
+
     pub(super) fn tend_recovery(&mut self) {
+        self.tend_missed_inputs();
         let Recovery { troubles, to_examine, .. } = &mut self.recovery;
         let overdue = |trouble: &Trouble| trouble.loss.is_none() && self.now - trouble.since >= RECOVERY_LIMIT;
         to_examine

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use super::record::State;
 use super::task::{Needs, Stage, Task};
-use super::{Owner, Submission, Target};
+use super::{Misses, Owner, Submission, Target};
 use crate::failure::Failure;
 use crate::ids::RecordId;
 use crate::task::{Kind, Returns};
@@ -56,7 +56,7 @@ impl Owner {
             (None, inputs.into())
         } else {
             let inputs = (!inputs.is_empty()).then(|| self.mention_inputs(&inputs));
-            (Some(self.tasks.share(Needs { inputs, nested, put_bytes, first_miss: None })), Box::default())
+            (Some(self.tasks.share(Needs { inputs, nested, put_bytes, misses: Misses::default() })), Box::default())
         };
         if template.returns == Returns::Stream {
             self.streams.insert(id.serial, Default::default());
@@ -114,7 +114,7 @@ impl Owner {
     /// Runs a finished task again. Inputs that were freed since are made again in their turn.
     pub(super) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
-        task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).first_miss = None);
+        task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).misses = Misses::default());
         let (weight, Needs { inputs, nested, .. }) =
             (task.weight(), task.needs.as_deref().cloned().unwrap_or_default());
         self.tasks.lineage_bytes -= weight;

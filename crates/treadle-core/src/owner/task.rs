@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use super::Misses;
 use super::Target;
 use crate::ids::{ObjectId, Span, TableId};
 use crate::message::Picks;
 use crate::task::Template;
-use crate::time::Time;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
 const TASK_BYTES: usize = 400;
@@ -35,7 +35,7 @@ pub(super) struct Needs {
     pub inputs: Option<(TableId, Picks)>,
     pub nested: Vec<Span>,
     pub put_bytes: u64,
-    pub first_miss: Option<Time>,
+    pub misses: Misses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

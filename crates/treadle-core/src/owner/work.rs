@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::lifetime::lost;
 use super::tickets::Question;
-use super::{Answer, Assignment, Effect, Ending, Output, Owner, Retry, Step, Target};
+use super::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
 use crate::Map;
 use crate::failure::{Failure, Loss};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
@@ -210,7 +210,7 @@ impl Owner {
             running.unreadable = result.as_ref().err().copied();
         }
         let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
-        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Retry::default())));
+        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Misses::default())));
     }
 
     /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.

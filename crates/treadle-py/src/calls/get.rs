@@ -8,7 +8,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use treadle_core::ids::Span;
-use treadle_core::owner::{Answer, Owner, Retry, Status};
+use treadle_core::owner::{Answer, Misses, Owner, Status};
 use treadle_core::time::Time;
 
 use super::failure::Failure;
@@ -121,19 +121,19 @@ impl<'py, 's> Reading<'py, 's> {
     fn checked(&self, spans: &[Span]) -> PyResult<Vec<Checked>> {
         let mut retry = None;
         for _ in 0..=CAREFUL_READS {
-            let (pieces, again) = self.fetch(spans, retry)?;
+            let (pieces, misses) = self.fetch(spans, retry)?;
             if let Some(pieces) = Checked::all(self.py, pieces) {
                 return Ok(pieces);
             }
-            retry = Some(again);
+            retry = Some(misses);
         }
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
 
-    fn fetch(&self, spans: &[Span], retry: Option<Retry>) -> PyResult<(Vec<Bytes>, Retry)> {
+    fn fetch(&self, spans: &[Span], retry: Option<Misses>) -> PyResult<(Vec<Bytes>, Misses)> {
         let question = |owner: &mut Owner| owner.get(spans, retry);
         match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
-            Some(Answer::Pieces(pieces, retry)) => Ok((pieces, retry)),
+            Some(Answer::Pieces(pieces, misses)) => Ok((pieces, misses)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
             None => Err(timed_out()),
