@@ -1,6 +1,7 @@
 """What a task asks for decides where and when it runs."""
 
 import os
+import random
 import time
 from collections import Counter
 
@@ -154,11 +155,11 @@ def test_the_runtime_context_says_what_was_assigned():
 )
 def test_a_task_that_needs_much_is_not_passed_for_ever(gate, narrow, wide):
     nap = on_a(treadle.remote(lambda seconds: time.sleep(seconds)), narrow)
-    naps = [nap.remote(0.05 + 0.013 * (number % 5)) for number in range(2000)]
+    naps = [nap.remote(random.uniform(0.1, 0.3)) for _ in range(500)]
     treadle.get(naps[:4])
     held = on_a(after, wide).remote(gate)
     gate.wait_for()
-    assert len(treadle.wait(naps, num_returns=len(naps), timeout=0)[0]) < 200
+    assert len(treadle.wait(naps, num_returns=len(naps), timeout=0)[0]) < 50
     for ref in reversed(naps):
         treadle.cancel(ref)
     gate.open()
