@@ -19,6 +19,7 @@ mod post;
 pub mod resources;
 pub mod seal;
 pub mod segment;
+mod serial_map;
 mod tally;
 pub mod task;
 pub mod time;

@@ -43,6 +43,7 @@ use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::{Listing, Member};
 use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
 use crate::post::Post;
+use crate::serial_map::SerialMap;
 use crate::time::{RunningClock, TICK, Time};
 
 /// Ticks between the things that are done about once a minute.
@@ -83,7 +84,7 @@ pub struct Node {
     subscriptions: subscriptions::Subscriptions,
 
     clients: Map<OwnerId, tasks::Client>,
-    tasks: Map<Version, Box<tasks::Task>>,
+    tasks: SerialMap<Version, Box<tasks::Task>>,
     jobs: Map<JobId, queues::JobQueues>,
     dispatch: dispatch::Dispatch,
     slots: slots::Slots,
@@ -121,7 +122,7 @@ impl Node {
             cache: cache::Cache::new(me.store_bytes / 4),
             subscriptions: Default::default(),
             clients: Map::default(),
-            tasks: Map::default(),
+            tasks: SerialMap::default(),
             jobs: Map::default(),
             dispatch: Default::default(),
             slots: slots::Slots::new(me.resources.clone()),

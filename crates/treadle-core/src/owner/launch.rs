@@ -12,6 +12,7 @@ use super::task::Stage;
 use super::{Owner, Target};
 use crate::ids::{Attempt, FunctionId, NodeId, Party, RecordId, Version};
 use crate::message::{Batch, Call, Order, OwnerToNode};
+use crate::serial_map::SerialMap;
 use crate::task::{Function, Kind};
 use crate::{Map, Set};
 
@@ -34,7 +35,7 @@ type Run = (Arc<Batch>, Vec<Order>);
 #[derive(Debug, Default)]
 pub(super) struct Launches {
     /// By serial. A task has more than one attempt out only when it has a backup.
-    pub flights: Map<u64, SmallVec<[Flight; 1]>>,
+    pub flights: SerialMap<u64, SmallVec<[Flight; 1]>>,
     flights_by_node: Map<NodeId, usize>,
     unsent: Map<NodeId, Vec<Run>>,
     pub knows_job: Set<NodeId>,

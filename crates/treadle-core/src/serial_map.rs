@@ -1,0 +1,42 @@
+//! A map for keys that come and go in the order of their serials, as tasks do. Neighbouring serials hash to
+//! neighbouring buckets, so a map that has outgrown the cache misses once for several of them.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, Hasher};
+
+use rustc_hash::FxHasher;
+
+const NEIGHBOURS: u64 = 8;
+
+/// Any `u64` in a key is taken for a serial. The order of iteration replays.
+pub(crate) type SerialMap<K, V> = HashMap<K, V, BuildHasherDefault<SerialHasher>>;
+
+#[derive(Default)]
+pub(crate) struct SerialHasher {
+    neighbourhood: FxHasher,
+    place: u64,
+}
+
+impl Hasher for SerialHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.neighbourhood.write(bytes);
+    }
+
+    fn write_u32(&mut self, number: u32) {
+        self.neighbourhood.write_u32(number);
+    }
+
+    fn write_usize(&mut self, length: usize) {
+        self.neighbourhood.write_usize(length);
+    }
+
+    fn write_u64(&mut self, serial: u64) {
+        self.neighbourhood.write_u64(serial / NEIGHBOURS);
+        self.place = serial % NEIGHBOURS;
+    }
+
+    /// The low bits choose the bucket, and the high bits tell apart the keys that are near it.
+    fn finish(&self) -> u64 {
+        self.neighbourhood.finish() ^ self.place ^ (self.place << 61)
+    }
+}
