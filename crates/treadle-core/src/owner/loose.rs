@@ -11,7 +11,7 @@ use super::tables::Gate;
 use super::task::Needs;
 use crate::ids::{ObjectId, RecordId};
 
-const MOST_INPUTS: usize = 4;
+const MOST_INPUTS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Loose {
