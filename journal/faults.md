@@ -101,8 +101,8 @@ Each was read again by someone who had not written the change.
 **The 60 s hid a bug.** Each read of a last copy waited 21 s for a stalled disk, so a get that missed just short of its
 18 s, and tried again, could take 39 s. With 30 s restored, 20,000 ordinary seeds still passed. With the draw bent by hand
 towards long stalls and small stores, 5 of 6,000 failed. Timing the wait from the stall, and not from each read, left 1 of
-10,000, whose last try was the first to meet the disk. Cutting that wait from 18 s to 5 left 1 of 15,000, **which is still
-open**: with both disks stalled, a reader was given a rotten copy after 14 s, and its second get began the 18 s again.
+10,000, whose last try was the first to meet the disk. Cutting that wait from 18 s to 5 left 1 of 15,000, which is the first
+line under "A reader's clock", below.
 
 **The flips could miss by chance.** Even when struck at the very start, 3 of 6 on disk and 6 of 6 in memory were never read.
 The drill stopped at its first find, which could be the remains of the warm-up, and a search raced a job of 0.1 s. It now
@@ -110,8 +110,29 @@ stops the driver for each search, and goes on until the victim notices: 20 of 20
 those stops; the tables above are from before. A second reader found that change sound: it still fails unless the answer is
 right and the damage was noticed.
 
+## A reader's clock
+
+A reader is told after 18 s of reads that miss. Four things were wrong with how those were counted. Each now has a test on real
+processes that failed before, and `owner/misses.rs` keeps the account for gets and tasks alike.
+
+| What happened | Before | Now |
+|---|---|---|
+| Both disks stall, and one gives a damaged copy after 15 s. The careful read began the 18 s again. | told after 33.3 s | under 20 s |
+| The same with one copy. The rerun that followed had 22 s of its own. | told after 37.4 s | ends 26 s after the first read |
+| The only holder is killed 20 s into a slow read. All that time counted as missing, so nothing was computed again. | an error | the value |
+| A task misses an input, gets it, and misses again more than 30 s later. The first miss still counted. | an error | the value |
+
+The second was found by bending the simulator by hand, to small stores, long stalls and flipped bytes: 4 of 28,570 seeds. The
+last two were found by reading. A task does not know how long its node waited for a copy that proves damaged, so it assumes 5 s.
+
+**Still open.** One of 42,856 bent seeds then showed that the 18 s begin only when a task is given a node. Nine tasks needed an
+object on a stalled disk, four tried at a time, and the second four began when the first had failed. One clock for each input
+would fail tasks that had merely met one node with a bad link, and would not help tasks with different inputs on the same disk.
+`docs/promises.md` states the limit. A later search of as many passed, but only because other changes had moved the draws.
+
 ## Left as it is
 
+- No worker can start on a node whose disk is stalled, it seems because its log is there. Those that are running carry on.
 - Of 103 trials of a 250 x 250 job on 8 nodes, one missed its time limit: a remote driver's node killed, 0.39 s against
   twice 0.19, on the busy machine. Fourteen more at the same moment took at most 0.11 s extra. We did not find the cause.
   Nor do we know why the restart with no folder, above, took 2 s extra; ten smaller ones took at most 0.17 s.

@@ -1,7 +1,8 @@
 # The independent check
 
 `check/` was written from the documents and the command line alone, without reading Treadle's source or tests. It borrows
-only the namespaces of `tests/faultkit`. [check/PROMISES.md](../check/PROMISES.md) lists the fourteen rules and what they
+only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both.)
+[check/PROMISES.md](../check/PROMISES.md) lists the fifteen rules and what they
 leave out; `tests/test_promises.py` breaks each rule with a doctored history. `make check-promises` repeats it in four minutes.
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
@@ -60,7 +61,7 @@ no waiter has been late. No submission was refused, so that rule was not put to 
    38 s cut both ways, inwards and outwards. Five tasks and two actor calls, made before and during the cut, raised
    `ObjectFetchTimedOutError` from `wait` and `get` from 15.4 s on, and all gave their values 5 s after the heal.
 4. **One machine stayed out of touch with some of its peers for up to 30 s after a heal** (promise 7, which allows 5 s;
-   22 times, on the 24 machines). **Open, and its cause is not known.**
+   22 times, on the 24 machines). **Not seen again, and its cause is not proved:** see the last section.
    - 11 to 30 s after two cuts of 38 s had healed, 20 requests raised `OwnerDiedError` (16) or `ActorUnavailableError` (4)
      about owners and an actor that were alive. The first of these heals was followed by a power loss elsewhere and 5% packet
      loss, the second by 10% loss on a third machine.
@@ -72,7 +73,7 @@ no waiter has been late. No submission was refused, so that rule was not put to 
      reconnect fits as well. To tell them apart, repeat the cuts with a plain TCP and UDP probe between every pair of machines.
 
 After three later fixes, `make check-promises` was run once more on one machine, at e7bd029: 139,955 gets, no violation. The
-run on real machines was not repeated, so violation 4 stands.
+run on real machines was repeated later, below.
 
 ## Where the check itself was wrong
 
@@ -84,3 +85,39 @@ run on real machines was not repeated, so violation 4 stands.
 - **c.** Frozen processes died of `SIGHUP` when the shell that had launched the run exited. (In the first case no status was
   recorded, so that one is inferred.) They now have sessions of their own, and any that ends by itself is a violation.
 - **d.** Four unexplained values and one error, all within the last second: the history was moved while drivers still wrote it.
+
+## Measuring the heals, and provoking refusals
+
+`check/probe.py` now tries plain TCP and UDP between every two hosts, twice a second, and one driver floods until it is refused.
+**Neither is independent:** their author had read the source, and also made the fixes that these runs cover. The probe adds an
+excuse, for a pair of hosts that it finds still parted after a heal. No run has used it.
+
+| Commit | Where | Faults | Pairs healed | Healed over 1 s late | Gets | Refusals | Found |
+|---|---|---|---|---|---|---|---|
+| 3b1a629 | 24 machines, the cuts of violation 4 and one more, with loss and power losses | 14 | 609 | 0 | 142,000 | no flood | nothing |
+| as 7a8498b | the same machines, cuts of 3.5 to 130 s | 11 | 1,440 | 0 | 133,308 | 14 | nothing |
+| as 7a8498b | seeds 1-3 | 67 | 102 | 0 | 64,848 | 21 | nothing |
+| b5a9a9b | seeds 4-7 | 93 | 146 | 0 | 105,131 | 32 | nothing |
+
+In the second run an actor on each machine also called one on every other, once a second. After ten of the eleven heals the
+slowest pair had an answer within 1.8 s. After the cut of 3.5 s it took 3.7 s: the links outlive so short a cut, and the kernel
+tries again at 3 s and then at 6.2 s.
+
+**Violation 4 did not recur, with the same code and the same cuts.** What its history still shows:
+
+- After one heal the machine reached none of the six on the other side for 30.9 s, and then the two busy ones within 1.6 s of
+  each other. After another it reached three of six within 3 s, and a busy fourth after 33 s. Other pairs took a median of 1 to 2 s.
+- We found nothing in the reconnection that waits so long. A link is dropped after 8 s without an acknowledgement, a try at
+  dialling lasts 2.5 s and a handshake 10, and each lane asks again twice a second. The longest wait is the kernel's, above.
+- The rented machines' network runs through tunnels, and retries a change that a machine has missed every half minute.
+
+So the network is the likelier cause. That is an inference: nothing measured it then, and we never caught it healing late. The
+probe's own traffic may also keep a tunnel awake.
+
+**One real breach turned up**, in 4 nodes and a driver with no node, cut off for 1 to 130 s, both ways and one way, with results
+of 10 bytes and of 3 MB in flight. A driver that moves took the node that it left for suspect for 3 s, however well that
+node answered, and so read nothing from it and renewed no lease there. After a cut of 8.3 s that came to 5.0 and 5.2 s. It now
+trusts the node as soon as it hears from it (a3b2074). In 66 more cuts such a driver took at most 2.1 s, and anyone at most 3.7.
+
+We first took five other delays, of 4.7 to 5.3 s, for slow links. They began after those pairs had already answered again, and
+struck three clusters at the same moment: the shared machine, at a load of 75, had stalled.
