@@ -1,8 +1,8 @@
 //! A worker's standard output and error are pipes, so that what C code and child processes write is caught too.
 //! A thread that needs no GIL copies each line to the node's log and hands it to the owner, for the driver.
 //!
-//! Bytes leave a pipe only after they have been passed on. The zygote holds its other end as well, and so finds the last
-//! words of a worker that crashes.
+//! Whole lines leave a pipe only after they have been passed on. The zygote holds its other end as well, and so finds the
+//! last words of a worker that crashes. A line that is still waiting for its end can be lost with the worker.
 
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
