@@ -22,6 +22,7 @@ use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received};
 use crate::handshake::{self, Hello, UNBOUND, Welcome};
 use crate::key::ClusterKey;
+use crate::memory::Hatch;
 use crate::{bridge, socket};
 
 #[derive(Debug)]
@@ -71,7 +72,8 @@ pub fn connect_unix(path: &Path, key: &ClusterKey, hello: Hello, timeout: Durati
     let call =
         pin!(handshake::call(&mut blocking, key, &UNBOUND, &hello)).poll(&mut Context::from_waker(Waker::noop()));
     let Poll::Ready(welcome) = call else { unreachable!("a blocking stream is always ready") };
-    Connection::new(stream, welcome?, FrameWriter::passing_descriptors())
+    let (welcome, writer) = (welcome?, FrameWriter::open_on(stream.as_fd()));
+    Connection::new(stream, welcome, writer)
 }
 
 impl Connection {
@@ -112,6 +114,11 @@ impl Sender {
 
     pub fn queued_bytes(&self) -> usize {
         self.writer.queued_bytes()
+    }
+
+    /// Where to make payloads that are for this link alone.
+    pub fn hatch(&self) -> Option<Hatch> {
+        self.writer.hatch().cloned()
     }
 
     /// Writes what the socket will take, and says whether that was all. If not, wait until it is writable.

@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! frame       head's length: u32, attachments: u32, head, attachment...
-//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless a descriptor stands for them
+//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory
 //! ```
+//!
+//! On a Unix socket the first frame may be no more than a mark that comes with the sender's hatch.
 
 mod reader;
 mod unix;
@@ -17,6 +19,7 @@ pub use writer::FrameWriter;
 use crate::error::{Error, Result};
 
 const PREFIX_BYTES: usize = 8;
+const HATCH_MARK: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
 const LABEL_BYTES: usize = 16;
 const LONGEST_HEAD: usize = 1 << 30;
 const MOST_ATTACHMENTS: usize = 1 << 24;
@@ -54,6 +57,8 @@ enum Kind {
     Shareable,
     /// The bytes are in the file that came with this label.
     Descriptor { offset: u64 },
+    /// The bytes are in a block of the sender's hatch.
+    Block { offset: u64 },
 }
 
 impl Label {
@@ -62,6 +67,7 @@ impl Label {
             Kind::Private => (0, 0),
             Kind::Shareable => (1, 0),
             Kind::Descriptor { offset } => (2, offset),
+            Kind::Block { offset } => (3, offset),
         };
         (u128::from(offset) << 64 | (self.len as u128) << 8 | kind).to_le_bytes()
     }
@@ -72,6 +78,7 @@ impl Label {
             0 => Kind::Private,
             1 => Kind::Shareable,
             2 => Kind::Descriptor { offset: (bits >> 64) as u64 },
+            3 => Kind::Block { offset: (bits >> 64) as u64 },
             _ => return Err(Error::BadFrame("an attachment is of no known kind")),
         };
         match bits as u64 >> 8 {

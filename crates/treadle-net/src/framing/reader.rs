@@ -8,16 +8,17 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use treadle_core::wire;
 
-use super::{Kind, LABEL_BYTES, LONGEST_HEAD, Label, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES};
+use super::{HATCH_MARK, Kind, LABEL_BYTES, LONGEST_HEAD, Label, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES};
 use crate::error::{Error, Result};
-use crate::memory::{self, Buffer};
+use crate::memory::{self, Buffer, FarHatch};
 
 /// How much of an attachment's memory is made ready at a time.
 const PREPARE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct FrameReader {
-    keeps_descriptors: bool,
+    stores: bool,
+    hatch: Option<FarHatch>,
     expecting: Expecting,
     /// The start of a prefix, head or label whose end has not come.
     partial: Vec<u8>,
@@ -41,9 +42,10 @@ enum Expecting {
 }
 
 impl FrameReader {
-    /// A reader whose shared attachments can be passed on without a copy, at the price of a descriptor each.
-    pub fn keeping_descriptors() -> Self {
-        Self { keeps_descriptors: true, ..Self::default() }
+    /// A reader for a process that keeps attachments and passes them on. Shared ones cost it a descriptor each, and
+    /// those that come through a hatch are copied out of it.
+    pub fn for_a_store() -> Self {
+        Self { stores: true, ..Self::default() }
     }
 
     pub fn is_mid_frame(&self) -> bool {
@@ -107,9 +109,14 @@ impl FrameReader {
         (self.files.len() <= 2 * MOST_DESCRIPTORS).then_some(()).ok_or(Error::BadFrame("too many descriptors"))
     }
 
+    fn next_file(&mut self) -> Result<OwnedFd> {
+        self.files.pop_front().ok_or(Error::BadFrame("a descriptor did not arrive"))
+    }
+
     /// Takes the whole of what was expected.
     fn step<T: DeserializeOwned>(&mut self, bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
         match mem::take(&mut self.expecting) {
+            Expecting::Prefix if bytes == HATCH_MARK => self.hatch = Some(FarHatch::open(&self.next_file()?)?),
             Expecting::Prefix => return self.begin_frame(bytes),
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
             Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::Label),
@@ -131,11 +138,16 @@ impl FrameReader {
 
     fn begin_attachment<T: DeserializeOwned>(&mut self, label: Label, frames: &mut Vec<T>) -> Result<()> {
         let buffer = match label.kind {
-            Kind::Shareable if self.keeps_descriptors => Buffer::shared(label.len)?,
+            Kind::Shareable if self.stores => Buffer::shared(label.len)?,
             Kind::Shareable | Kind::Private => Buffer::private(label.len)?,
             Kind::Descriptor { offset } => {
-                let file = self.files.pop_front().ok_or(Error::BadFrame("a descriptor did not arrive"))?;
-                return self.attached(memory::map(file, offset, label.len, self.keeps_descriptors)?, frames);
+                let view = memory::map(self.next_file()?, offset, label.len, self.stores)?;
+                return self.attached(view, frames);
+            }
+            Kind::Block { offset } => {
+                let block = self.hatch.as_ref().and_then(|hatch| hatch.receive(offset as usize, label.len));
+                let block = block.ok_or(Error::BadFrame("a block is in no hatch"))?;
+                return self.attached(if self.stores { Buffer::copy_of(&block)? } else { block }, frames);
             }
         };
         self.expecting = Expecting::Body { buffer, filled: 0, prepared: 0 };

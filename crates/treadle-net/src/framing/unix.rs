@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
@@ -11,12 +11,23 @@ use rustix::net::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, with_scratch};
+use super::{FrameReader, FrameWriter, HATCH_MARK, MOST_DESCRIPTORS, Received, with_scratch};
 use crate::error::{Error, Result};
+use crate::memory::Hatch;
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS));
 
 impl FrameWriter {
+    /// A writer for a socket that has carried no frame, and whose other end is a [`FrameReader`]. If descriptors are
+    /// too scarce to make or send a hatch, it does without.
+    pub(crate) fn open_on(socket: BorrowedFd<'_>) -> Self {
+        // A Unix socket takes so short a write whole, or not at all.
+        let offer = |(hatch, file): (Hatch, _)| {
+            send(socket, &[IoSlice::new(&HATCH_MARK)], &[AsFd::as_fd(&file)]).map(|_| hatch)
+        };
+        Self::sharing_memory(Hatch::new().and_then(offer).ok())
+    }
+
     /// Writes once. Fails with `WouldBlock` if the socket is full.
     pub(crate) fn send_on(&mut self, socket: BorrowedFd<'_>) -> io::Result<usize> {
         match self.write_with(|slices, files| send(socket, slices, files)) {

@@ -9,7 +9,7 @@ use serde::Serialize;
 use treadle_core::wire::{self, Attachment, SHARE_FROM_BYTES};
 
 use super::{Kind, LABEL_BYTES, Label, MOST_DESCRIPTORS};
-use crate::memory::{self, Place};
+use crate::memory::{self, Hatch, Place};
 
 /// The kernel's limit for one write.
 const MOST_SLICES: usize = 1024;
@@ -22,6 +22,7 @@ const IDLE_CAPACITY_BYTES: usize = 2048;
 #[derive(Debug, Default)]
 pub struct FrameWriter {
     passes_descriptors: bool,
+    hatch: Option<Hatch>,
     chunks: VecDeque<Chunk>,
     /// Small things that come after all the chunks.
     tail: Vec<u8>,
@@ -39,9 +40,12 @@ enum Chunk {
 }
 
 impl FrameWriter {
-    /// A writer for a Unix socket whose other end is a [`FrameReader`](super::FrameReader).
-    pub fn passing_descriptors() -> Self {
-        Self { passes_descriptors: true, ..Self::default() }
+    pub(super) fn sharing_memory(hatch: Option<Hatch>) -> Self {
+        Self { passes_descriptors: true, hatch, ..Self::default() }
+    }
+
+    pub(crate) fn hatch(&self) -> Option<&Hatch> {
+        self.hatch.as_ref()
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -70,6 +74,9 @@ impl FrameWriter {
             Some(place) if self.passes_descriptors => {
                 let label = Label { kind: Kind::Descriptor { offset: place.offset }, len }.to_bytes().to_vec().into();
                 self.push(Chunk::Descriptor { label, unsent: Some((place, attachment.remove(0))) }, LABEL_BYTES);
+            }
+            None if let Some(offset) = self.hatch.as_ref().and_then(|hatch| hatch.pass(&attachment, len)) => {
+                self.copy(&Label { kind: Kind::Block { offset: offset as u64 }, len }.to_bytes());
             }
             _ => {
                 self.copy(&Label { kind: place.map_or(Kind::Private, |_| Kind::Shareable), len }.to_bytes());

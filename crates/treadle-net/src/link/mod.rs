@@ -34,11 +34,11 @@ enum Transport {
 
 impl Link {
     fn new(transport: Transport) -> Self {
-        let writer = match transport {
-            Transport::Unix(_) => FrameWriter::passing_descriptors(),
+        let writer = match &transport {
+            Transport::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
             Transport::Tls(_) => FrameWriter::default(),
         };
-        Self { transport, reader: FrameReader::keeping_descriptors(), writer }
+        Self { transport, reader: FrameReader::for_a_store(), writer }
     }
 
     /// Has the runtime that calls this, and no longer the one that made the link, wait for its socket.

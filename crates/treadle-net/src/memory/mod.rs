@@ -1,11 +1,13 @@
-//! Memory for payloads: shared files that cross a Unix link without a copy, and a pool of private pages for the rest.
-//! `journal/store-memory.md` has the measurements behind both.
+//! Memory for payloads: shared files for large values, a pool of private pages for the rest, and hatches through which
+//! the rest cross a Unix link. `journal/store-memory.md` and `journal/hatch.md` have the measurements behind them.
 
+mod hatch;
 mod mapping;
 mod pool;
 mod ranges;
 mod shared;
 mod spares;
+mod sweeper;
 
 use std::num::NonZero;
 use std::ops::{Deref, DerefMut, Range};
@@ -17,6 +19,8 @@ use rustix::mm::Advice;
 use rustix::param::page_size;
 use treadle_core::wire::SHARE_FROM_BYTES;
 
+pub(crate) use hatch::FarHatch;
+pub use hatch::{Hatch, to_keep};
 pub use shared::raise_descriptor_limit;
 pub(crate) use shared::{Place, locate, map};
 
@@ -47,6 +51,7 @@ enum Backing {
     Heap(Box<[Aligned]>),
     Pooled(pool::Lease),
     Shared(shared::Draft),
+    Hatch(hatch::Block),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,17 +88,38 @@ impl Buffer {
 
     /// Has the kernel supply the pages for a range that is about to be filled, and whose contents do not matter yet.
     pub fn prepare(&mut self, range: Range<usize>) {
-        if !matches!(self.backing, Backing::Shared(_) | Backing::Pooled(pool::Lease { is_cold: true, .. })) {
+        let is_cold = match &self.backing {
+            Backing::Heap(_) => false,
+            Backing::Pooled(pool::Lease { is_cold, .. }) | Backing::Hatch(hatch::Block { is_cold, .. }) => *is_cold,
+            Backing::Shared(_) => true,
+        };
+        if !is_cold {
             return;
         }
         if MANY_THREADS.load(Ordering::Relaxed) {
             std::hint::black_box(&mut self[range]).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
         } else {
             let Range { start, end } = self[range].as_ptr_range();
-            // SAFETY: both backings begin on a page and are mapped, and this advice changes no contents.
+            // SAFETY: every page that the range touches is mapped, and this advice changes no contents.
             unsafe {
                 mapping::advise(&(start.addr() - start.addr() % page_size()..end.addr()), Advice::LinuxPopulateWrite)
             };
+        }
+    }
+
+    /// `bytes` in private memory.
+    pub(crate) fn copy_of(bytes: &Bytes) -> io::Result<Bytes> {
+        let mut copy = Self::private(bytes.len())?;
+        copy.fill_from(slice::from_ref(bytes));
+        Ok(copy.freeze())
+    }
+
+    /// The slices must be as long as the buffer, together.
+    fn fill_from(&mut self, slices: &[Bytes]) {
+        self.prepare(0..self.len);
+        let mut rest = &mut self[..];
+        for slice in slices {
+            rest.split_off_mut(..slice.len()).expect("the buffer has room for all").copy_from_slice(slice);
         }
     }
 
@@ -136,6 +162,7 @@ impl Deref for Buffer {
             Backing::Heap(words) => words.as_ptr().cast(),
             Backing::Pooled(lease) => lease.start().cast_const(),
             Backing::Shared(draft) => draft.start().cast_const(),
+            Backing::Hatch(block) => block.start().cast_const(),
         };
         // SAFETY: each backing holds at least `len` initialised bytes, which nobody else can reach.
         unsafe { slice::from_raw_parts(start, self.len) }
@@ -148,8 +175,9 @@ impl DerefMut for Buffer {
             Backing::Heap(words) => words.as_mut_ptr().cast(),
             Backing::Pooled(lease) => lease.start(),
             Backing::Shared(draft) => draft.start(),
+            Backing::Hatch(block) => block.start(),
         };
-        // SAFETY: as in `deref`, and all three are writable.
+        // SAFETY: as in `deref`, and all are writable.
         unsafe { slice::from_raw_parts_mut(start, self.len) }
     }
 }

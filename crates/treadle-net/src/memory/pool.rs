@@ -4,20 +4,20 @@
 //! the kernel gets its pages back. A slab is unmapped once all of it is cold.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
-use std::{io, thread};
 
 use rustix::mm::Advice;
 use rustix::param::page_size;
 
 use super::mapping::{Mapping, advise, pointer};
 use super::ranges::Ranges;
+use super::sweeper;
 
 const SLAB_BYTES: usize = 64 << 20;
 const KEEP_WARM: Duration = Duration::from_secs(2);
-const SWEEP_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -46,7 +46,7 @@ impl Drop for Lease {
         let mut pool = pool();
         pool.warm.add(self.addresses.clone());
         if !pool.sweeping {
-            pool.sweeping = thread::Builder::new().name("treadle-sweep".into()).spawn(sweep).is_ok();
+            pool.sweeping = sweeper::enlist(sweep);
         }
     }
 }
@@ -89,21 +89,15 @@ impl Pool {
     }
 }
 
-/// Runs for as long as anything is warm, so an idle process has neither the memory nor the thread.
-fn sweep() {
-    loop {
-        thread::sleep(SWEEP_EVERY);
-        let unused = pool().warm.take_unchanged(|since| since.elapsed() >= KEEP_WARM);
-        for range in unused {
-            // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
-            unsafe { advise(&range, Advice::LinuxDontNeed) };
-            let emptied = pool().add_cold(range);
-            drop(emptied); // With the pool unlocked.
-        }
-        let mut pool = pool();
-        if pool.warm.is_empty() {
-            pool.sweeping = false;
-            return;
-        }
+fn sweep() -> bool {
+    let unused = pool().warm.take_unchanged(|since| since.elapsed() >= KEEP_WARM);
+    for range in unused {
+        // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
+        unsafe { advise(&range, Advice::LinuxDontNeed) };
+        let emptied = pool().add_cold(range);
+        drop(emptied); // With the pool unlocked.
     }
+    let mut pool = pool();
+    pool.sweeping = !pool.warm.is_empty();
+    pool.sweeping
 }

@@ -55,13 +55,18 @@ pub(crate) fn locate(bytes: &[u8]) -> Option<Place> {
     (address + bytes.len() <= *end).then(|| Place { file: place.file.clone(), offset })
 }
 
+/// Reading past the end of a mapped file is a crash, so it must be long enough and stay so.
+pub(super) fn check_length(file: &OwnedFd, least: u64) -> io::Result<()> {
+    let size = fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK).then(|| fs::fstat(file)).transpose()?;
+    match size {
+        Some(stat) if least <= stat.st_size as u64 => Ok(()),
+        _ => Err(io::Error::other("a shared file is unsealed or too short")),
+    }
+}
+
 /// A read-only view of part of another process's file. Its pages are not touched until they are read.
 pub(crate) fn map(file: OwnedFd, offset: u64, len: usize, to_pass_on: bool) -> io::Result<Bytes> {
-    // Reading past the end of a file is a crash, so it must be long enough and stay so.
-    let size = fs::fcntl_get_seals(&file)?.contains(SealFlags::SHRINK).then(|| fs::fstat(&file)).transpose()?;
-    if size.is_none_or(|stat| offset.saturating_add(len as u64) > stat.st_size as u64) {
-        return Err(io::Error::other("a shared file is unsealed or too short"));
-    }
+    check_length(&file, offset.saturating_add(len as u64))?;
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
     let mapping = Mapping::of_file(file.as_fd(), offset, lead + len, ProtFlags::READ)?;

@@ -8,11 +8,12 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{io, mem, process, thread};
+use std::{io, process};
 
 use rustix::fs::{self, FlockOperation, Mode, OFlags};
 
 use super::mapping::Mapping;
+use super::sweeper;
 
 /// The latest is usually still being read when the next is written.
 const MOST_FILES: usize = 2;
@@ -60,7 +61,7 @@ pub(super) fn keep(file: OwnedFd, mapping: &Arc<Mapping>) -> OwnedFd {
     let Ok(lent) = lend(&file) else { return file };
     let mut spares = spares();
     if !spares.sweeping {
-        spares.sweeping = thread::Builder::new().name("treadle-sweep".into()).spawn(sweep).is_ok();
+        spares.sweeping = sweeper::enlist(sweep);
     }
     if spares.sweeping {
         spares.files.push(Spare { file, mapping: mapping.clone(), since: Instant::now() });
@@ -80,19 +81,12 @@ fn lend(file: &OwnedFd) -> io::Result<OwnedFd> {
     Ok(lent)
 }
 
-/// Runs for as long as there are spares.
-fn sweep() {
-    loop {
-        thread::sleep(KEEP / 4);
-        let mut spares = spares();
-        let (old, fresh): (Vec<_>, _) =
-            mem::take(&mut spares.files).into_iter().partition(|spare| spare.since.elapsed() >= KEEP);
-        let any_left = !fresh.is_empty();
-        (spares.files, spares.sweeping) = (fresh, any_left);
-        drop(spares);
-        drop(old); // With the spares unlocked.
-        if !any_left {
-            return;
-        }
-    }
+fn sweep() -> bool {
+    let mut spares = spares();
+    let old: Vec<_> = spares.files.extract_if(.., |spare| spare.since.elapsed() >= KEEP).collect();
+    let any_left = !spares.files.is_empty();
+    spares.sweeping = any_left;
+    drop(spares);
+    drop(old); // With the spares unlocked.
+    any_left
 }

@@ -92,6 +92,7 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
     let ledger = Arc::new(Ledger::open()?);
     let is_worker = !owner.id().is_driver();
     let session = Arc::new(Session {
+        hatch: sender.hatch(),
         link: Link::new(sender, receiver, &ledger.alarm)?,
         ledger,
         cluster: key.fingerprint(),

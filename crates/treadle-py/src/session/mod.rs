@@ -26,6 +26,7 @@ use treadle_core::message::Printed;
 use treadle_core::owner::{Effect, Hints, Owner};
 use treadle_core::time::Time;
 use treadle_net::framing::Received;
+use treadle_net::memory::Hatch;
 
 use self::intake::Intake;
 use self::link::Link;
@@ -58,6 +59,8 @@ pub struct Session {
     pub ledger: Arc<Ledger>,
     pub cluster: ClusterId,
     pub is_worker: bool,
+    /// Where a worker makes its results.
+    pub hatch: Option<Hatch>,
     state: Turnstile<State>,
     intake: Intake,
     /// Rung when there are lines to show. Not a bell: its one waiter waits for ever, and must never take the lead.

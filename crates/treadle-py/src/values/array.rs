@@ -47,6 +47,6 @@ pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, 
     let [letter, dimensions, rest @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no shape")) };
     let dimensions = u64::from_le_bytes(*dimensions) as usize;
     let shape = PyTuple::new(py, rest[..dimensions].iter().map(|word| u64::from_le_bytes(*word)))?;
-    let items = View::new(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..));
+    let items = View::lasting(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..))?;
     NDARRAY.import(py, "numpy", "ndarray")?.call1((shape, char::from(letter[0]), items))
 }

@@ -62,7 +62,7 @@ impl Checked {
                 session.flush_later();
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
-            Tag::Pickle => loads(py)?.call1((View::new(self.body.clone()),))?,
+            Tag::Pickle => loads(py)?.call1((View::brief(self.body.clone()),))?,
             Tag::Parcel => self.unpack_parcel(py, session)?,
             Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
         })
@@ -77,11 +77,12 @@ impl Checked {
         let mut parts = lengths.into_iter().map(|length| {
             let start = end.next_multiple_of(ALIGNMENT);
             end = start + length;
-            View::new(self.body.slice(start..end)).into_memoryview(py)
+            self.body.slice(start..end)
         });
-        let pickle = parts.next().ok_or_else(|| malformed("it has no pickle"))??;
+        let pickle = View::brief(parts.next().ok_or_else(|| malformed("it has no pickle"))?);
+        let buffers = parts.map(|buffer| View::lasting(buffer)?.into_memoryview(py));
         let options = PyDict::new(py);
-        options.set_item(intern!(py, "buffers"), parts.collect::<PyResult<Vec<_>>>()?)?;
+        options.set_item(intern!(py, "buffers"), buffers.collect::<PyResult<Vec<_>>>()?)?;
         // Each ref counts itself as it is unpickled. These counts only keep the hints until then.
         if !refs.is_empty() {
             session.acquire(&refs, hints)?;

@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header};
 use treadle_core::segment::Segment;
 use treadle_core::wire::SHARE_FROM_BYTES;
-use treadle_net::memory::Buffer;
+use treadle_net::memory::{Buffer, Hatch};
 
 use super::DETACH_FROM_BYTES;
 use super::encode::Encoded;
@@ -17,6 +17,10 @@ const BARE_UNDER_BYTES: usize = 512;
 
 /// The values' pieces, back to back.
 pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
+    pack(py, values, None)
+}
+
+fn pack(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Bytes> {
     match values.iter().map(piece_bytes).sum() {
         0 => Ok(Bytes::new()),
         total @ ..BARE_UNDER_BYTES => {
@@ -24,26 +28,28 @@ pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
             write_each(values, &mut bytes);
             Ok(bytes.into())
         }
-        total @ ..DETACH_FROM_BYTES => Ok(write_all(values, total)?),
-        total => Ok(py.detach(|| write_all(values, total))?),
+        total @ ..DETACH_FROM_BYTES => Ok(write_all(values, total, hatch)?),
+        total => Ok(py.detach(|| write_all(values, total, hatch))?),
     }
 }
 
-pub fn segment(py: Python<'_>, values: &[Encoded]) -> PyResult<Segment> {
+/// A task's returns. Only its node keeps them, so they are made where that can read them.
+pub fn segment(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Segment> {
     let ends = values.iter().scan(0, |end, value| {
         *end += piece_bytes(value) as u64;
         Some(*end)
     });
-    Ok(Segment::new(ends, pieces(py, values)?))
+    Ok(Segment::new(ends, pack(py, values, hatch)?))
 }
 
 fn piece_bytes(value: &Encoded) -> usize {
     piece::padded_len(value.body_bytes())
 }
 
-fn write_all(values: &[Encoded], total: usize) -> io::Result<Bytes> {
+fn write_all(values: &[Encoded], total: usize, hatch: Option<&Hatch>) -> io::Result<Bytes> {
     let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
-    let mut buffer = if shared { Buffer::recycled(total)? } else { Buffer::private(total)? };
+    let unshared = || hatch.and_then(|hatch| hatch.buffer(total)).map_or_else(|| Buffer::private(total), Ok);
+    let mut buffer = if shared { Buffer::recycled(total)? } else { unshared()? };
     // A longer body is filled by several threads, which between them get its pages sooner.
     if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {
         buffer.prepare(0..total);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
+use treadle_net::memory;
 
 /// It owns its bytes, so an array made on it outlives the ref, the session and the node.
 #[pyclass(frozen, module = "treadle._native")]
@@ -13,7 +14,13 @@ use pyo3::types::PyMemoryView;
 pub struct View(Bytes);
 
 impl View {
-    pub fn new(bytes: Bytes) -> Self {
+    /// For a value that goes on using these bytes.
+    pub fn lasting(bytes: Bytes) -> PyResult<Self> {
+        Ok(Self(memory::to_keep(bytes)?))
+    }
+
+    /// For a pickle, which is only read while it is loaded.
+    pub fn brief(bytes: Bytes) -> Self {
         Self(bytes)
     }
 

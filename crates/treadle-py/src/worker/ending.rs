@@ -23,7 +23,7 @@ type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     let mut values = [Encoded::repeatable(value)?];
-    let output = output(value.py(), &mut values)?;
+    let output = output(value.py(), task, &mut values)?;
     if task.ended.load(Ordering::Relaxed) {
         return Err(PyValueError::new_err("A task that has ended cannot yield."));
     }
@@ -34,7 +34,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 
 pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
     let encoded = encode_returns(&task.get().template, value);
-    match encoded.and_then(|mut values| Ok((output(task.py(), &mut values)?, values))) {
+    match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => raised(task, error),
     }
@@ -111,8 +111,8 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
     }
 }
 
-fn output(py: Python<'_>, values: &mut [Encoded]) -> PyResult<Output> {
-    let segment = pack::segment(py, values)?;
+fn output(py: Python<'_>, task: &Task, values: &mut [Encoded]) -> PyResult<Output> {
+    let segment = pack::segment(py, values, task.session.hatch.as_ref())?;
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
     Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
 }
