@@ -96,7 +96,7 @@ impl Buffer {
         if !is_cold {
             return;
         }
-        if MANY_THREADS.load(Ordering::Relaxed) {
+        if MANY_THREADS.load(Ordering::Relaxed) && crate::knob!("TOUCH", 1) == 1 {
             std::hint::black_box(&mut self[range]).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
         } else {
             let Range { start, end } = self[range].as_ptr_range();
@@ -110,7 +110,11 @@ impl Buffer {
     /// `bytes` in private memory.
     pub(crate) fn copy_of(bytes: &Bytes) -> io::Result<Bytes> {
         let mut copy = Self::private(bytes.len())?;
-        copy.fill_from(slice::from_ref(bytes));
+        let step = crate::knob!("STEP", 256) << 10;
+        for (start, step) in (0..).step_by(step).zip(bytes.chunks(step)) {
+            copy.prepare(start..start + step.len());
+            copy[start..start + step.len()].copy_from_slice(step);
+        }
         Ok(copy.freeze())
     }
 
@@ -118,9 +122,23 @@ impl Buffer {
     fn fill_from(&mut self, slices: &[Bytes]) {
         self.prepare(0..self.len);
         let mut rest = &mut self[..];
-        for slice in slices {
-            rest.split_off_mut(..slice.len()).expect("the buffer has room for all").copy_from_slice(slice);
+        for (nth, slice) in slices.iter().enumerate() {
+            if crate::knob!("AHEAD", 2) > 0 && let Some(next) = slices.get(nth + crate::knob!("AHEAD", 2)) {
+                for line in next.chunks(64).take(crate::knob!("LINES", 64)) {
+                    unsafe { std::arch::x86_64::_mm_prefetch::<{std::arch::x86_64::_MM_HINT_T1}>(line.as_ptr().cast()) };
+                }
+            }
+            let to = rest.split_off_mut(..slice.len()).expect("the buffer has room for all");
+            if crate::knob!("NT", 0) == 1 && to.as_ptr().addr() % 16 == 0 && to.len() % 16 == 0 {
+                use std::arch::x86_64::*;
+                for (to, from) in to.chunks_exact_mut(16).zip(slice.chunks_exact(16)) {
+                    unsafe { _mm_stream_si128(to.as_mut_ptr().cast(), _mm_loadu_si128(from.as_ptr().cast())) };
+                }
+            } else {
+            to.copy_from_slice(slice);
+            }
         }
+        unsafe { std::arch::x86_64::_mm_sfence() };
     }
 
     pub fn freeze(self) -> Bytes {

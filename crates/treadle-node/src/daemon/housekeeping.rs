@@ -37,6 +37,7 @@ impl Housekeeping {
 
 /// glibc keeps the free pages in the middle of its heap until it is asked for them.
 fn trim_heap() {
+    mimalloc::collect(true);
     #[cfg(target_env = "gnu")]
     // SAFETY: it has no preconditions.
     unsafe {

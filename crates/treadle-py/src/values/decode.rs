@@ -26,6 +26,8 @@ const MOST_SUMMING_THREADS: usize = 8;
 pub struct Checked {
     pub(super) tag: Tag,
     pub(super) body: Bytes,
+    /// A value that is only a copy of the body is made while summing has the body in the cache.
+    copy: Option<Py<PyBytes>>,
 }
 
 impl Checked {
@@ -34,6 +36,14 @@ impl Checked {
     }
 
     pub fn all(py: Python<'_>, pieces: Vec<Bytes>) -> Option<Vec<Self>> {
+        if treadle_net::knob!("FUSE", 1) == 1 {
+            let check = |piece| {
+                let mut piece = Self::new(py, piece)?;
+                piece.copy = (piece.tag == Tag::Bytes).then(|| PyBytes::new(py, &piece.body).unbind());
+                Some(piece)
+            };
+            return pieces.into_iter().map(check).collect();
+        }
         let large = pieces.iter().map(Bytes::len).sum::<usize>() >= DETACH_FROM_BYTES;
         let check = || pieces.into_iter().map(Self::check).collect();
         if large { py.detach(check) } else { check() }
@@ -44,7 +54,7 @@ impl Checked {
         let tag = Tag::from_repr(header.tag).filter(|_| header_of(header.tag, body) == header)?;
         piece.advance(HEADER_BYTES);
         piece.truncate(header.body_bytes);
-        Some(Self { tag, body: piece })
+        Some(Self { tag, body: piece, copy: None })
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
@@ -53,6 +63,7 @@ impl Checked {
             Tag::False | Tag::True => PyBool::new(py, self.tag == Tag::True).to_owned().into_any(),
             Tag::Int => PyInt::new(py, i64::from_le_bytes(self.word()?)).into_any(),
             Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
+            Tag::Bytes if let Some(copy) = &self.copy => copy.bind(py).clone().into_any(),
             Tag::Bytes => PyBytes::new(py, &self.body).into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Array => array::decode(py, &self.body)?,
