@@ -1,5 +1,7 @@
 """NumPy and Arrow values are read where they lie, and cannot be changed."""
 
+import os
+
 import numpy as np
 import psutil
 import pyarrow as pa
@@ -74,3 +76,20 @@ def test_a_view_outlives_its_ref_while_the_store_is_reused():
     for _ in range(12):
         treadle.get(treadle.put(np.zeros(LENGTH)))
     np.testing.assert_array_equal(view, np.arange(1, LENGTH))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("wrap", [lambda array: array, lambda array: {"inside": array}], ids=["bare", "pickled"])
+def test_a_forked_child_keeps_its_array_while_the_parent_reads_others(wrap):
+    def fetch(number):
+        value = treadle.get(treadle.put(wrap(np.full(50_000, number))))
+        return value["inside"] if isinstance(value, dict) else value
+
+    array, (go_ahead, say_go) = fetch(1), os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(go_ahead, 1)
+        os._exit(0 if (array == 1).all() else 1)
+    del array
+    assert [fetch(number)[0] for number in range(2, 9)] == list(range(2, 9))
+    os.write(say_go, b"!")
+    assert os.waitpid(child, 0)[1] == 0

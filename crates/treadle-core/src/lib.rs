@@ -44,10 +44,3 @@ fn count_down<K: std::hash::Hash + Eq>(counts: &mut Map<K, usize>, key: K) {
         count.remove();
     }
 }
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $name)).map_or($default, |v| v.parse().unwrap()));
-        *K
-    }};
-}

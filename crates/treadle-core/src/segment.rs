@@ -1,6 +1,7 @@
 //! Pieces of one record, packed into one buffer: all of a task's returns, a stripe of them, or what is left of either.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,12 +17,38 @@ enum Indices {
     Listed(Box<[u32]>),
 }
 
+/// Where each piece ends, ascending. Most segments have one piece; those that have thousands are cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Ends {
+    One(u64),
+    Several(Arc<[u64]>),
+}
+
+impl FromIterator<u64> for Ends {
+    fn from_iter<I: IntoIterator<Item = u64>>(ends: I) -> Self {
+        match ends.into_iter().collect::<SmallVec<[u64; 1]>>()[..] {
+            [only] => Self::One(only),
+            ref several => Self::Several(several.into()),
+        }
+    }
+}
+
+impl Deref for Ends {
+    type Target = [u64];
+
+    fn deref(&self) -> &[u64] {
+        match self {
+            Self::One(end) => std::slice::from_ref(end),
+            Self::Several(ends) => ends,
+        }
+    }
+}
+
 /// Which pieces a buffer holds, and where.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     indices: Indices,
-    /// Ascending, one for each piece.
-    ends: SmallVec<[u64; 1]>,
+    ends: Ends,
 }
 
 impl Contents {
@@ -32,7 +59,8 @@ impl Contents {
             end += length;
             (index, end)
         };
-        let (indices, ends): (Vec<u32>, SmallVec<_>) = pieces.into_iter().map(add).unzip();
+        let (indices, ends): (Vec<u32>, Vec<u64>) = pieces.into_iter().map(add).unzip();
+        let ends = ends.into_iter().collect();
         match indices[..] {
             [first, .., last] if (last - first) as usize >= indices.len() => {
                 Self { indices: Indices::Listed(indices.into()), ends }

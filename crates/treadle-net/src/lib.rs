@@ -44,11 +44,3 @@ pub fn random<const N: usize>() -> [u8; N] {
         .expect("Linux has had getrandom since 3.17");
     bytes
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $name)).map_or($default, |v| v.parse().unwrap()));
-        *K
-    }};
-}

@@ -94,7 +94,9 @@ fn impossible_frames_are_refused_before_their_bodies_come() {
         ("a huge head", vec![255, 255, 255, 255, 0, 0, 0, 0]),
         ("too many attachments", vec![1, 0, 0, 0, 255, 255, 255, 255]),
         ("a huge attachment", with_label(1 << 60)),
-        ("an unknown kind", with_label(1 << 8 | 3)),
+        ("an unknown kind", with_label(1 << 8 | 4)),
+        ("a block with no hatch", with_label(1 << 8 | 3)),
+        ("a hatch that was not sent", b"\0\0\0\0htch".to_vec()),
         ("a descriptor that was not sent", with_label(1 << 8 | 2)),
     ];
     for (name, stream) in streams {

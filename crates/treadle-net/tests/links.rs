@@ -17,7 +17,7 @@ use treadle_core::PROTOCOL_VERSION;
 use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::wire::{Blobs, SHARE_FROM_BYTES};
-use treadle_net::memory::Buffer;
+use treadle_net::memory::{self, Buffer};
 use treadle_net::{
     Arrival, ClusterKey, Connection, Endpoint, Error, Hello, Result, Welcome, connect_tls, connect_unix,
 };
@@ -130,6 +130,26 @@ fn shared_memory_crosses_a_unix_link_uncopied() {
     let received: Blobs = connection.request(&sent, PATIENCE).unwrap();
     assert_eq!(received, sent);
     assert_eq!(file_behind(&received.0[299]).unwrap(), file_behind(&shared).unwrap());
+}
+
+#[test]
+fn a_block_is_not_filled_again_while_it_is_held_and_a_full_hatch_holds_nobody_up() {
+    let server = Server::start();
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
+    let mut echo = |byte: u8| {
+        let sent = Blobs(vec![vec![byte; 700_000].into(), vec![!byte; 300_000].into()]);
+        connection.request::<Blobs>(&sent, PATIENCE).unwrap().0.remove(0)
+    };
+    let reused = echo(0).as_ptr();
+    let held: Vec<Bytes> = (0..60).map(&mut echo).collect();
+    assert_eq!(held[0].as_ptr(), reused);
+    assert!(file_behind(&held[0]).is_some() && file_behind(&held[59]).is_none());
+    // Long enough for what is not held to be given back to the kernel.
+    thread::sleep(Duration::from_millis(1600));
+    assert!((0..).zip(&held).all(|(nth, bytes)| bytes.iter().all(|&byte| byte == nth)));
+
+    let kept = memory::to_keep(held[1].clone()).unwrap();
+    assert!(kept == held[1] && file_behind(&kept).is_none());
 }
 
 #[test]

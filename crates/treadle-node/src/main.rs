@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// glibc's grows a thread's heap with a system call that holds up every other thread's page faults.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

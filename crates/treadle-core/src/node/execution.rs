@@ -57,7 +57,7 @@ impl Node {
     pub(super) fn execute(&mut self, id: OwnerId, tasks: &[Version]) {
         let worker = self.workers.all.get_mut(&id).expect("it is being fed");
         worker.sent.extend(tasks);
-        if worker.sent.len() <= crate::knob!("DEPTH", 1) && tasks.first().is_some_and(|task| self.tasks[task].may_share_a_worker()) {
+        if worker.sent.len() == 1 && tasks.first().is_some_and(|task| self.tasks[task].may_share_a_worker()) {
             self.workers.on_last_task.insert(id);
         } else {
             self.workers.on_last_task.remove(&id);

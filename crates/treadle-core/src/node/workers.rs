@@ -147,7 +147,7 @@ impl Node {
             worker.unsent.retain(|&unsent| unsent != version);
             self.workers.stirred.push(id);
         }
-        if (1..=crate::knob!("DEPTH", 1)).contains(&worker.sent.len()) && worker.actor.is_none() && !handed_back {
+        if worker.sent.len() == 1 && worker.actor.is_none() && !handed_back {
             self.workers.on_last_task.insert(id);
         } else {
             self.workers.on_last_task.remove(&id);

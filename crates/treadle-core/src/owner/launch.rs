@@ -108,7 +108,7 @@ impl Owner {
         let estimate = self.launches.estimate(task.template.function);
         // What cannot be tried again is not left waiting on a node, which might die and take it along.
         let precious = task.retries_left == 0 || task.template.kind == Kind::Actor;
-        let work = if precious { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, Duration::from_micros(crate::knob!("WORK", 2000) as u64))) };
+        let work = if precious { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };
         let may_bounce = has_choice && task.bounces < MOST_BOUNCES && estimate.is_none_or(|it| it >= BOUNCE_FROM);
         self.send_attempt(id, node, Some(work), may_bounce, None);
         work

@@ -255,7 +255,7 @@ impl Owner {
         }
         let started_at = if self.work.running.is_empty() { self.now } else { self.work.last_started_at };
         let expected = self.work.queue.front().and_then(|(batch, ..)| batch.estimate).unwrap_or_default();
-        let overdue_at = started_at + HAND_BACK_AFTER + crate::knob!("BACK", 2) as u32 * expected;
+        let overdue_at = started_at + HAND_BACK_AFTER + 2 * expected;
         if self.now < overdue_at {
             return Some(overdue_at);
         }

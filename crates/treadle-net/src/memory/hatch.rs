@@ -147,7 +147,11 @@ impl Hatch {
             return Some(offset);
         }
         let mut block = self.buffer(len)?;
-        block.fill_from(slices);
+        block.prepare(0..len);
+        let mut rest = &mut block[..];
+        for slice in slices {
+            rest.split_off_mut(..slice.len()).expect("`len` is their sum").copy_from_slice(slice);
+        }
         count_in(&block)
     }
 }

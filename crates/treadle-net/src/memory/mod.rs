@@ -30,11 +30,13 @@ const POOL_FROM_BYTES: usize = 32 << 10;
 const MOST_FILLING_THREADS: usize = 8;
 /// Less work than this does not pay for starting a thread.
 const LEAST_BYTES_A_THREAD: usize = 4 << 20;
+/// Pages that the kernel has just cleared are still in the cache when this much is copied over them.
+const COPY_STEP_BYTES: usize = 256 << 10;
 
 static MANY_THREADS: AtomicBool = AtomicBool::new(false);
 
-/// Asking for many pages in one call is cheapest, but it holds the lock on the address space, which every thread's
-/// `malloc` needs in order to grow. Faults take no such lock. So a process with many threads filling buffers says so.
+/// Asking for many pages in one call is cheapest, but it holds the lock on the address space, and then whoever
+/// maps more memory holds up everyone. Faults take no such lock. So a process with many threads filling buffers says so.
 pub fn expect_many_threads() {
     MANY_THREADS.store(true, Ordering::Relaxed);
 }
@@ -96,7 +98,7 @@ impl Buffer {
         if !is_cold {
             return;
         }
-        if MANY_THREADS.load(Ordering::Relaxed) && crate::knob!("TOUCH", 1) == 1 {
+        if MANY_THREADS.load(Ordering::Relaxed) {
             std::hint::black_box(&mut self[range]).iter_mut().step_by(page_size()).for_each(|byte| *byte = 0);
         } else {
             let Range { start, end } = self[range].as_ptr_range();
@@ -108,37 +110,13 @@ impl Buffer {
     }
 
     /// `bytes` in private memory.
-    pub(crate) fn copy_of(bytes: &Bytes) -> io::Result<Bytes> {
+    pub(crate) fn copy_of(bytes: &[u8]) -> io::Result<Bytes> {
         let mut copy = Self::private(bytes.len())?;
-        let step = crate::knob!("STEP", 256) << 10;
-        for (start, step) in (0..).step_by(step).zip(bytes.chunks(step)) {
+        for (start, step) in (0..).step_by(COPY_STEP_BYTES).zip(bytes.chunks(COPY_STEP_BYTES)) {
             copy.prepare(start..start + step.len());
             copy[start..start + step.len()].copy_from_slice(step);
         }
         Ok(copy.freeze())
-    }
-
-    /// The slices must be as long as the buffer, together.
-    fn fill_from(&mut self, slices: &[Bytes]) {
-        self.prepare(0..self.len);
-        let mut rest = &mut self[..];
-        for (nth, slice) in slices.iter().enumerate() {
-            if crate::knob!("AHEAD", 2) > 0 && let Some(next) = slices.get(nth + crate::knob!("AHEAD", 2)) {
-                for line in next.chunks(64).take(crate::knob!("LINES", 64)) {
-                    unsafe { std::arch::x86_64::_mm_prefetch::<{std::arch::x86_64::_MM_HINT_T1}>(line.as_ptr().cast()) };
-                }
-            }
-            let to = rest.split_off_mut(..slice.len()).expect("the buffer has room for all");
-            if crate::knob!("NT", 0) == 1 && to.as_ptr().addr() % 16 == 0 && to.len() % 16 == 0 {
-                use std::arch::x86_64::*;
-                for (to, from) in to.chunks_exact_mut(16).zip(slice.chunks_exact(16)) {
-                    unsafe { _mm_stream_si128(to.as_mut_ptr().cast(), _mm_loadu_si128(from.as_ptr().cast())) };
-                }
-            } else {
-            to.copy_from_slice(slice);
-            }
-        }
-        unsafe { std::arch::x86_64::_mm_sfence() };
     }
 
     pub fn freeze(self) -> Bytes {

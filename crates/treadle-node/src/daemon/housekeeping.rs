@@ -29,18 +29,8 @@ impl Housekeeping {
         self.quiet_periods = if self.inputs < BUSY_INPUTS { self.quiet_periods + 1 } else { 0 };
         (self.period_ends, self.inputs) = (now + PERIOD, 0);
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
-            trim_heap();
+            mimalloc::collect(true); // It keeps free pages until it is next busy, or is asked for them.
         }
         (has_workers && memory::is_short()).then_some(Event::MemoryPressure)
-    }
-}
-
-/// glibc keeps the free pages in the middle of its heap until it is asked for them.
-fn trim_heap() {
-    mimalloc::collect(true);
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it has no preconditions.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }

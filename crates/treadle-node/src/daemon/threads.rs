@@ -25,7 +25,7 @@ impl Threads {
     /// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
-        let count = cpus.min(cores).div_ceil(treadle_net::knob!("PER", 2) as u64).clamp(1, 32) as usize;
+        let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
         if count > 1 {
             treadle_net::memory::expect_many_threads();
         }

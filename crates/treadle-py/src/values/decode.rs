@@ -26,27 +26,20 @@ const MOST_SUMMING_THREADS: usize = 8;
 pub struct Checked {
     pub(super) tag: Tag,
     pub(super) body: Bytes,
-    /// A value that is only a copy of the body is made while summing has the body in the cache.
+    /// The value, if it is only a copy of the body. That is made at once, while summing has the body in the cache.
     copy: Option<Py<PyBytes>>,
 }
 
 impl Checked {
     pub fn new(py: Python<'_>, piece: Bytes) -> Option<Self> {
-        if piece.len() < DETACH_FROM_BYTES { Self::check(piece) } else { py.detach(|| Self::check(piece)) }
+        let checked =
+            if piece.len() < DETACH_FROM_BYTES { Self::check(piece) } else { py.detach(|| Self::check(piece)) }?;
+        let copy = (checked.tag == Tag::Bytes).then(|| PyBytes::new(py, &checked.body).unbind());
+        Some(Self { copy, ..checked })
     }
 
     pub fn all(py: Python<'_>, pieces: Vec<Bytes>) -> Option<Vec<Self>> {
-        if treadle_net::knob!("FUSE", 1) == 1 {
-            let check = |piece| {
-                let mut piece = Self::new(py, piece)?;
-                piece.copy = (piece.tag == Tag::Bytes).then(|| PyBytes::new(py, &piece.body).unbind());
-                Some(piece)
-            };
-            return pieces.into_iter().map(check).collect();
-        }
-        let large = pieces.iter().map(Bytes::len).sum::<usize>() >= DETACH_FROM_BYTES;
-        let check = || pieces.into_iter().map(Self::check).collect();
-        if large { py.detach(check) } else { check() }
+        pieces.into_iter().map(|piece| Self::new(py, piece)).collect()
     }
 
     fn check(mut piece: Bytes) -> Option<Self> {
@@ -63,8 +56,7 @@ impl Checked {
             Tag::False | Tag::True => PyBool::new(py, self.tag == Tag::True).to_owned().into_any(),
             Tag::Int => PyInt::new(py, i64::from_le_bytes(self.word()?)).into_any(),
             Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
-            Tag::Bytes if let Some(copy) = &self.copy => copy.bind(py).clone().into_any(),
-            Tag::Bytes => PyBytes::new(py, &self.body).into_any(),
+            Tag::Bytes => self.copy.as_ref().expect("it was copied as it was checked").bind(py).clone().into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Array => array::decode(py, &self.body)?,
             Tag::Refs => {
