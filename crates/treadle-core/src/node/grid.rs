@@ -19,10 +19,6 @@ const STRIPE_FROM_PIECES: u32 = 4;
 const LULL: Duration = Duration::from_millis(500);
 const STALE_AT_MOST: Duration = Duration::from_secs(10);
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Grid {
     layout: Layout,
@@ -49,7 +45,7 @@ struct Layout {
 impl Layout {
     fn new(me: NodeId, mut nodes: Vec<NodeId>) -> Self {
         nodes.sort_unstable();
-        let rows = if nodes.len() <= knob("TREADLE_KNOB_ONE_ROW", ONE_ROW_UP_TO) { 1 } else { nodes.len().isqrt() };
+        let rows = if nodes.len() <= ONE_ROW_UP_TO { 1 } else { nodes.len().isqrt() };
         Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }
     }
 
@@ -84,7 +80,7 @@ impl Node {
         self.grid.used_at = self.now;
 
         let (row, pieces) = (&self.grid.row, pieces as usize);
-        if row.len() < 2 || pieces < knob("TREADLE_KNOB_STRIPE_FROM", STRIPE_FROM_PIECES as usize) {
+        if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
             self.pick_holder(&[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
