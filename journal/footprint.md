@@ -36,7 +36,19 @@ Then:
 - A task keeps its arguments as a boxed slice, 16 bytes less than `Bytes`. The price is a copy, of small values only.
 
 What is left above 371 is the arguments themselves: a piece is at least 32 bytes, and the allocator adds 16 to the row.
-Tasks that each wait for a different input share nothing, and each pays for a table too; that was not measured.
+
+Tasks that each had a different input shared nothing, and paid for a table too. Making tables smaller could not have been
+enough, so a task with up to eight inputs now has none until it is sent (`owner/loose.rs`). Bytes a task, the 32 that name
+each input included:
+
+| | One input, shared | One each, pending | One each, ready | Two each | Five each |
+|---|---|---|---|---|---|
+| A table from the start | 371 | 1,066 | 1,040 | 1,142 | 1,302 |
+| A table when it is sent | 379 | 419 | 402 | 499 | 691 |
+| The same, less its inputs | 379 | 387 | 370 | **435** | **531** |
+
+The last two miss the limit: there, each input was wanted by several tasks, and so had a list of watchers. A task with more
+than eight inputs, or with refs inside its arguments or its function, still has its table from the start.
 
 ## A busy node held far more than its store
 

@@ -49,7 +49,8 @@ store no longer counts, for that second.
 
 ## Many small tasks
 
-One driver's rate is its own CPU time, about 5.5 microseconds a task, and the profile is flat. The largest items are
+One driver's rate is its own CPU time, about 5.5 microseconds a task, and the profile looked flat
+([submitting.md](submitting.md) found otherwise, and halved it). The largest items were
 cache misses in the table of records (10 to 14%) and `malloc` (about 12%).
 
 A hash that keeps consecutive records side by side was tried

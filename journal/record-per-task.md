@@ -24,7 +24,7 @@ can still be got, waited on and freed alone. Three things follow from it.
   pieces has thousands of records as well, not millions.
 
 **What it costs.** A task pins whole records, so a piece that nobody wants is not freed until no task is using its
-siblings. Freeing part of a record means compacting its copies. And if one stripe of a record is lost beyond recovery,
+siblings. So does a task that is given a long list of refs. Freeing part of a record means compacting its copies. And if one stripe of a record is lost beyond recovery,
 all of the record is reported lost.
 
 **Measured** on the first working version: the driver peaks at 243 MiB on the main job, of which 160 MiB is Python's

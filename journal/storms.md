@@ -53,11 +53,10 @@ Reading the code for loops and for memory found the rest:
 
 - **One owner's flood has little margin.** It met the limit at loads under about 80 (150 to 220 ms), and missed it at 170 to 240
   (about 450 ms), as did 100 owners. An owner that shares one core with its node and a worker may miss it too.
-- **A million refs inside one value** (`flood.py --waiters 1`) are counted in one step by whoever returns or receives it. Small gets
-  then reach 620 ms.
+- **A million refs inside one value** (`flood.py --waiters 1`) took small gets to 620 ms, and now to about 160
+  ([submitting.md](submitting.md)). They are still encoded, decoded and pinned in one step each.
 - **Every task checks all of its input**, which is most of the 24 s for 50,000 readers of 32 MiB. Remembering that a mapping had
   passed would save it, and would miss a bit that flips later.
-- **The returns of one task, dropped in random order,** cost the square of their number: 0.1 s for 50,000, 8 s for 200,000.
 - **A driver that is being refused cannot submit the call that would unblock its backlog.** It can still cancel, kill, get and wait.
 
 ## The flood on a quiet machine
