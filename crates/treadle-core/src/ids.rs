@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,16 @@ use serde::{Deserialize, Serialize};
 /// One run of one node. A node that restarts has a new id, so nothing said of the old one is believed of the new.
 ///
 /// The top bits name the machine, so that anyone can tell from two ids whether they fail together.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeId([u8; 8]);
+
+/// As one word. Derived, it would be hashed as a slice of any length.
+impl Hash for NodeId {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.bits().hash(state);
+    }
+}
 
 /// The order of its bytes, without the call to `memcmp` that deriving it would cost.
 impl Ord for NodeId {

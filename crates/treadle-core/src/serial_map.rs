@@ -8,7 +8,7 @@ use rustc_hash::FxHasher;
 
 const NEIGHBOURS: u64 = 8;
 
-/// Any `u64` in a key is taken for a serial. The order of iteration replays.
+/// The last `u64` in a key is taken for a serial. The order of iteration replays.
 pub(crate) type SerialMap<K, V> = HashMap<K, V, BuildHasherDefault<SerialHasher>>;
 
 #[derive(Default)]

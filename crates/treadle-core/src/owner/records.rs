@@ -1,7 +1,7 @@
 //! Every record that an owner knows of, by id.
 //!
 //! Records are mostly visited in the order in which they were made, each several times over. So a lookup first tries
-//! the place of the last one and the place after that, and only then the hash table, where every probe is a cache miss.
+//! the place of the last one and the two after it, and only then the hash table, where every probe is a cache miss.
 
 use std::cell::Cell;
 use std::ops::{Index, IndexMut};
@@ -33,7 +33,7 @@ impl Records {
     #[inline]
     fn position(&self, id: &RecordId) -> Option<usize> {
         let last = self.last_found.get();
-        let nearby = (last..last + 2).find(|&position| self.id_at(position) == Some(*id));
+        let nearby = (last..last + 3).find(|&position| self.id_at(position) == Some(*id));
         nearby.or_else(|| self.all.get_index_of(id)).inspect(|&position| self.last_found.set(position))
     }
 
