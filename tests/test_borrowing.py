@@ -187,3 +187,14 @@ def test_thousands_of_refs_inside_one_result_outlive_their_makers_hold():
     treadle.wait([outer])
     time.sleep(1)
     assert treadle.get(treadle.get(outer)) == list(range(10_000))
+
+
+@pytest.mark.treadle_only("on Ray a borrower must ask the owner first")
+def test_small_puts_are_known_to_be_ready_wherever_their_refs_go():
+    @treadle.remote
+    def read(refs):
+        return treadle.wait(refs, num_returns=len(refs), timeout=0)[1], treadle.get(refs)
+
+    refs = treadle.get(treadle.remote(lambda: [treadle.put(number) for number in range(100)]).remote())
+    assert treadle.wait(refs, num_returns=len(refs), timeout=0)[1] == []
+    assert treadle.get(read.remote(refs)) == ([], list(range(100)))

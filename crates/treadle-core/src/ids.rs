@@ -108,11 +108,19 @@ impl From<OwnerId> for Party {
 pub struct RecordId {
     pub owner: OwnerId,
     pub serial: u64,
-    /// Zero, except for the items that a streaming task yields, which count from one.
+    /// Zero, except for the items that a streaming task yields, which count from one, and for a run of puts.
     pub item: u32,
 }
 
 impl RecordId {
+    /// The `item` of a run of small puts.
+    pub const RUN_OF_PUTS: u32 = u32::MAX;
+
+    /// Such a record was saved, in its owner's memory, before anyone had its id. So nobody need ask whether it is.
+    pub fn is_run_of_puts(self) -> bool {
+        self.item == Self::RUN_OF_PUTS
+    }
+
     /// The task that makes this record.
     pub fn task(self) -> RecordId {
         Self { item: 0, ..self }

@@ -77,7 +77,11 @@ impl Owner {
             let owned = self.owns(span.record);
             let new = !self.records.contains_key(&span.record);
             if new {
-                let state = if owned { State::Failed(lost(span.first(), Loss::Freed)) } else { State::Pending };
+                let state = match span.record {
+                    _ if owned => State::Failed(lost(span.first(), Loss::Freed)),
+                    record if record.is_run_of_puts() => State::WithOwner,
+                    _ => State::Pending,
+                };
                 self.records.insert(span.record, Record { state, ..Record::default() });
             }
             let record = &mut self.records[&span.record];
@@ -133,7 +137,7 @@ impl Owner {
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
     pub fn hints(&self, spans: &[Span]) -> Hints {
         let hint = |spans: &[Span]| {
-            let id = spans[0].record;
+            let id = Some(spans[0].record).filter(|id| !id.is_run_of_puts())?;
             match self.records.get(&id)?.outcome().filter(|_| !self.recovery.is_troubled(id))? {
                 Outcome::Value(piece) if piece.len() > HINT_VALUE_BYTES => Some((id, Outcome::WithOwner)),
                 Outcome::Failed(_) => None,

@@ -73,7 +73,7 @@ impl Owner {
             self.lifetimes.held_bytes += bytes;
             return id.object(index);
         }
-        let id = self.new_record_id();
+        let id = RecordId { item: if may_join_a_run { RecordId::RUN_OF_PUTS } else { 0 }, ..self.new_record_id() };
         self.create(id, 1);
         if may_join_a_run {
             self.puts.run = Some((id, bytes));
