@@ -10,7 +10,7 @@ use std::mem;
 use super::Owner;
 use crate::ids::{OwnerId, RecordId, Span};
 use crate::message::{OwnerToOwner, RequestId};
-use crate::{BUDGET, Map};
+use crate::{BUDGET, Map, Set};
 
 type Letter = (OwnerId, OwnerToOwner);
 
@@ -75,7 +75,13 @@ impl Owner {
     pub(super) fn has_unconfirmed_holds(&mut self) -> bool {
         self.holds.changed.retain(|record| self.records.contains_key(record));
         self.holds.round_due |= !self.holds.changed.is_empty();
-        self.holds.needs_ticks()
+        self.holds.needs_ticks() && self.has_borrowed_refs()
+    }
+
+    /// A record outlasts its last ref until its owner has been told, and is among the changed meanwhile.
+    fn has_borrowed_refs(&self) -> bool {
+        let is_dropped = |id: &&RecordId| self.records[id].refs.is_empty() && self.records[id].pins == 0;
+        self.holds.changed.iter().filter(is_dropped).collect::<Set<_>>().len() < self.holds.borrowed_records()
     }
 
     pub(super) fn settle_borrowed(&mut self, id: RecordId) {
