@@ -114,7 +114,12 @@ impl Owner {
 
     fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
         let (id, since) = (self.new_request(), self.now);
+        let in_doubt = |span: &Span| self.recovery.is_troubled(span.record);
+        let doubted = matches!(&survey, Survey::Unready(spans) if spans.iter().any(in_doubt));
         let get = self.open_get(ticket).expect("it was just surveyed");
+        if doubted {
+            get.misses.join(since);
+        }
         match survey {
             Survey::Answer(answer) => self.answer(ticket, answer),
             Survey::Unready(spans) => {

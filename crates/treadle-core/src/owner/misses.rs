@@ -29,6 +29,13 @@ impl Misses {
         self.have_lasted(now, UNREACHABLE_AFTER)
     }
 
+    /// The reader is waiting for an object that others have missed. Should it then miss too, that wait counts.
+    pub(super) fn join(&mut self, now: Time) {
+        if self.since.is_none() {
+            *self = Self { since: Some(now), may_pass: true };
+        }
+    }
+
     /// Whether the reader can wait no longer, even for an object that is being made again.
     pub(super) fn are_overdue(&self, now: Time) -> bool {
         self.have_lasted(now, LONGEST_HOPE)
