@@ -54,6 +54,10 @@ impl Lifetimes {
         self.holders.keys().copied()
     }
 
+    pub fn has_dead_holders(&self) -> bool {
+        self.holders.values().any(|holder| holder.died_at.is_some())
+    }
+
     pub fn holders_of(&self, record: RecordId) -> impl Iterator<Item = OwnerId> {
         self.holders.iter().filter(move |(_, holder)| holder.holds.contains_key(&record)).map(|(id, _)| *id)
     }
@@ -176,7 +180,9 @@ impl Owner {
 
     /// A dead holder may have passed a ref on just before it died, so its holds outlast it by a grace period.
     pub(super) fn bury_dead_holders(&mut self) {
+        let can_hear = self.can_hear();
         let expired = |id: &OwnerId, holder: &mut Holder| {
+            holder.died_at.take_if(|_| !can_hear);
             self.post.is_dead((*id).into()) && self.now - *holder.died_at.get_or_insert(self.now) >= HOLD_GRACE
         };
         let Lifetimes { holders, dead_holds, .. } = &mut self.lifetimes;

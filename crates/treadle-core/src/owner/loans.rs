@@ -92,8 +92,8 @@ impl Owner {
         let (mut loans, mut expired) = (mem::take(&mut self.loans.0), Vec::new());
         for (subject, loan) in &mut loans {
             // A worker on a silent node cannot register anything, and may yet come back.
-            let in_grace =
-                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
+            let in_grace = self.can_hear()
+                && matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
             loan.expires_at = in_grace.then(|| loan.expires_at.unwrap_or(self.now + HOLD_GRACE));
             expired.extend(loan.expires_at.is_some_and(|at| at <= self.now).then_some(*subject));
         }
