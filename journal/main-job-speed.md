@@ -74,12 +74,11 @@ and the threads that write to workers pick the pieces out.
 | 16 threads in the node, not 8 | 2.85, 3.02, 3.01 |
 | Without telling `malloc` in workers to keep what it frees (so we do not) | 2.96, 2.79, 2.73 |
 
-## 4. What is left
+## 4. The socket
 
-Embedded, the job is now about 60 core-seconds, of which 27 are its own Python. A third of all the time is in the two Unix
-socket crossings, and an eighth in first touching pages. About 0.3 s goes to starting workers and to the last large reducer.
+Embedded, the job was then about 60 core-seconds, of which 27 are its own Python. A third of all the time was in the two Unix
+socket crossings, and an eighth in first touching pages. About 0.3 s went to starting workers and to the last large reducer.
 
 We tried memory files for every large segment in place of the first crossing (commit a7403f3, on the shared Intel machine):
 3.82, 2.35 and 2.43 s, against 2.51, 2.50 and 2.51. That is within the noise, and costs a descriptor for each segment.
-Smaller socket buffers were no better. Not tried: a ring of shared memory that is used again and again, in both
-directions, which would halve the copying; and opening TLS records in place, which is about 3% on 32 nodes.
+Smaller socket buffers were no better. What did help is in [hatch.md](hatch.md).

@@ -29,6 +29,18 @@ first is the first after `treadle up`. Dense is `bench/shuffle.py`, with its dig
 | 400 | **Grid** | 10.6, 5.63, 5.63 | 3.62, 3.90 |
 | 400 | Full push | three runs had not ended after 60 s | not run |
 
+Later, at 1f6533b, on a machine of the same kind, with every answer checked (`bench/second_copy.py` there):
+
+| Nodes | Design | Dense | Sparse |
+|---|---|---|---|
+| 64 | Grid | 3.66, 3.75, 3.59 | 1.97, 1.98 |
+| 64 | **Full push** | 7.58 (a fresh machine), 3.37, 3.05 | 2.39, 2.45 |
+| 128 | **Grid** | 4.12, 3.65, 3.75 | 2.11, 2.07 |
+| 128 | Full push | 5.07, 3.87, 3.48 | 2.89, 2.89 |
+| 1,000 | Buddy | the first run ended in `ObjectFetchTimedOutError` | not run |
+| 1,000 | **Grid** | 16.4, 7.08, 7.07 | 5.89, 6.05 |
+| 1,000 | Full push | the first run had not ended after 60 s | not run |
+
 **What we chose.** A full push up to 64 nodes, and the grid beyond. Each node works that out from its roster. At 400 nodes
 a full push is 800,000 messages of 10 KB over 80,000 pairs of nodes, and messages cost more than bytes.
 
@@ -43,4 +55,5 @@ Every byte crosses the network once either way.
 - The first design had the owner choose the rows, so that siblings would agree. Nodes that sort the same roster agree
   anyway. That removed a message, made puts and actors' results work alike, and lets all jobs share warm connections.
 
-**Not measured.** The three designs at 1,000 nodes, and where between 32 and 400 the change should come: 64 is a guess.
+**Left open.** The buddy's failure is a warning. It has 1,000 nodes on 32 cores dial each other all at once, and they were so
+starved that a read was given up on. A job whose every task reads single returns from every node would do the same.
