@@ -125,14 +125,47 @@ processes that failed before, and `owner/misses.rs` keeps the account for gets a
 The second was found by bending the simulator by hand, to small stores, long stalls and flipped bytes: 4 of 28,570 seeds. The
 last two were found by reading. A task does not know how long its node waited for a copy that proves damaged, so it assumes 5 s.
 
-**Still open.** One of 42,856 bent seeds then showed that the 18 s begin only when a task is given a node. Nine tasks needed an
-object on a stalled disk, four tried at a time, and the second four began when the first had failed. One clock for each input
-would fail tasks that had merely met one node with a bad link, and would not help tasks with different inputs on the same disk.
-`docs/promises.md` states the limit. A later search of as many passed, but only because other changes had moved the draws.
+## Waiters that have had no turn
+
+One of 42,856 bent seeds then showed that the 18 s began only when a task was given a node. `tests/drills/backlogs.py` shows it on
+real processes: one holder's disk stalls, and another is cut off from the reader's node alone. Each line is 300 tasks on two slots,
+300 calls to one actor, or a get of 20,002 objects whose first takes over a minute to come. Seconds until the last was told, in
+single runs on a busy machine:
+
+| Waiters | Disk, before | Now | Cut, before | Now |
+|---|---|---|---|---|
+| Tasks with the same input | within 30 | 18.3 | 48.1 | 18.3 |
+| Tasks with an input each | 38.1 | 18.3 | 58.1 | 18.3 |
+| Calls with an input each | 3 told in 60 | 18.3 | 3 told in 60 | 18.1 |
+| Tasks whose slot is held by another | 48.1 | 18.3 | | |
+| A borrower's get | over 60 | 20.2 | over 60 | 20.2 |
+| The owner's get | over 60 | 20.2 | | |
+
+The obvious cure, one clock for each object, helps only the first line, and fails tasks that have merely met one node with a bad
+link. The account belongs with the obstacle.
+
+- **A disk is the same for everyone**, and only its node knows what is on it. So the node tells the owners, who treat it as any other
+  loss, and tells them again when it stirs. It reads one byte every 2 s if it has spilled and nobody else is reading.
+- **A cut belongs to a pair of nodes.** A process counts its tasks' misses by reader and holder, and fails a queued task only if every
+  node that could run it has missed for 18 s, and once in the last two. So a healed cut is forgotten without a word.
+- **A get that is held up looks ahead** every 2 s, and reads first whatever has failed or has only silent holders. Before, it did not
+  even notice a loss that the owner had declared, once it had begun to read.
+
+The simulator now also times each `Unreachable` error as it arrives. Bent towards long stalls, it found 12 late in 7,000 seeds
+before the change. Afterwards it found two more faults, both older. A task that was waiting for a slot on a node, with its inputs
+not yet asked for, was not told of any loss until its turn came (2 of 21,000); the owner now reclaims it. And a run of misses
+that suspicions had drawn out past 30 s was forgotten, and began again (1 of 7,000). With both mended, none of 21,000 is late.
+
+**Still open.** Nobody looks for a cut on behalf of tasks whose nodes are all busy with other work, since that would have every node
+listen for the holders of every queued input. And one of those 21,000 seeds fails in another way. A lender died while its borrower
+was cut off for longer than the 30 s that a dead process's holds last, and the object was freed. The borrower got a lost error.
+Of 100,000 ordinary seeds, 91943 uses up the simulator's budget of events, 3,155 s into the hour for which an unproved death is
+waited out. It passes with twice the budget, which we have not raised.
 
 ## Left as it is
 
 - No worker can start on a node whose disk is stalled, it seems because its log is there. Those that are running carry on.
+  A task that is sent there and needs a new worker waits for the disk.
 - Of 103 trials of a 250 x 250 job on 8 nodes, one missed its time limit: a remote driver's node killed, 0.39 s against
   twice 0.19, on the busy machine. Fourteen more at the same moment took at most 0.11 s extra. We did not find the cause.
   Nor do we know why the restart with no folder, above, took 2 s extra; ten smaller ones took at most 0.17 s.

@@ -17,7 +17,7 @@ from support.tasks import echo
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
-from drills import copies, losses
+from drills import backlogs, copies, losses
 from drills.faults import FAULTS
 from drills.main_job import drill
 from drills.waiters import pinned
@@ -92,6 +92,15 @@ def test_a_damaged_copy_from_a_stalled_disk_does_not_start_the_thirty_seconds_ag
         treadle.init(address=first.address)
         try:
             losses.lose_to_disks(disks, fleet)
+        finally:
+            treadle.shutdown()
+
+
+def test_those_whose_turn_to_read_is_far_off_are_told_in_thirty_seconds():
+    need(networked=True, disk=True)
+    with Fleet(networked=True) as fleet:
+        try:
+            print(backlogs.wait_behind_a_disk_and_a_cut(fleet))
         finally:
             treadle.shutdown()
 

@@ -36,7 +36,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     ),
     "unreachable": (
         exceptions.ObjectFetchTimedOutError,
-        "it cannot be reached from here just now. Check the network, and get() it again",
+        "it cannot be reached from here just now. Check the network and its node's disk, and get() it again",
     ),
     "freed": (
         exceptions.ObjectFreedError,

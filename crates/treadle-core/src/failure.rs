@@ -64,7 +64,7 @@ pub enum Loss {
     NoCopy,
     /// No copy can be reached, and computing it again is taking too long. A later read may succeed.
     RerunTooSlow,
-    /// Its owner can reach a copy, but the reader cannot.
+    /// Its owner can reach a node that has a copy, but the reader cannot, or that node's disk has stalled.
     Unreachable,
     /// Its owner knew of no holder, and let it go.
     Freed,

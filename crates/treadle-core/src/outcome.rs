@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::failure::Failure;
 use crate::ids::{ObjectId, Party};
@@ -21,6 +22,15 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Those who could serve this object.
+    pub(crate) fn keepers(&self, object: ObjectId) -> SmallVec<[Party; 2]> {
+        match self {
+            Self::Stored(seal) => seal.holders(seal.stripe_of(object.index)).into_iter().map(Party::Node).collect(),
+            Self::WithOwner => smallvec![object.record.owner.into()],
+            Self::Value(_) | Self::Failed(_) => SmallVec::new(),
+        }
+    }
+
     /// Whether one of those who could serve this object is silent, and has yet to be given up on.
     pub(crate) fn has_suspect_keeper(&self, object: ObjectId, health: impl Fn(Party) -> Health) -> bool {
         let is_suspect = |keeper: Party| health(keeper) == Health::Suspect;

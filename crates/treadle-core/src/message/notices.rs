@@ -52,6 +52,9 @@ pub enum NodeToOwner {
         version: Version,
         indices: Range<u32>,
     },
+    /// These copies are on a disk that has finished nothing for as long as a reader would be kept trying.
+    DiskStalled(Vec<(Version, Range<u32>)>),
+    DiskStirred,
     Copied {
         id: RequestId,
         holder: Option<NodeId>,

@@ -31,6 +31,8 @@ pub enum OwnerToNode {
         batch: Arc<Batch>,
         orders: Vec<Order>,
     },
+    /// An input is out of reach. Hand this attempt back, unless it has its inputs already.
+    Reclaim(Version),
     /// Hand back up to `most` tasks that have not started. Answered by `Recalled`.
     Recall {
         demand: Resources,

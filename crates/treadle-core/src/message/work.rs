@@ -162,4 +162,6 @@ pub struct Miss {
     pub sought_for: Duration,
     /// One who has it is only suspect. That may be no more than slowness, which must not become an error.
     pub may_pass: bool,
+    /// The node hears from none of those who have it.
+    pub cut_off: bool,
 }

@@ -23,6 +23,7 @@ impl Node {
             Table { id, sources } => self.client(owner).set_table(id, &sources),
             ForgetTable(id) => self.client(owner).forget_table(id),
             Run { batch, orders } => self.on_run(owner, batch, orders),
+            Reclaim(version) => self.on_reclaim(version),
             Recall { demand, most } => self.on_recall(owner, demand, most),
             Cancel { version, force, children } => self.on_cancel(version, force, children),
             StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),

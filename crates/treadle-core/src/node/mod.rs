@@ -26,6 +26,7 @@ mod serve;
 mod shares;
 mod shelves;
 mod slots;
+mod stall;
 mod store;
 mod subscriptions;
 mod tasks;
@@ -75,6 +76,7 @@ pub struct Node {
 
     store: store::Store,
     upkeep: upkeep::Upkeep,
+    stall: stall::Stall,
     grid: grid::Grid,
     sealing: sealing::Sealing,
     pushes: replicate::Pushes,
@@ -114,6 +116,7 @@ impl Node {
             leaving: Default::default(),
             store: Default::default(),
             upkeep: Default::default(),
+            stall: Default::default(),
             grid: Default::default(),
             sealing: Default::default(),
             pushes: Default::default(),
@@ -185,6 +188,7 @@ impl Node {
         self.tend_pushes();
         self.tend_errands();
         self.tend_store();
+        self.tend_disk();
         self.tend_workers();
         self.tend_leases();
         self.tend_drain();

@@ -9,7 +9,8 @@ use super::gather::Purpose;
 use super::queues::{JobQueues, Rank};
 use crate::Map;
 use crate::failure::Failure;
-use crate::ids::{FunctionId, JobId, ObjectId, OwnerId, RecordId, TableId, Version};
+use crate::ids::{FunctionId, JobId, ObjectId, OwnerId, Party, RecordId, TableId, Version};
+use crate::member::Health;
 use crate::message::{Batch, Children, Ended, Fate, Miss, NodeToOwner, Order, Picks, Pieces, RequestId, Sources};
 use crate::task::{Function, Job};
 use crate::time::Time;
@@ -211,10 +212,12 @@ impl Node {
         let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
         let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
         let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
+        let is_silent = |keeper: &Party| self.health(*keeper) != Health::Fine;
         Miss {
             object,
             sought_for,
             may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
+            cut_off: outcome.is_some_and(|it| it.keepers(object).iter().all(is_silent)),
         }
     }
 
@@ -232,6 +235,12 @@ impl Node {
             Some(Stage::Sent(worker)) if force => self.kill_worker_for(worker, version, cancelled),
             Some(Stage::Sent(worker)) => self.tell_owner(worker, NodeToOwner::Interrupt { version, children }),
             Some(_) => self.end_task(version, Fate::failed(cancelled)),
+        }
+    }
+
+    pub(super) fn on_reclaim(&mut self, version: Version) {
+        if self.tasks.get(&version).is_some_and(|task| !task.has_inputs() && !matches!(task.stage, Stage::Sent(_))) {
+            self.end_task(version, Fate::Unstarted);
         }
     }
 

@@ -49,6 +49,7 @@ pub(super) enum Pending {
     Spill { version: Version, stamp: Stamp, contents: Contents, file: FileId },
     Compact { version: Version, stamp: Stamp, contents: Contents },
     Errand(RequestId),
+    Probe,
     Repair(Box<super::replicate::Repair>, Contents),
 }
 
@@ -67,6 +68,7 @@ impl Node {
     pub(super) fn start_chore(&mut self, chore: Chore, pending: Pending) {
         let id = ChoreId(self.new_id());
         self.upkeep.chores.insert(id, pending);
+        self.stall.note_start(self.now, id, &chore);
         self.effects.push(Effect::Chore { id, chore });
     }
 
@@ -154,6 +156,7 @@ impl Node {
 
     pub(super) fn on_chore_done(&mut self, id: ChoreId, result: Result<Vec<Option<Bytes>>, ChoreFailed>) {
         let only = |result: Result<Vec<Option<Bytes>>, _>| result.ok()?.pop()?;
+        self.note_chore_done(id);
         match self.upkeep.chores.remove(&id).expect("each chore ends once") {
             Pending::Spill { version, stamp, contents, file } => {
                 self.upkeep.spills -= 1;
@@ -179,6 +182,7 @@ impl Node {
                 }
             }
             Pending::Errand(id) => self.on_loaded(id, result.unwrap_or_default()),
+            Pending::Probe => {}
             Pending::Repair(repair, contents) => {
                 self.on_loaded_for_repair(*repair, only(result).map(|data| Segment { contents, data: data.into() }));
             }

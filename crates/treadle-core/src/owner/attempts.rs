@@ -206,7 +206,11 @@ impl Owner {
         self.review(id);
     }
 
-    fn on_input_missing(&mut self, id: RecordId, node: NodeId, Miss { object, sought_for, may_pass }: Miss) {
+    fn on_input_missing(&mut self, id: RecordId, node: NodeId, miss: Miss) {
+        let Miss { object, sought_for, may_pass, cut_off } = miss;
+        if cut_off {
+            self.note_cut(node, miss);
+        }
         let now = self.now;
         let task = self.task_mut(id);
         let target = task.target.clone();

@@ -76,6 +76,10 @@ impl Callers {
         self.all.values().filter(|caller| caller.unfinished > 0).filter_map(Caller::host)
     }
 
+    pub fn host_of(&self, actor: RecordId) -> Option<NodeId> {
+        self.all.get(&actor)?.host()
+    }
+
     /// Our calls to an actor that is running, oldest first. Some may have finished.
     pub fn calls_to_living(&self, actor: RecordId) -> impl Iterator<Item = u64> {
         let caller = self.all.get(&actor).filter(|caller| caller.host().is_some());

@@ -76,6 +76,8 @@ impl Owner {
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
             Audit { stamp, versions } => self.on_audit(node, stamp, versions),
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
+            DiskStalled(copies) => self.on_disk_stalled(node, copies),
+            DiskStirred => self.forget_stall(node),
             Copied { id, holder } => self.on_copied(id, holder),
             Report(ticket, report) => self.on_report(ticket, *report),
             Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),

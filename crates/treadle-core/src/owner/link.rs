@@ -173,7 +173,7 @@ impl Owner {
         watching.extend(self.launches.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
         watching.extend(self.holds.lenders().map(Party::Owner).chain(self.loans.borrowers()));
-        watching.extend(self.tickets.awaited());
+        watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
             watching.extend(self.lifetimes.holders().map(Party::Owner).chain(self.post.undelivered()));

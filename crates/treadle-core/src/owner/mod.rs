@@ -11,6 +11,7 @@ mod backlog;
 mod calls;
 mod cancel;
 mod contents;
+mod cuts;
 mod explain;
 mod get;
 mod holds;
@@ -35,6 +36,7 @@ mod recovery;
 mod repair;
 mod review;
 mod score;
+mod stalls;
 mod streams;
 mod submit;
 mod tables;
@@ -91,6 +93,8 @@ pub struct Owner {
     readiness: readiness::Readiness,
     tickets: tickets::Tickets,
     recovery: recovery::Recovery,
+    stalls: stalls::Stalls,
+    cuts: cuts::Cuts,
     repairs: repair::Repairs,
 
     tasks: submit::Tasks,
@@ -141,6 +145,8 @@ impl Owner {
             readiness: Default::default(),
             tickets: Default::default(),
             recovery: Default::default(),
+            stalls: Default::default(),
+            cuts: Default::default(),
             repairs: Default::default(),
             tasks: Default::default(),
             tables: Default::default(),
@@ -247,6 +253,7 @@ impl Owner {
         self.tend_score();
         self.tend_holds();
         self.tend_loans();
+        self.cuts.tick(self.now);
         self.tend_recovery();
         self.tend_repairs();
         self.tend_gets();

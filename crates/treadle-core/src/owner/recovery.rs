@@ -61,6 +61,10 @@ impl Recovery {
         self.to_examine.push_back(id);
     }
 
+    pub fn sweep_soon(&mut self) {
+        self.sweep_due = true;
+    }
+
     pub fn examine_all(&mut self, records: usize, owners_changed: bool) {
         self.unscanned = records;
         self.sweep_due |= owners_changed;
@@ -125,7 +129,11 @@ impl Owner {
         // the pieces that were kept are as readable as ever.
         let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !self.recovery.is_overdue(self.now, id);
         if health == Health::Fine && !remaking {
-            self.end_trouble(id);
+            if !self.is_behind_stalled_disks(id) {
+                self.end_trouble(id);
+            } else if self.recovery.loss(id) != Some(Loss::Unreachable) {
+                self.declare_lost(id, Loss::Unreachable);
+            }
             return self.repair(id);
         }
         let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));

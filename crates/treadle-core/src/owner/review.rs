@@ -1,4 +1,4 @@
-//! Whether a task that has not been sent may go on, given what has become of its inputs.
+//! Whether a task that has not started may go on, given what has become of its inputs.
 
 use std::sync::Arc;
 
@@ -6,8 +6,10 @@ use super::Owner;
 use super::lifetime::lost;
 use super::tables::{Gate, may_pass};
 use super::task::{Stage, Task};
-use crate::failure::Failure;
-use crate::ids::{ObjectId, RecordId};
+use crate::failure::{Failure, Loss};
+use crate::ids::{ObjectId, RecordId, Version};
+use crate::message::OwnerToNode;
+use crate::task::Kind;
 
 impl Owner {
     pub(super) fn review_one_task(&mut self) -> bool {
@@ -16,11 +18,13 @@ impl Owner {
 
     /// Moves a task on if its inputs allow, or fails it if they never will.
     pub(super) fn review(&mut self, id: RecordId) {
-        let Some(task) = self.task(id).filter(|task| matches!(task.stage, Stage::Waiting | Stage::Queued)) else {
-            return;
-        };
-        if self.launches.has_attempts(id.serial) && task.stage == Stage::Queued {
-            return;
+        let Some(task) = self.task(id) else { return };
+        let is_out = self.launches.has_attempts(id.serial);
+        match task.stage {
+            Stage::Waiting => {}
+            Stage::Queued if !is_out => {}
+            Stage::Placed => return self.reclaim_if_hopeless(id),
+            _ => return,
         }
         let Some(gate) = self.gate(task) else {
             self.tabulate(id);
@@ -28,8 +32,15 @@ impl Owner {
         };
         match gate {
             _ if task.cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
-            Gate::Open if task.stage == Stage::Waiting => self.enqueue(id),
-            Gate::Open | Gate::Closed => {}
+            Gate::Open => {
+                let is_queued = task.stage == Stage::Queued;
+                match self.input_beyond_cuts(id) {
+                    Some(input) if !is_out => self.fail(id, lost(input, Loss::Unreachable)),
+                    _ if is_queued => {}
+                    _ => self.enqueue(id),
+                }
+            }
+            Gate::Closed => {}
             Gate::Failed(_, failure) if may_pass(failure) && !self.records[&id].is_pending() => {}
             Gate::Failed(record, failure) => {
                 let failure = match **failure {
@@ -39,6 +50,23 @@ impl Owner {
                     _ => failure.clone(),
                 };
                 self.fail(id, failure);
+            }
+        }
+    }
+
+    /// A task that waits on a node for a slot may not have looked for its inputs yet. An actor's call needs no slot.
+    fn reclaim_if_hopeless(&mut self, id: RecordId) {
+        let task = self.task_mut(id);
+        let Some(table) = task.table().filter(|_| task.template.kind != Kind::Method) else { return };
+        let is_hopeless = match self.tables.gate(table) {
+            Gate::Open => self.input_beyond_cuts(id).is_some(),
+            Gate::Closed => false,
+            Gate::Failed(..) => true,
+        };
+        if is_hopeless {
+            self.send_runs();
+            for flight in self.launches.flights.get(&id.serial).cloned().unwrap_or_default() {
+                self.tell_node(flight.node, OwnerToNode::Reclaim(Version { record: id, attempt: flight.attempt }));
             }
         }
     }

@@ -144,6 +144,9 @@ impl Owner {
             self.names.remove_those_of(|owner| self.post.is_dead(owner.into()));
             self.readiness.forget_subscriber(party);
             self.launches.forget_node(party);
+            if let Party::Node(node) = party {
+                self.forget_stall(node);
+            }
         }
     }
 

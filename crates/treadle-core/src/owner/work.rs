@@ -175,9 +175,12 @@ impl Owner {
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
             Ending::Unreadable => match running.unreadable {
                 // Before we were given the damaged copy, our node may have waited for a stalled disk.
-                Some(object) => {
-                    Fate::InputMissing(Miss { object, sought_for: took + GIVE_UP_ON_DISK_AFTER, may_pass: false })
-                }
+                Some(object) => Fate::InputMissing(Miss {
+                    object,
+                    sought_for: took + GIVE_UP_ON_DISK_AFTER,
+                    may_pass: false,
+                    cut_off: false,
+                }),
                 None => {
                     let reason = "an input kept failing its checksum".to_owned();
                     Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }

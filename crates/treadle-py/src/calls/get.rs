@@ -1,5 +1,6 @@
 //! `get`: from refs to checked values.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
         let (object, session) = reference.get().locate()?;
         let spans = [object.span()];
-        let pieces = Reading::new(py, &session, &spans, deadline)?.checked(&spans)?;
+        let pieces = Reading::new(py, &session, &spans, deadline)?.checked(&spans, || Ok(NEVER))?;
         return pieces[0].decode(py, &session);
     }
     // The copy holds the refs, whatever other threads do to the list meanwhile.
@@ -62,6 +63,7 @@ struct Reading<'py, 's> {
     py: Python<'py>,
     session: &'s Arc<Session>,
     deadline: Time,
+    look_ahead_at: Cell<Time>,
 }
 
 impl<'py, 's> Reading<'py, 's> {
@@ -70,17 +72,17 @@ impl<'py, 's> Reading<'py, 's> {
         if deadline != NEVER && session.sift(spans, pending)?.is_empty() {
             deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
         }
-        Ok(Self { py, session, deadline })
+        Ok(Self { py, session, deadline, look_ahead_at: Cell::new(clock::now() + LOOK_AGAIN_AFTER) })
     }
 
     fn values(&self, spans: &[Span]) -> PyResult<Bound<'py, PyList>> {
         let chunks = chunks(spans);
         if chunks.len() > 1 {
-            self.settle(spans)?;
+            self.settle(spans, &chunks)?;
         }
         let values = PyList::empty(self.py);
-        for chunk in chunks {
-            for piece in self.checked(&chunk)? {
+        for (place, chunk) in chunks.iter().enumerate() {
+            for piece in self.checked(chunk, || self.look_ahead(&chunks[place..]))? {
                 values.append(piece.decode(self.py, self.session)?)?;
             }
             self.py.check_signals()?;
@@ -89,10 +91,12 @@ impl<'py, 's> Reading<'py, 's> {
     }
 
     /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
-    fn settle(&self, spans: &[Span]) -> PyResult<()> {
+    fn settle(&self, spans: &[Span], chunks: &[Vec<Span>]) -> PyResult<()> {
         let feed = Feed::following(self.session, spans)?;
-        let (mut left, mut look_at) = (spans.len(), clock::now() + LOOK_AGAIN_AFTER);
+        let mut left = spans.len();
         while left > 0 {
+            let look_at =
+                self.when_due(|| chunks.iter().try_for_each(|chunk| self.read_what_looks_unreadable(chunk)))?;
             match feed.take_by(self.py, CHUNK, self.deadline.min(look_at))? {
                 Some(tokens) => {
                     left -= tokens.len();
@@ -101,10 +105,33 @@ impl<'py, 's> Reading<'py, 's> {
                 None if clock::now() >= self.deadline => return Err(timed_out()),
                 None => {}
             }
-            if clock::now() >= look_at {
-                self.raise_any_failure(spans)?;
-                look_at = clock::now() + LOOK_AGAIN_AFTER;
-            }
+        }
+        Ok(())
+    }
+
+    /// While the first chunk holds the get up, what it has not begun to read may be lost. Returns when to look again.
+    fn look_ahead(&self, chunks: &[Vec<Span>]) -> PyResult<Time> {
+        self.when_due(|| {
+            let is_being_read = !self.session.with(|owner| any_pending(owner, &chunks[0]))?;
+            chunks[usize::from(is_being_read)..].iter().try_for_each(|chunk| self.read_what_looks_unreadable(chunk))
+        })
+    }
+
+    /// Looks if it is time to, and returns when it next will be.
+    fn when_due(&self, look: impl FnOnce() -> PyResult<()>) -> PyResult<Time> {
+        if clock::now() >= self.look_ahead_at.get() {
+            look()?;
+            self.look_ahead_at.set(clock::now() + LOOK_AGAIN_AFTER);
+        }
+        Ok(self.look_ahead_at.get())
+    }
+
+    /// Only reading tells whether it is, and raises the error if so.
+    fn read_what_looks_unreadable(&self, chunk: &[Span]) -> PyResult<()> {
+        let mut spans = chunk.to_vec();
+        self.session.with(|owner| spans.retain(|&span| owner.looks_unreadable(span)))?;
+        if !spans.is_empty() {
+            self.fetch(&spans, None, || Ok(NEVER))?;
         }
         Ok(())
     }
@@ -113,15 +140,15 @@ impl<'py, 's> Reading<'py, 's> {
         let failed = |owner: &Owner, span: Span| matches!(owner.status(span.record), Status::Failed(_)).then_some(span);
         // Asking raises the failure, unless it was a loss and the object has been found again.
         for span in self.session.sift(spans, failed)? {
-            self.fetch(&[span.first().span()], None)?;
+            self.fetch(&[span.first().span()], None, || Ok(NEVER))?;
         }
         Ok(())
     }
 
-    fn checked(&self, spans: &[Span]) -> PyResult<Vec<Checked>> {
+    fn checked(&self, spans: &[Span], meanwhile: impl Fn() -> PyResult<Time>) -> PyResult<Vec<Checked>> {
         let mut retry = None;
         for _ in 0..=CAREFUL_READS {
-            let (pieces, misses) = self.fetch(spans, retry)?;
+            let (pieces, misses) = self.fetch(spans, retry, &meanwhile)?;
             if let Some(pieces) = Checked::all(self.py, pieces) {
                 return Ok(pieces);
             }
@@ -130,9 +157,14 @@ impl<'py, 's> Reading<'py, 's> {
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
 
-    fn fetch(&self, spans: &[Span], retry: Option<Misses>) -> PyResult<(Vec<Bytes>, Misses)> {
+    fn fetch(
+        &self,
+        spans: &[Span],
+        retry: Option<Misses>,
+        meanwhile: impl Fn() -> PyResult<Time>,
+    ) -> PyResult<(Vec<Bytes>, Misses)> {
         let question = |owner: &mut Owner| owner.get(spans, retry);
-        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
+        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans), meanwhile)? {
             Some(Answer::Pieces(pieces, misses)) => Ok((pieces, misses)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),

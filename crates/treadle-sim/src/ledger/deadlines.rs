@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{ObjectId, OwnerId};
 use treadle_core::time::Time;
 
-use super::Ledger;
+use super::{Harm, HarmKind, Ledger};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -40,6 +41,21 @@ impl Ledger {
 
         let stalled = self.now - self.last_activity > PATIENCE && !self.work_may_be_held_up(reader);
         assert!(!stalled, "no progress: {reader:?} {waiter:?}");
+    }
+
+    /// A waiter on a task that has had no turn is not overdue by the above, so the error is timed too, when it comes.
+    pub(super) fn check_told_in_time(&self, reader: OwnerId, asked: Time, failure: &Failure) {
+        // Damage is found only by a read, and a cut between two other nodes only by a task that is sent to one.
+        let needs_a_read =
+            |harm: &Harm| harm.kind == HarmKind::Rot || harm.kind == HarmKind::Silence && harm.beyond_promise;
+        if matches!(failure, Failure::Lost { cause: Loss::Unreachable, .. }) && !self.harms.iter().any(needs_a_read) {
+            let resumed = self.lives.values().map(|life| life.paused_until).max().unwrap_or_default();
+            // A drain does its harm when the node leaves, which may be long after it was asked to.
+            let left =
+                self.nodes().filter_map(|node| Some(self.lives[&node.into()].ended?.0)).max().unwrap_or_default();
+            let waited = self.now - asked.max(self.last_fault).max(resumed).max(left);
+            assert!(waited <= PATIENCE, "a waiter was told late: {reader:?} of {failure:?}, after {waited:?}");
+        }
     }
 
     /// Now, if it has not been.

@@ -70,6 +70,7 @@ impl Ledger {
             return;
         }
         self.check_excused(reader, asked, object, failure);
+        self.check_told_in_time(reader, asked, failure);
         if !failure.is_loss() {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();
