@@ -20,6 +20,8 @@ pub struct Batch {
     pub template: Arc<Template>,
     /// How long such tasks have lately taken, if any has run.
     pub estimate: Option<Duration>,
+    /// Whether one, if nothing else wants the core, takes less time than starting a worker for it.
+    pub short: bool,
     /// Results up to this size go to the owner with the news, and are not stored.
     pub inline_bytes: u32,
     pub call: Option<Call>,

@@ -1,7 +1,8 @@
 //! Who gets the next slot, and telling owners when their tasks would be better off elsewhere.
 //!
 //! Jobs take turns, the one using least first. CPUs are a hard limit within a job and a soft one between jobs: a job
-//! with nothing running here waits only a moment before it is given a worker anyway.
+//! with nothing running here waits only a moment before it is given a worker anyway. On a crowded node only
+//! short tasks are let in so, as long as the others are taking turns.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -19,6 +20,8 @@ use crate::time::{TICK, Time};
 use crate::{BUDGET, Map};
 
 const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
+/// Forty jobs that all ran at once would end no sooner, and a short task would wait for the core behind each of them.
+const OVERDRAW_WHEN_CROWDED_EVERY: Duration = Duration::from_millis(250);
 const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
 const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
@@ -28,6 +31,8 @@ const UNSEALED_BYTES: u64 = 64 << 20;
 pub(super) struct Dispatch {
     stirred: bool,
     overdraw_at: Option<Time>,
+    /// When a task that is not short was last given a slot.
+    turn_taken_at: Time,
     review_claim_at: Option<Time>,
     /// Tasks whose owners are to be told if they are still waiting at that time, soonest first.
     waits: VecDeque<(Time, Version)>,
@@ -112,9 +117,14 @@ impl Node {
             if self.slots.fits(demand) {
                 return claim.is_none_or(|claim| !claim.holds_back(job, task));
             }
-            // A task that would be over before the wait is has nothing to gain by it.
-            let short = task.batch.estimate.is_some_and(|estimate| estimate < OVERDRAW_AFTER / 2);
-            let due = if short && has_idle_worker { task.arrived_at } else { task.arrived_at + OVERDRAW_AFTER };
+            let due = match task.batch.short {
+                // It would be over before the wait is, and so has nothing to gain by it.
+                true if has_idle_worker => task.arrived_at,
+                false if self.slots.is_crowded() => {
+                    (task.arrived_at + OVERDRAW_AFTER).max(self.dispatch.turn_taken_at + OVERDRAW_WHEN_CROWDED_EVERY)
+                }
+                _ => task.arrived_at + OVERDRAW_AFTER,
+            };
             let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
             if may_overdraw && due > self.now {
                 *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));
@@ -133,6 +143,9 @@ impl Node {
         let handful = self.take_handful(job_id, first);
         let job = self.jobs.get_mut(&job_id).expect("it was just chosen");
         job.last_turn = turn;
+        if !batch.short && demand.cpu > 0 {
+            self.dispatch.turn_taken_at = self.now;
+        }
         job.cpu_used += demand.cpu;
 
         // An actor gets a new process: one that has run tasks may own objects, which would die with the actor.
@@ -152,7 +165,9 @@ impl Node {
             self.dispatch.waits.pop_front();
             let Some(task) = waiting else { continue };
             // A task that is about to get a worker of its own is better off here, where its job may have a warm one.
-            let about_to_overdraw = self.dispatch.overdraw_at.is_some() && self.jobs[&task.job].cpu_used == 0;
+            let about_to_overdraw = self.dispatch.overdraw_at.is_some()
+                && self.jobs[&task.job].cpu_used == 0
+                && (task.batch.short || !self.slots.is_crowded());
             if about_to_overdraw {
                 self.dispatch.waits.push_back((self.now + OVERDRAW_AFTER, version));
             } else {

@@ -50,6 +50,8 @@ pub(super) struct Want {
     next: Next,
     /// Not yet tried, best first.
     holders: Holders,
+    /// So a miss will not count against the reader, and need not be avoided at any price.
+    has_suspect_holder: bool,
     /// One that is large and shared is fetched alone, and may come from another reader.
     referral: Referral,
     reading: Option<FileId>,
@@ -78,7 +80,7 @@ impl Want {
     /// Looks only in this node's store.
     pub fn local(version: Version, index: u32, slot: Option<Slot>, careful: bool) -> Self {
         let (next, holders, referral) = (Next::Store, Holders::new(), Referral::Refused);
-        Self { version, index, slot, careful, next, holders, referral, reading: None }
+        Self { version, index, slot, careful, next, holders, has_suspect_holder: false, referral, reading: None }
     }
 
     fn object(&self) -> ObjectId {
@@ -124,8 +126,20 @@ impl Node {
         self.errands.disk_due_at.is_some_and(|at| at + GIVE_UP_ON_DISK_AFTER <= self.now)
     }
 
+    fn may_read_from(&self, party: Party) -> bool {
+        !self.post.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
+    }
+
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
-        want.holders.retain(|&mut node| node != self.me.id && self.health(node.into()) == Health::Fine);
+        let is_passed_over =
+            |&node: &NodeId| self.health(node.into()) == Health::Suspect && !self.may_read_from(node.into());
+        want.has_suspect_holder |= want.holders.iter().any(is_passed_over);
+        let is_futile = |node: NodeId| {
+            want.has_suspect_holder
+                && node.machine() != self.me.id.machine()
+                && self.liveness.is_futile_to_try(node.into())
+        };
+        want.holders.retain(|&mut node| node != self.me.id && self.may_read_from(node.into()) && !is_futile(node));
         let holder = (!want.holders.is_empty()).then(|| want.holders.remove(0))?;
         let manner = Manner { careful: want.careful, hurried: !want.holders.is_empty(), referral: want.referral };
         Some(Source::Peer(holder.into(), manner))
@@ -264,13 +278,14 @@ impl Node {
         for (&id, errand) in &self.errands.open {
             match errand.source {
                 Source::Disk if errand.deadline.is_some_and(|at| at > self.now) && !self.disk_is_given_up() => {}
-                Source::Peer(peer, _) if self.health(peer) == Health::Fine => self.liveness.watch(self.now, peer),
+                Source::Peer(peer, _) if self.may_read_from(peer) => self.liveness.watch(self.now, peer),
                 _ => hopeless.push(id),
             }
         }
         for id in hopeless {
-            let wants = self.errands.open.remove(&id).map(|errand| errand.wants).unwrap_or_default();
-            wants.into_iter().for_each(|want| self.pursue(want));
+            let Some(Errand { source, wants, .. }) = self.errands.open.remove(&id) else { continue };
+            let has_suspect_holder = matches!(source, Source::Peer(peer, _) if self.health(peer) == Health::Suspect);
+            wants.into_iter().for_each(|want| self.pursue(Want { has_suspect_holder, ..want }));
         }
         self.answer_overdue_serves();
     }

@@ -23,6 +23,7 @@ pub(super) struct Liveness {
     changes: Vec<(Party, Health)>,
     nodes_changed: bool,
     many_are_late: bool,
+    most_are_silent: bool,
 }
 
 #[derive(Debug)]
@@ -86,12 +87,13 @@ impl Peer {
 
 impl Liveness {
     pub fn watch(&mut self, now: Time, party: Party) {
+        let answered_at = self.peers.get(&party).map_or_else(|| self.last_sign_of(now, party), |peer| peer.answered_at);
         let peer = self.peers.entry(party).or_insert_with(|| {
             self.nodes_changed |= matches!(party, Party::Node(_));
             Peer {
                 health: Health::Fine,
                 wanted_at: now,
-                answered_at: now,
+                answered_at,
                 beat_at: None,
                 probed_at: now,
                 refused: false,
@@ -102,8 +104,32 @@ impl Liveness {
         peer.wanted_at = now;
     }
 
+    /// A worker is as silent as its node. Counting afresh for each would let a chain of waits outlast any limit.
+    fn last_sign_of(&self, now: Time, stranger: Party) -> Time {
+        let home = match stranger {
+            Party::Owner(owner) if !owner.is_driver() => self.peers.get(&owner.home.into()),
+            _ => None,
+        };
+        home.filter(|home| home.health != Health::Fine).map_or(now, |home| now.earlier_by(home.silence(now)))
+    }
+
     pub fn health(&self, party: Party) -> Health {
         self.peers.get(&party).map_or(Health::Fine, |peer| peer.health)
+    }
+
+    /// Whether a read should stay with it. A starved node that turned from each of its column to the first copies would
+    /// dial the whole cluster. Two such waits in a row still end before a reader is told that it cannot be served.
+    pub fn is_worth_waiting_for(&self, now: Time, party: Party) -> bool {
+        let Some(peer) = self.peers.get(&party) else { return true };
+        match peer.health {
+            Health::Suspect => self.many_are_late && peer.silence(now) < 4 * SUSPECT_AFTER,
+            health => health == Health::Fine,
+        }
+    }
+
+    /// Whether it would be one more to dial, when nearly all that we have tried are suspect.
+    pub fn is_futile_to_try(&self, party: Party) -> bool {
+        self.most_are_silent && !self.peers.contains_key(&party)
     }
 
     /// Whether what it says may have been written on the other side of a cut.
@@ -135,6 +161,8 @@ impl Liveness {
     pub fn tick(&mut self, now: Time, is_dead: impl Fn(Party) -> bool) -> Vec<Party> {
         let late = self.peers.values().filter(|peer| peer.health < Health::GivenUp && peer.is_late(now));
         self.many_are_late = late.count() >= MANY_LATE.max(self.peers.len() / 3);
+        let suspects = self.peers.values().filter(|peer| peer.health == Health::Suspect).count();
+        self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
             let is_well = peer.health == Health::Fine && !(self.many_are_late && peer.is_late(now));

@@ -45,6 +45,11 @@ impl Slots {
         self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
     }
 
+    /// Whether there are two tasks for every CPU, and one more.
+    pub fn is_crowded(&self) -> bool {
+        self.used.cpu > 2 * self.total.cpu
+    }
+
     pub fn fits(&self, demand: &Resources) -> bool {
         self.cpu_room(demand) > 0 && self.fits_but_for_cpus(demand)
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use super::locality::Column;
+use super::columns::Column;
 use crate::failure::Failure;
 use crate::ids::{FunctionId, NodeId};
 use crate::resources::Resources;
@@ -47,8 +47,6 @@ pub(super) struct Shape {
     pub nearby: usize,
     /// The seat that is tried first. It moves only to spread, so a light job keeps to its warm workers.
     pub first_seat: usize,
-    /// What was launched last, and where.
-    pub latest: Option<(FunctionId, NodeId)>,
     pub stirred: bool,
     pub used_at: Time,
     pub stuck_since: Option<Time>,
@@ -65,10 +63,14 @@ pub(super) struct Seat {
     pub placed_work: Duration,
     /// Tasks whose inputs are mostly there.
     pub nearby: VecDeque<u64>,
+    /// What was last sent there.
+    pub latest: Option<FunctionId>,
     /// Whose readers it has been given, since the shape last had nothing to do.
     pub column: Option<Column>,
     /// Until then its tasks are not recalled, and only its own column may steal them.
     pub keeps_until: Option<Time>,
+    /// Until then its tasks go only to its own column.
+    pub bound_until: Option<Time>,
     /// The node has said that our tasks wait there, and has not yet said otherwise.
     pub full: bool,
     pub has_waiting: bool,
@@ -136,6 +138,10 @@ impl Shape {
 }
 
 impl Seat {
+    pub fn backlog(&self) -> usize {
+        self.nearby.len() + self.placed as usize
+    }
+
     pub fn set_full(&mut self, full: bool) {
         (self.full, self.has_waiting) = (full, full);
     }

@@ -25,6 +25,8 @@ const LEAST_WORK: Duration = Duration::from_micros(20);
 const MOST_WORK: Duration = Duration::from_millis(2);
 /// A task this long is worth an idle node, even at the price of a cold worker there.
 const BOUNCE_FROM: Duration = Duration::from_millis(20);
+/// A task that is shorter than this takes less time than starting a worker for it.
+const SHORT: Duration = Duration::from_millis(5);
 const MOST_BOUNCES: u8 = 2;
 const MOST_ESTIMATES: usize = 4096;
 const ORDERS_A_RUN: usize = 512;
@@ -40,7 +42,7 @@ pub(super) struct Launches {
     unsent: Map<NodeId, Vec<Run>>,
     pub knows_job: Set<NodeId>,
     functions: Map<FunctionId, (Arc<Function>, Set<NodeId>)>,
-    estimates: Map<FunctionId, Duration>,
+    estimates: Map<FunctionId, Estimate>,
     pub backups: u64,
 }
 
@@ -51,6 +53,19 @@ pub(super) struct Flight {
     /// What it counts for in its seat, while it does.
     pub work: Option<Duration>,
     pub backed_up: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Estimate {
+    usual: Duration,
+    /// The least that it has taken of late, which is what it takes when nothing else wants the core.
+    undisturbed: Duration,
+}
+
+impl Estimate {
+    fn if_short(&self) -> Option<Duration> {
+        Some(self.undisturbed).filter(|&time| time < SHORT)
+    }
 }
 
 impl Launches {
@@ -82,7 +97,12 @@ impl Launches {
     }
 
     pub fn estimate(&self, function: FunctionId) -> Option<Duration> {
-        self.estimates.get(&function).copied()
+        self.estimates.get(&function).map(|estimate| estimate.usual)
+    }
+
+    /// What it takes when nothing else wants the core, if that is short.
+    pub fn short_time(&self, function: FunctionId) -> Option<Duration> {
+        self.estimates.get(&function)?.if_short()
     }
 
     pub fn note_run_time(&mut self, function: FunctionId, took: Duration) {
@@ -90,8 +110,10 @@ impl Launches {
             self.estimates.clear();
         }
         // One task that the kernel put aside for a while must not make the rest look long for ever after.
-        let estimate = self.estimates.entry(function).or_insert(took);
-        *estimate = if took < *estimate { (*estimate + took) / 2 } else { (*estimate * 7 + took) / 8 };
+        let Estimate { usual, undisturbed } =
+            self.estimates.entry(function).or_insert(Estimate { usual: took, undisturbed: took });
+        *usual = if took < *usual { (*usual + took) / 2 } else { (*usual * 7 + took) / 8 };
+        *undisturbed = took.min(*undisturbed * 5 / 4);
     }
 
     pub fn forget_node(&mut self, party: Party) {
@@ -109,7 +131,8 @@ impl Owner {
         // What cannot be tried again is not left waiting on a node, which might die and take it along.
         let precious = task.retries_left == 0 || task.template.kind == Kind::Actor;
         let work = if precious { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };
-        let may_bounce = has_choice && task.bounces < MOST_BOUNCES && estimate.is_none_or(|it| it >= BOUNCE_FROM);
+        let is_long = |usual| usual >= BOUNCE_FROM && self.launches.short_time(task.template.function).is_none();
+        let may_bounce = has_choice && task.bounces < MOST_BOUNCES && estimate.is_none_or(is_long);
         self.send_attempt(id, node, Some(work), may_bounce, None);
         work
     }
@@ -151,7 +174,8 @@ impl Owner {
             _ => {
                 let (template, estimate) =
                     (task.template.clone(), self.launches.estimates.get(&task.template.function));
-                let batch = Batch { template, estimate: estimate.copied(), inline_bytes, call, restarted };
+                let (short, estimate) = (estimate.and_then(Estimate::if_short).is_some(), estimate.map(|it| it.usual));
+                let batch = Batch { template, estimate, short, inline_bytes, call, restarted };
                 runs.push((Arc::new(batch), vec![order]));
             }
         }

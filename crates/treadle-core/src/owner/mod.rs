@@ -10,6 +10,7 @@ mod attempts;
 mod backlog;
 mod calls;
 mod cancel;
+mod columns;
 mod contents;
 mod cuts;
 mod explain;

@@ -8,13 +8,13 @@ use std::time::Duration;
 use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
 use super::task::Stage;
 use super::{Owner, Target};
-use crate::BUDGET;
 use crate::failure::Failure;
 use crate::ids::{NodeId, RecordId};
 use crate::member::{Health, Standing};
 use crate::message::OwnerToNode;
 use crate::resources::Resources;
 use crate::task::Strategy;
+use crate::{BUDGET, Set};
 
 /// Even tasks that need nothing need a process each.
 const MOST_SLOTS: u64 = 1024;
@@ -116,6 +116,8 @@ impl Owner {
         let candidates = self.candidates(self.shapes.all.get_index(index).expect("it is in range").0);
         let slots: Vec<u32> =
             candidates.iter().map(|&(node, slots)| if self.is_usable(node) { slots } else { 0 }).collect();
+        let suspects: Set<NodeId> =
+            candidates.iter().map(|&(node, _)| node).filter(|&it| !self.is_usable(it) && self.may_return(it)).collect();
         let shape = &mut self.shapes.all[index];
         let first_time = shape.seats.is_empty();
         shape.seats.values_mut().for_each(|seat| (seat.slots, seat.feasible) = (0, false));
@@ -123,7 +125,10 @@ impl Owner {
             let seat = shape.seats.entry(node).or_default();
             (seat.slots, seat.feasible) = (slots, true);
         }
-        for seat in shape.seats.values_mut().filter(|seat| seat.slots == 0) {
+        // What waits for a suspect node is left for its column to steal.
+        let is_out =
+            |node: &NodeId, seat: &Seat| seat.slots == 0 && !(seat.bound_until.is_some() && suspects.contains(node));
+        for (_, seat) in shape.seats.iter_mut().filter(|(node, seat)| is_out(node, seat)) {
             shape.nearby -= seat.nearby.len();
             shape.anywhere.extend(seat.nearby.drain(..));
         }
@@ -179,11 +184,11 @@ impl Owner {
             *budget -= 1;
             if self.may_launch(id) {
                 let work = self.launch(id, node, pass == Pass::IdleAnywhere && count > 1);
-                let latest = self.task(id).map(|task| (task.template.function, node));
+                let latest = self.task(id).map(|task| task.template.function);
                 let shape = &mut self.shapes.all[index];
-                shape.latest = latest;
                 let taken = &mut shape.seats[seat];
                 (taken.placed, taken.placed_work) = (taken.placed + 1, taken.placed_work + work);
+                taken.latest = latest;
                 taken.has_waiting |= taken.full;
                 if spread {
                     shape.first_seat = (seat + 1) % count;
@@ -208,7 +213,9 @@ impl Owner {
         let spoken_for: u32 = shape.seats.values().filter(|seat| seat.slots > 0).map(|seat| seat.recalling).sum();
         let mut idle = shape.seats.values().map(Seat::idle_slots).sum::<u32>().saturating_sub(spoken_for);
         let mut recalls = Vec::new();
-        for (&node, seat) in shape.seats.iter_mut().filter(|(_, seat)| may_recall(seat)) {
+        let columns = shape.columns_with_idle_slots();
+        let has_taker = |seat: &Seat| seat.is_open() || seat.column.is_some_and(|column| columns.contains(&column));
+        for (&node, seat) in shape.seats.iter_mut().filter(|(_, seat)| may_recall(seat) && has_taker(seat)) {
             seat.recalling = idle.min(seat.placed.saturating_sub(seat.slots).max(1));
             idle -= seat.recalling;
             let handful = HANDFUL.div_duration_f32(seat.placed_work / seat.placed).clamp(1.0, 64.0) as u32;
@@ -228,8 +235,9 @@ impl Owner {
             let busy = shape.is_busy();
             for seat in shape.seats.values_mut() {
                 seat.column.take_if(|_| !busy);
-                shape.stirred |= seat.keeps_until.take_if(|until| *until <= self.now).is_some();
-                shape.stirred |= seat.shunned_until.take_if(|until| *until <= self.now).is_some();
+                for until in [&mut seat.keeps_until, &mut seat.bound_until, &mut seat.shunned_until] {
+                    shape.stirred |= until.take_if(|until| *until <= self.now).is_some();
+                }
             }
             self.shapes.stirred |= shape.stirred;
             if shape.queued() == 0 || shape.seats.values().any(|seat| seat.slots > 0) {

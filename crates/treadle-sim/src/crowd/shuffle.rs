@@ -119,7 +119,7 @@ impl Crowd {
 mod tests {
     use std::time::Duration;
 
-    use treadle_core::time::{GIVE_UP_AFTER, RECOVERY_LIMIT};
+    use treadle_core::time::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, Time};
 
     use super::*;
 
@@ -142,6 +142,30 @@ mod tests {
             }
         });
         assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+    }
+
+    #[test]
+    fn a_driver_that_suspects_everyone_now_and_then_keeps_its_readers_in_their_columns() {
+        let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
+            if crowd.hosts[0].away_until + 50 * STEP < crowd.now {
+                crowd.hosts[0].away_until = crowd.now + Duration::from_secs(6);
+            }
+        });
+        assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+    }
+
+    #[test]
+    fn a_reader_that_is_cut_off_does_not_turn_to_every_first_copy() {
+        let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
+            let has_begun_to_read =
+                crowd.members[96..112].iter().filter(|mate| crowd.hosts[100].linked.contains(&mate.id)).count() == 15;
+            if has_begun_to_read && crowd.hosts[100].away_until == Time(0) {
+                crowd.hosts[100].away_until = crowd.now + GIVE_UP_AFTER;
+                crowd.run_for(GIVE_UP_AFTER - BEAT);
+                assert!(crowd.hosts[100].linked.len() < NODES / 4, "{}", crowd.hosts[100].linked.len());
+            }
+        });
+        assert!(shuffled.backups > 0, "{shuffled:?}");
     }
 
     #[test]
