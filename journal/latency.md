@@ -14,7 +14,7 @@ a quiet machine would be faster.** Under a load average of 55 the same code made
 with nothing else running, 4,150. We take it that a halted core is slower to wake than a busy one is to interrupt.
 
 The same explains why a round trip on four nodes had been seen to take 656 microseconds against 157 on one. A driver
-starts its tasks on a node chosen at random, so that 40 drivers who attach to the same node do not all work there. Three
+started its tasks on a node chosen at random, so that 40 drivers who attach to the same node would not all work there. Three
 times in four, then, its own node only relays, and there are six wakes and two trips through TLS. Runs on four nodes
 fall into two groups, as that predicts: about 3,000 a second and about 4,050, or, once Python spins, 3,500 and 8,500.
 
@@ -33,7 +33,7 @@ processes spin, and so do nodes that have one thread.
 
 **What it costs** is CPU, so it is done only after four waits in a row of under a millisecond, and only while at most
 half as many threads can run as there are cores. A busy machine never spins, nor does an idle node. The driver's first
-node is still random: its own would be quicker for one driver, and a queue for forty.
+node was still random here. It is now its own, unless that has more drivers than CPUs ([scale.md](scale.md)).
 
 ## A large put is mostly new pages
 

@@ -5,15 +5,15 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 
 | Size | State |
 |---|---|
-| 10,000 simulated nodes, joining and idle | run; no job was simulated at that size |
+| 10,000 simulated nodes | run: joining, idle, and the main job |
 | 1,000 nodes on one machine | run |
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
-| 40 machines of 1 node | run: answers right, **small tasks miss their limit** |
-| 40 machines of 10 nodes | run: **not clean; a job failed** |
-| 400 machines; 1,000 machines | **not run**, and not worth running until the step before is clean |
+| 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
+| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` fail** |
+| 400 machines; 1,000 machines | **not run** |
 
 The machines are virtual, with one core and 4 GiB. Their network is a tunnel that uses that core, and gives each about
-100 MB/s. Processors differ by up to a factor of two, and we had two sets of 40, the second slower. On 40 machines each
+100 MB/s. Processors differ by up to a factor of two, and we had three sets of 40, the second slowest. On 40 machines each
 carries ten times the bytes that it would on 400, so the limits, which are for 400, are only a guide.
 
 ## How cost grows
@@ -27,7 +27,7 @@ carries ten times the bytes that it would on 400, so the limits, which are for 4
 | Own memory, MiB | 0.74 | 0.82 | 1.23 | 1.8 at the peak, for the state machine alone |
 | Seconds until all know all | 0.14 | 0.17 | 1.95 | 0.15 after the last has started |
 | Cores, all together | 0.007 | 0.12 | 1.43 | |
-| Owner's messages, 200 x 200 | 225 | 987 | 1,577 | not measured |
+| Owner's messages, 200 x 200 | 225 | 987 | 1,577 | 15,560, for 2,000 x 2,000 |
 
 - **Simulated nodes all chose the first as a neighbour**, since a tick before the roster came knew of no other. Real ones
   could too, if it was slow to answer. Now they wait: it sends 20 MB while 1,000 join, not 58.
@@ -60,14 +60,14 @@ were sent for a fixed time, which left out most or all of each headline's fifth 
 
 We guessed that small tasks were waiting behind stripes on the same connection. Moving stripes to the bulk lane, and
 nothing else, took their p99 from 456 ms to 545. With that lane's own thread and the other changes made beside it, it was
-287. What is left has not been traced.
+287. The rest is [below](#small-tasks).
 
 One run of 40 jobs was spoiled by our own script, which stopped each machine's node as its job ended. It is not kept.
 
 On 4 machines of 10 nodes, 1,000 x 1,000 took 10.1 s against an exchange of 3.9 s, and a job survived a cut. With four
 jobs of 500 x 500 the small tasks' p99 was 5 s.
 
-## 40 machines of 10 nodes: still broken
+## 40 machines of 10 nodes: the collapse
 
 On the first set, the headline took 36.9 and 24.6 s, with a p99 of 967 ms; a third run was ended by our time limit.
 Alone and warm the job took 18.2 s. Nodes suspected healthy peers 6,343 times, and the machine that we looked at had 350
@@ -81,23 +81,86 @@ connections for each node, though by then most peers needed two lanes.
 The slowest machine had collapsed. Its own driver missed 231 small tasks; no other missed any. It was still saturated a
 minute after the load had ended. By the end, a cut included, it had 8,400 connections and had dialled 54,000 times, 25,000
 of them in vain. Our reading, not tested: to a starved node everyone looks silent, so it does dial everyone; a peer that is
-not fine is watched and dialled for as long as it stays so; and the handshakes keep the machine starved. What to try:
-
-1. Bound the dials in progress, and back off from a peer that does not answer.
-2. Ask a few strangers whether we are cut off, not the roster.
-3. Let an idle node take tasks only from its own column, and close links that are idle.
-4. Have an owner make again what only a crawling node holds, rather than report that it cannot be reached.
+not fine is watched and dialled for as long as it stays so; and the handshakes keep the machine starved.
 
 Half against half was run in that state, with 386 and 389 nodes listed. No value was wrong, none hung, and all were there
 afterwards. But the cut and the heal came 12 s after the agreed times, so its seconds mean little, and one side had read
 everything before the cut began. Several jobs at once, a single cut and a power loss were **not run** at this size.
 
+## Where the links came from
+
+**We had guessed false suspicions.** But 400 nodes on ten cores, with two suspicions in all, had 95 peers each after one job and
+175 after two, where the grid and the neighbours make about 46. Idle nodes were taking readers from other columns, and each such
+reader costs a link to all of its column. The simulator's crowd (256 nodes, so 38 peers) then showed the other causes one by one.
+
+| Cause | What is done now | Peers in the crowd, before and after |
+|---|---|---|
+| Readers were stolen or recalled by any idle node | A column shares out its own; others help only with work seen to be long, or after 20 s (`owner/columns.rs`) | 48.8, 44.7 (400 nodes) |
+| A silent node's stripes went to any of the row, and its leaving the roster moved everyone up the grid | It keeps its place, and its column stands in (`node/grid.rs`) | 74, 45 with eight nodes stuttering |
+| A starved driver suspected everyone, and its readers went anywhere | They wait in their column | 60, 42 |
+| A node whose copy was stuck dialled the roster | It asks 24 | 255, under 40 for that node |
+| A reader that suspected its column turned to every first copy | If a third of its peers are late they get 4 s, and a read stays for 8; if two thirds are suspect it dials no stranger | 255, under 64 for that node |
+
+A failed dial is now tried again after 1.5 s, once, and a miss that rests only on a suspicion never becomes an error. **The price:**
+a node that finds 24 others silent, and none answering, saves with one copy though a few others might be in reach; and long
+readers that all want one stripe wait up to 20 s for help.
+
+We had suspected two changes of slowing the main job on 400 local nodes from 5.6 to 6.5 s. Dialling the roster is gone. Choosing the
+least busy holder stays: in the crowd it changes no link, and saves 4% of the owner's messages and of the time. The local times were
+not measured again, as the machine was never quiet.
+
+**Joining** cost the first node 2.0 GB for 10,000. It now introduces a newcomer to a dozen others, whose neighbours tell it the rest:
+11 MB. In the main job on 10,000 simulated nodes, a node had 79 peers, and at most 219.
+
+## The third set
+
+Between the runs the code changed as above, so each line names its folder. Counts of connections in `40x10-third` and in the first
+two runs of `40x1-third` include the tunnel's own.
+
+| 40 machines of 10 nodes | Result | Folder |
+|---|---|---|
+| The headline | 9.1 s (11.3 cold), and 99 connections a node; 107 suspicions, nobody given up on; small tasks' p99 **1.2 s** | `fourth` |
+| The same, later | 9.8 to 12.2 s, with no suspicion; our time limit ended the fifth; p99 **0.74 s** | `fifth` |
+| One machine cut off | 17.7 s against 8.8 | `third` |
+| 4 full jobs, which is what each of 400 machines would carry for 40 | 47 to 52 s; **3,381 suspicions and 3 give-ups**, mostly by the drivers' machines | `seventh` |
+| The same with small tasks and a 30 s cut, before the last rule in the table | **none had ended after 70 s** | `sixth` |
+| The same, after it | 55 to 61 s; none missed; p99 **5.5 s** | `eighth` |
+| 40 jobs of 632 x 632, so 400 workers on each machine | **1 ended in 110 s, and 9 failed** with no fault; 363 MiB left | `fifth`, and `fourth` |
+| `--form puts`, twice, each time just after a run that had failed | **`OwnerDiedError` with no fault** | `fourth`, `sixth` |
+
+So a core that is far enough over its load still gives up on healthy peers. With `--form puts` every node borrows from a worker on
+every other, and asks after each over its own link twice a second, which no grid can help. Half against half was not run again.
+
+| 40 machines of 1 node | Result | Folder |
+|---|---|---|
+| The headline | 4.1 s; p99 88 ms | `fourth` |
+| A machine loses power; ten go at once | 6.3 s against 4.9; 9.0 against 4.4 | `third` |
+| 40 jobs of 632 x 632, small tasks and a 30 s cut | 19 to 24 s; none missed; p99 **3.7 s** | `fourth` |
+| A million waits, held for 60 s | small gets 260 ms, and then 137; nobody given up on; **heartbeats over 100 ms on 5 machines, and then 11** | `third`, `fourth` |
+| 50,000 tasks on one object; a death with 200,000 waiters | right; 15.3 s; **heartbeats over 100 ms on 2 machines in the first** | `third` |
+@@FIFTH
+Those slow heartbeats were on idle machines, mostly while the waits were merely held, and some answers came seconds late. In the
+second run no machine stood still for more than 60 ms, so we think that the tunnel held them. Bare datagrams with no Treadle running
+were never lost, and two of 23,520 were late, by up to 0.45 s: that is too few to prove it.
+
+### Small tasks
+
+The p99 now counts only tasks that were due while a job ran. The slow ones came in bursts, each beginning when a driver's tasks overlapped:
+the second went to another node, behind a fork and that link's stripes, and its lateness made the next overlap too. Three changes:
+
+- A driver starts on its own node, unless that has more drivers than CPUs, and a trickle of short tasks waits there.
+- Short is judged by the least that a task has lately taken, since one turn lost to the kernel made the mean long.
+- Forty jobs no longer all run at once on one core. Beyond three, they take turns. That took the p99 beside them from 5.6 to 3.7 s,
+  and the median from 182 to 135 ms. We have not found where that median is spent.
+
+The small gets' 685 ms was measured with their machine also reading every node's metrics. Each host now reads its own.
+
 ## On the way to 100,000
 
-- **The collapse above** comes first: its cost to one node grows with the cluster.
-- **Joining is quadratic for the first node.** It sends each newcomer the roster: 2 GB for 10,000, and it keeps a link to
-  each. It should pass newcomers on to others.
+- **A driver's node talks to every node that it uses,** with a heartbeat to each twice a second. Those machines are the first to starve.
+- **Links are never closed,** so the node that all join through keeps one to each, and a job of another shape leaves its own behind.
+- **Owners are asked after one by one,** not through their nodes' heartbeats.
 - **Every node, and every driver, holds the whole roster** and hears of every change: 18 MiB each at 100,000, if it stays in
   proportion.
-- **The owner walks all nodes** to place tasks, and its node has a link to each that it uses.
+- **The owner walks all nodes** to place tasks.
 - **The driver is serial.** 25 million refs cost it 16 s, and 9 s more to drop; `--form puts` costs it 14 s for 4 million.

@@ -6,19 +6,21 @@ One machine that read hundreds of nodes' metrics each second would itself be the
 """
 
 import math
+import os
 import signal
 import sys
 import threading
 import time
+from itertools import pairwise
 from pathlib import Path
 
+from machine import FIRST_HTTP_PORT, FIRST_PORT
 from timetable import BENCH, parser, record, sleep_until
 
 sys.path.append(str(BENCH / "storms"))
-from heartbeats import GIVEN_UP, Rounds, growth, p99s_by_window, scrape
+from heartbeats import GIVEN_UP, SCRAPE_EVERY_S, Rounds, growth, p99s_by_window, scrape
 
 EVERY_S = 0.25
-SCRAPE_EVERY = 4
 ESTABLISHED = "01"
 
 
@@ -30,16 +32,34 @@ def idle_s() -> float:
     return float(Path("/proc/uptime").read_text().split()[1])
 
 
+def stolen_s() -> float:
+    """How long a virtual machine has been kept waiting for its cores."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def is_a_nodes(end: str) -> bool:
+    return FIRST_PORT <= int(end.split(":")[1], 16) < FIRST_HTTP_PORT
+
+
+def scrape_until(stop: threading.Event, urls: list[str], rounds: Rounds) -> None:
+    while len(rounds) < 2 or not stop.is_set():
+        rounds.append((time.monotonic(), [scrape(url) for url in urls]))
+        stop.wait(SCRAPE_EVERY_S)
+
+
 def of_nodes(rounds: Rounds) -> dict:
     def worst(count_missed: bool) -> float | None:
         p99 = max(map(max, p99s_by_window(rounds, count_missed)))
         return p99 if math.isfinite(p99) else None
 
+    windows = list(map(max, p99s_by_window(rounds, count_missed=True)))
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
-    far_ends = [far_end.split(":")[0] for _, _, far_end, state, *_ in sockets if state == ESTABLISHED]
+    links = [(near, far) for _, near, far, state, *_ in sockets if state == ESTABLISHED]
+    far_ends = [far.split(":")[0] for near, far in links if is_a_nodes(near) or is_a_nodes(far)]
     return {
         "heartbeat_p99_ms": worst(count_missed=True),
         "answered_heartbeat_p99_ms": worst(count_missed=False),
+        "worst_window_at_s": round(rounds[windows.index(max(windows))][0] - rounds[0][0]),
         "peers_suspected": growth(rounds, "treadle_peers_suspected_total"),
         "peers_given_up": growth(rounds, GIVEN_UP),
         "connections": len(far_ends),
@@ -56,15 +76,21 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     sleep_until(args.start)
     kills, idle, available = figure("/proc/vmstat", "oom_kill"), idle_s(), []
-    rounds = []
-    while not available or (not stop.wait(EVERY_S) and time.time() < args.start + args.seconds):
-        if len(available) % SCRAPE_EVERY == 0:
-            rounds.append((time.monotonic(), [scrape(url) for url in args.metrics]))
+    rounds, looks = [], []
+    scraper = threading.Thread(target=scrape_until, args=(stop, args.metrics, rounds))
+    scraper.start()
+    while len(available) < 2 or (not stop.wait(EVERY_S) and time.time() < args.start + args.seconds):
+        looks.append((time.time() - args.start, stolen_s()))
         available.append(figure("/proc/meminfo", "MemAvailable"))
+    stop.set()
+    scraper.join()
+    gap, at = max((later - earlier, earlier) for (earlier, _), (later, _) in pairwise(looks))
     record(
         "host",
         seconds=round(time.time() - args.start, 1),
         idle_core_s=round(idle_s() - idle, 1),
+        stolen_core_s=round(looks[-1][1] - looks[0][1], 2),
+        stood_still={"ms": round((gap - EVERY_S) * 1000), "at_s": round(at, 1)},
         least_available_mib=min(available) // 1024,
         killed_for_memory=figure("/proc/vmstat", "oom_kill") - kills,
         **(of_nodes(rounds) if args.metrics else {}),

@@ -53,7 +53,8 @@ class Run:
             self.launch("night/jobs.py", *timing, "--address", self.machine.address, "--size", self.args.size, *options)
 
     def small_tasks(self, first_host: int) -> None:
-        if 0 < (self.machine.me - first_host + 1) % len(self.machine.hosts) < ANALYSTS:
+        *hosts, _harmed = range(len(self.machine.hosts))
+        if self.machine.me in {hosts[(first_host + nth) % len(hosts)] for nth in range(ANALYSTS - 1)}:
             timing = ["--start", self.start, "--seconds", self.seconds]
             self.launch("night/small_tasks.py", *timing, "--address", self.machine.address)
 
@@ -104,12 +105,12 @@ def headline(run: Run) -> None:
 
 
 def many(run: Run) -> None:
-    run.jobs(hosts=ANALYSTS)
+    run.jobs(hosts=run.args.jobs)
 
 
 def troubled(run: Run) -> None:
-    run.jobs(hosts=ANALYSTS)
-    run.small_tasks(first_host=ANALYSTS)
+    run.jobs(hosts=run.args.jobs)
+    run.small_tasks(first_host=run.args.jobs)
     run.at(run.args.peak)
     run.cut(run.last(1), 3 * OUTAGE_S)
 
@@ -129,7 +130,7 @@ def ten(run: Run) -> None:
 
 
 def halves(run: Run) -> None:
-    half, ready = run.last(len(run.machine.hosts) // 2), 20
+    half, ready = run.last(len(run.machine.hosts) // 2), 25
     if run.machine.me in (0, half.start):
         timing = ["--start", run.start + ready, "--seconds", HALVES_APART_S]
         run.launch("night/halves.py", *timing, "--address", run.machine.address)
@@ -144,15 +145,16 @@ def death(run: Run) -> None:
 
 
 RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
-    "headline": (headline, 50),
+    "headline": (headline, 60),
     "cut": (cut, 40),
     "power": (power, 40),
     "ten": (ten, 45),
-    "many": (many, 100),
-    "troubled": (troubled, 110),
+    "many": (many, 120),
+    "troubled": (troubled, 140),
+    "idle": (lambda _run: None, 30),
     "large": (lambda run: run.jobs("--size", run.args.size * 5 // 2), 60),
     "puts": (lambda run: run.jobs("--form", "puts"), 70),
-    "flood": (lambda run: run.storm("flood"), 130),
+    "flood": (lambda run: run.storm("flood"), 110),
     "fan_out": (lambda run: run.storm("fan_out"), 55),
     "death": (death, 65),
     "halves": (halves, 115),
@@ -192,6 +194,7 @@ def main() -> None:
     options.add_argument("--key-file", required=True)
     options.add_argument("--out", type=Path, required=True)
     options.add_argument("--size", type=int, default=2000)
+    options.add_argument("--jobs", type=int, default=ANALYSTS, help="how many are many")
     options.add_argument("--mid-job", type=float, default=1.5, help="seconds into one job at which harm comes")
     options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
     args = options.parse_args()

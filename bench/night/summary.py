@@ -78,6 +78,7 @@ def of_nodes(lines: list[dict]) -> dict:
     if not lines:
         return {}
     summary = {name: sum(it[name] for it in lines) for name in ("peers_suspected", "peers_given_up")}
+    summary["stood_still"] = sum(it["stood_still"]["ms"] > HEARTBEAT_LIMIT_MS for it in lines if "stood_still" in it)
     for name in ("connections", "peers"):
         summary[name] = {"median": median(it[name] for it in lines), "most": max(it[name] for it in lines)}
     for name in ("heartbeat_p99_ms", "answered_heartbeat_p99_ms"):
