@@ -16,8 +16,8 @@ use crate::time::Time;
 const NEARBY_FROM_BYTES: u64 = 64 << 10;
 const INPUTS_SAMPLED: usize = 8;
 /// A link and a worker on another node can take longer than this, when machines are busy.
-pub(super) const KEEP_TRICKLE_FOR: Duration = Duration::from_millis(400);
-const TRICKLE_BACKLOG: usize = 16;
+pub(super) const KEEP_TRICKLE_FOR: Duration = Duration::from_millis(100);
+const TRICKLE_BACKLOG: usize = 4;
 /// Tasks that follow each other more closely than this were submitted together, and are meant to run side by side.
 const BURST: Duration = Duration::from_millis(1);
 
