@@ -126,10 +126,11 @@ two runs of `40x1-third` include the tunnel's own.
 | The same with small tasks and a 30 s cut, before the last rule in the table | **none had ended after 70 s** | `sixth` |
 | The same, after it | 55 to 61 s; none missed; p99 **5.5 s** | `eighth` |
 | 40 jobs of 632 x 632, so 400 workers on each machine | **1 ended in 110 s, and 9 failed** with no fault; 363 MiB left | `fifth`, and `fourth` |
-| `--form puts`, twice, each time just after a run that had failed | **`OwnerDiedError` with no fault** | `fourth`, `sixth` |
+| `--form puts`, three times, the last on a healthy cluster | **`OwnerDiedError` with no fault** | `fourth`, `sixth`, `ninth` |
+| Half against half | errors or exact bytes in 19 s; all back 2.7 s after the heal, and every value in 4.6 s | `ninth` |
 
 So a core that is far enough over its load still gives up on healthy peers. With `--form puts` every node borrows from a worker on
-every other, and asks after each over its own link twice a second, which no grid can help. Half against half was not run again.
+every other, and asks after each over its own link twice a second, which no grid can help.
 
 | 40 machines of 1 node | Result | Folder |
 |---|---|---|
@@ -138,7 +139,11 @@ every other, and asks after each over its own link twice a second, which no grid
 | 40 jobs of 632 x 632, small tasks and a 30 s cut | 19 to 24 s; none missed; p99 **3.7 s** | `fourth` |
 | A million waits, held for 60 s | small gets 260 ms, and then 137; nobody given up on; **heartbeats over 100 ms on 5 machines, and then 11** | `third`, `fourth` |
 | 50,000 tasks on one object; a death with 200,000 waiters | right; 15.3 s; **heartbeats over 100 ms on 2 machines in the first** | `third` |
-@@FIFTH
+| The headline, with later code | 4.1 s and 4.8 s, against a floor of 0.28 + 2.4 s; p99 86 and 85 ms | `fifth`, `sixth` |
+| The 40 jobs, with later code, and 16 short tasks let wait for one node | 17 to 24 s, and 25 to 27 s; none missed; p99 **7.8 and 10.7 s** | `fifth`, `sixth` |
+| `--form puts` | 6.7 s; driver 348 MiB | `fifth` |
+| Nothing at all, for 20 s | **heartbeats over 100 ms on one machine** | `fifth` |
+
 Those slow heartbeats were on idle machines, mostly while the waits were merely held, and some answers came seconds late. In the
 second run no machine stood still for more than 60 ms, so we think that the tunnel held them. Bare datagrams with no Treadle running
 were never lost, and two of 23,520 were late, by up to 0.45 s: that is too few to prove it.
@@ -151,7 +156,8 @@ the second went to another node, behind a fork and that link's stripes, and its 
 - A driver starts on its own node, unless that has more drivers than CPUs, and a trickle of short tasks waits there.
 - Short is judged by the least that a task has lately taken, since one turn lost to the kernel made the mean long.
 - Forty jobs no longer all run at once on one core. Beyond three, they take turns. That took the p99 beside them from 5.6 to 3.7 s,
-  and the median from 182 to 135 ms. We have not found where that median is spent.
+  and the median from 182 to 135 ms. We have not found where that median is spent. Letting 16 tasks wait instead of 4
+  seemed to make it worse, so it is 4 again, which has not been run since; the data path had changed meanwhile too.
 
 The small gets' 685 ms was measured with their machine also reading every node's metrics. Each host now reads its own.
 
