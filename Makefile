@@ -3,6 +3,7 @@
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters for DURATION, from SEED, and checks what their clients saw
+# make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -13,11 +14,12 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 CLUSTERS ?= 6
 DURATION ?= 220
 SEED ?= 1
+MINUTES ?= 60
 
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises soak demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -46,6 +48,9 @@ test-python: build
 
 check-promises: build
 	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --seconds $(DURATION) --seed $(SEED)
+
+soak: build
+	PYTHONPATH=tests $(BIN)/python -m check.soak run --minutes $(MINUTES) --seed $(SEED)
 
 demo: build
 	$(BIN)/python examples/demo.py

@@ -13,12 +13,13 @@ from check.driver import drive
 from check.nemesis import Nemesis
 from check.probe import probe
 from check.report import report
+from faultkit.disk import can_make_disks
 from faultkit.network import can_make_networks
 
 
 def record(folder: Path, seed: int, nodes: int, seconds: float) -> None:
     folder.mkdir(parents=True)
-    with Cluster(folder, nodes, networked=can_make_networks()) as cluster:
+    with Cluster(folder, nodes, networked=can_make_networks(), disks=can_make_disks()) as cluster:
         journal.append(folder, "nemesis", "cluster", nodes=[machine.name for machine in cluster.nodes], seed=seed)
         cluster.start()
         Nemesis(cluster, seed).run(seconds)

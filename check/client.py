@@ -1,15 +1,19 @@
 """Treadle's API, with every request and answer written down. Objects go by names that the history can follow."""
 
 import contextlib
+import functools
 import random
 import time
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
+
 import treadle
 from check import journal
+from check.clock import now
 
 SMALL, STORED, LARGE = 200, 200_000, 3_000_000
 # Far past any promised bound. It only frees the thread for more work.
@@ -30,23 +34,39 @@ def digest(value: Any) -> str:
     return f"{len(value)}:{zlib.crc32(value):08x}"
 
 
-def make(names: Sequence[str], size: int, salt: str) -> list[bytes]:
+def host_of(node: Mapping[str, Any]) -> str:
+    """Each node has a resource called `host:NAME`."""
+    return next(str(key).removeprefix("host:") for key in node["Resources"] if key.startswith("host:"))
+
+
+@functools.cache
+def cpus_by_host() -> dict[str, float]:
+    return {host_of(node): node["Resources"]["CPU"] for node in treadle.nodes() if node["Alive"]}
+
+
+def make(names: Sequence[str], size: int, salt: str, *, array: bool = False) -> list[Any]:
     """Values that differ for each name and salt."""
     blobs = [random.Random(name + salt).randbytes(size) for name in names]
     journal.note("made", digests=dict(zip(names, map(digest, blobs), strict=True)))
-    return blobs
+    return [np.frombuffer(blob, np.uint8).copy() for blob in blobs] if array else blobs
+
+
+def look(held: Mapping[str, Any]) -> None:
+    """At values that this process got earlier."""
+    writable = [name for name, value in held.items() if isinstance(value, np.ndarray) and value.flags.writeable]
+    journal.note("looked", digests={name: digest(value) for name, value in held.items()}, writable=writable)
 
 
 @treadle.remote
-def _produce(
-    names: list[str], size: int, pure: bool, fails: bool, delay: float, given: list[str], *inputs: Any, ballast: bytes
-) -> Any:
-    seen = dict(zip(given, map(digest, inputs), strict=True))
+def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, ballast: bytes) -> Any:
+    names, start = plan["names"], now()
+    seen = dict(zip(plan["inputs"], map(digest, inputs), strict=True))
     journal.note("started", names=names, digests=seen)
     time.sleep(delay)
-    if fails:
+    if plan["fails"]:
         raise PlannedError(names[0])
-    values = make(names, size, "".join(seen.values()) if pure else journal.unique())
+    values = make(names, size, "".join(seen.values()) if plan["pure"] else journal.unique(), array=plan["array"])
+    journal.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=treadle.get_runtime_context().get_node_id())
     return values if len(names) > 1 else values[0]
 
 
@@ -60,37 +80,69 @@ def submit(
     delay: float = 0.0,
     copies: int = 2,
     ballast: int = 0,
+    array: bool = False,
+    cpus: float = 1,
+    once: bool = False,
+    timeout: float | None = None,
 ) -> list[Named]:
     """One task, with a result for each name. Unless it is `pure`, each run of it gives other bytes."""
     given = [each.name for each in inputs]
-    journal.note("declare", names=names, inputs=given, pure=pure, fails=fails, copies=copies)
+    plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
+    journal.note("declare", **plan, copies=copies, once=once, timeout=timeout)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
-    task: Any = _produce.options(num_returns=len(names), scheduling_strategy="SPREAD", **options)
-    asked = time.time()
+    options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {})
+    task: Any = _produce.options(num_returns=len(names), num_cpus=cpus, scheduling_strategy="SPREAD", **options)
+    asked = now()
     try:
-        refs = task.remote(
-            names, size, pure, fails, delay, given, *(each.ref for each in inputs), ballast=bytes(ballast)
-        )
+        refs = task.remote(plan, size, delay, *(each.ref for each in inputs), ballast=bytes(ballast))
     except treadle.exceptions.BackpressureError:
         journal.note("refused", names=names, start=asked)
         raise
+    if now() - asked > 1:
+        journal.note("blocked", start=asked)
     return list(map(Named, names, refs if len(names) > 1 else [refs]))
 
 
-def put(name: str, size: int, copies: int = 2) -> list[Named]:
+def cancel(target: Named) -> None:
+    journal.note("cancelled", name=target.name)
+    treadle.cancel(target.ref)
+
+
+@treadle.remote
+def _generate(names: list[str], size: int) -> Iterator[Any]:
+    for name in names:
+        time.sleep(0.1)
+        yield make([name], size, "")[0]
+
+
+def stream(names: list[str], size: int) -> None:
+    """Each item is recorded under the name that is due, so one that is skipped or repeated has the wrong bytes."""
+    journal.note("declare", names=names, pure=True)
+    items: Any = _generate.options(scheduling_strategy="SPREAD").remote(names, size)
+    for name in names:
+        with _request("next", [Named(name, None)]) as reply:
+            reply["digests"] = {name: digest(treadle.get(next(items), timeout=_PATIENCE_S))}
+        if "error" in reply:
+            return
+
+
+def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[Named]:
     """Empty if it failed."""
     journal.note("declare", names=[name], copies=copies)
-    [value] = make([name], size, journal.unique())
+    [value] = make([name], size, journal.unique(), array=array)
     with _request("put", [Named(name, None)]):
         return [Named(name, treadle.put(value, copies=1) if copies == 1 else treadle.put(value))]
     return []
 
 
-def get(objects: Sequence[Named]) -> bool:
+def get(objects: Sequence[Named]) -> dict[str, Any]:
+    """The values by name. Empty if it failed."""
     with _request("get", objects) as reply:
         values = treadle.get([each.ref for each in objects], timeout=_PATIENCE_S)
-        reply["digests"] = {each.name: digest(value) for each, value in zip(objects, values, strict=True)}
-    return "error" not in reply
+        named = {each.name: value for each, value in zip(objects, values, strict=True)}
+        reply["digests"] = {name: digest(value) for name, value in named.items()}
+        return named
+    return {}
 
 
 def wait(objects: Sequence[Named], count: int) -> list[Named]:

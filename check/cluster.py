@@ -15,11 +15,16 @@ from pathlib import Path
 import psutil
 
 from check import journal
+from check.clock import Clock
 from check.driver import FINISH_S
+from faultkit.disk import Disk
 from faultkit.network import Host, Network
 
 _TREADLE = str(Path(sys.executable).with_name("treadle"))
 _START_S = 60
+# 30 s for its tasks and actors, and as long again to move a few copies.
+_DRAIN_S = 60
+_DISK_BYTES = 2 << 30
 
 
 @dataclass
@@ -28,6 +33,8 @@ class Machine:
     folder: Path
     network_host: Host | None
     port: int
+    clock: Clock
+    disk: Disk | None = None
     node: psutil.Popen | None = None
     driver: psutil.Popen | None = None
 
@@ -39,6 +46,10 @@ class Machine:
     def address(self) -> str:
         return f"{self.ip}:{self.port}"
 
+    @property
+    def node_folder(self) -> Path:
+        return (self.disk.path if self.disk else self.folder) / "node"
+
     def node_processes(self) -> list[psutil.Process]:
         return [self.node, *self.node.children(recursive=True)] if self.node else []
 
@@ -49,23 +60,26 @@ class Machine:
 class Cluster(contextlib.ExitStack):
     """Drivers run beside the first two nodes, and on a host with no node. One that floods runs beside the last."""
 
-    def __init__(self, history: Path, nodes: int, *, networked: bool) -> None:
+    def __init__(self, history: Path, nodes: int, *, networked: bool, disks: bool = False) -> None:
         super().__init__()
         self.history = history
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
         self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
+        for machine in self.nodes if disks else []:
+            machine.disk = Disk(self._folder / f"{machine.name}-disk", _DISK_BYTES)
+            self.callback(machine.disk.close)
         self.machines = [*self.nodes, self._machine("outside")]
         self.clients = [*self.nodes[:2], *self.machines[-2:]]
         self._started: list[psutil.Popen] = []
         self.callback(self._kill_all)
+        subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
 
     def start(self) -> None:
-        subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
         for machine in self.machines:
             others = [f"{other.name}={other.ip}" for other in self.machines if other is not machine]
             if self.network:
-                self._launch(machine, [sys.executable, "-m", "check", "probe", *others])
+                self.launch(machine, [sys.executable, "-m", "check", "probe", *others])
         for machine in self.nodes:
             self.start_node(machine)
         for machine in self.clients:
@@ -73,13 +87,13 @@ class Cluster(contextlib.ExitStack):
 
     def start_node(self, machine: Machine, *, empty: bool = False) -> None:
         if empty:
-            shutil.rmtree(machine.folder / "node")
+            shutil.rmtree(machine.node_folder)
         seeds = [f"--join={other.address}" for other in self.nodes if other.node]
-        options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.folder / 'node'}", *seeds[:1]]
+        options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.node_folder}", *seeds[:1]]
         sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
-        machine.node = self._launch(machine, [_TREADLE, "node", *options, *sizes])
+        machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes])
         deadline = time.time() + _START_S
-        while self._launch(machine, [_TREADLE, "status", "--brief", f"--address={machine.address}"], quiet=True).wait():
+        while self.launch(machine, [_TREADLE, "status", "--brief", f"--address={machine.address}"], quiet=True).wait():
             if time.time() > deadline or machine.node.poll() is not None:
                 raise RuntimeError(f"The node on {machine.name} did not start: see its log in {self.history}")
             time.sleep(0.1)
@@ -92,11 +106,19 @@ class Cluster(contextlib.ExitStack):
         machine.node.wait()
         machine.node = None
 
+    def drain_node(self, machine: Machine) -> None:
+        assert machine.node
+        signal_all([machine.node], "terminate")
+        if psutil.wait_procs([machine.node], timeout=_DRAIN_S)[1]:
+            journal.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
+            self.kill_node(machine)
+        machine.node = None
+
     def start_driver(self, machine: Machine) -> None:
         address = (machine if machine.node else self.nodes[2]).address
         name = f"{machine.name}-{len(self._started)}"
         floods = ["--flood"] if machine is self.nodes[-1] else []
-        machine.driver = self._launch(machine, [sys.executable, "-m", "check", "drive", address, name, *floods])
+        machine.driver = self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *floods])
 
     def stop_drivers(self) -> None:
         for machine in self.clients:
@@ -121,17 +143,21 @@ class Cluster(contextlib.ExitStack):
         self.network.cut(*((outside, inside) if way == "in" else (inside, outside)), both_ways=way == "both")
 
     def _machine(self, name: str) -> Machine:
+        clock = Clock(self._folder / f"{name}.clock")
         if self.network:
-            return Machine(name, self._folder / name, self.network.add_host(), 7400)
+            return Machine(name, self._folder / name, self.network.add_host(), 7400, clock)
         with socket.create_server(("127.0.0.1", 0)) as probe:
-            return Machine(name, self._folder / name, None, probe.getsockname()[1])
+            return Machine(name, self._folder / name, None, probe.getsockname()[1], clock)
 
-    def _launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
+    def launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
         environment = os.environ | {
             "TREADLE_HOME": str(machine.folder),
             "TREADLE_KEY_FILE": str(self._folder / "key"),
             journal.FOLDER_VARIABLE: str(self.history),
             journal.HOST_VARIABLE: machine.name,
+            # Or importing NumPy sets a thread spinning on every core.
+            "OPENBLAS_NUM_THREADS": "1",
+            **machine.clock.environment,
         }
         on_its_host = machine.network_host.entered() if machine.network_host else contextlib.nullcontext()
         with on_its_host, open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
@@ -144,6 +170,8 @@ class Cluster(contextlib.ExitStack):
         return process
 
     def _kill_all(self) -> None:
+        for disk in (machine.disk for machine in self.nodes if machine.disk):
+            disk.resume()  # A process that waits for a stalled disk cannot die.
         for process in self._started:
             if process.poll() is None:
                 signal_all([*process.children(recursive=True), process], "kill")

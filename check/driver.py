@@ -10,7 +10,8 @@ from collections.abc import Callable, Sequence
 from random import Random
 
 import treadle
-from check import journal
+from check import client, journal
+from check.clock import now
 from check.flood import flood
 from check.scenes import CURTAIN, THREADS
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -23,7 +24,7 @@ _REST_S = 0.3
 def drive(address: str, name: str, *, floods: bool) -> None:
     signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
     treadle.init(address=address)
-    journal.note("hello", job=name, floods=floods)
+    journal.note("hello", job=name, floods=floods, cpus=client.cpus_by_host())
     rows = [[flood]] if floods else THREADS
     threads = [
         threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(rows)
@@ -31,9 +32,9 @@ def drive(address: str, name: str, *, floods: bool) -> None:
     for thread in threads:
         thread.start()
     _watch_roster()
-    deadline = time.time() + FINISH_S
+    deadline = time.monotonic() + FINISH_S
     for thread in threads:
-        thread.join(max(0, deadline - time.time()))
+        thread.join(max(0, deadline - time.monotonic()))
     journal.note("bye", stuck=sum(thread.is_alive() for thread in threads), working=_roll_call())
 
 
@@ -43,10 +44,11 @@ def _play(name: str, row: Sequence[Callable[[str, Random], None]]) -> None:
         if CURTAIN.wait(_REST_S):
             return
         scene = chance.choice(row)
+        title = f"{name}.{scene.__name__}{turn}"
         try:
-            scene(f"{name}.{scene.__name__}{turn}", chance)
+            scene(title, chance)
         except treadle.exceptions.BackpressureError:
-            continue
+            journal.note("refused", names=[title], start=now())
         except Exception:
             journal.note("surprise", message=traceback.format_exc()[-800:])
 
@@ -62,12 +64,7 @@ def _watch_roster() -> None:
         for node in nodes:
             if not node["Alive"] and node["NodeID"] in alive:
                 journal.note("given_up", node=alive[node["NodeID"]])
-        alive = {node["NodeID"]: _host_of(node["Resources"]) for node in nodes if node["Alive"]}
-
-
-def _host_of(resources: dict[str, float]) -> str:
-    """Each node has a resource called `host:NAME`."""
-    return next(key.removeprefix("host:") for key in resources if key.startswith("host:"))
+        alive = {node["NodeID"]: client.host_of(node) for node in nodes if node["Alive"]}
 
 
 def _roll_call() -> list[str]:

@@ -4,6 +4,8 @@ from itertools import pairwise
 
 from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
 
+_CRASHES = {"NodeDiedError", "WorkerCrashedError"}
+
 
 def excuse(history: History, request: Request) -> str | None:
     reader = process_of(request.ask)
@@ -12,11 +14,29 @@ def excuse(history: History, request: Request) -> str | None:
     # An error that names some of the objects has to be excused by those.
     for name in request.answer.get("blamed") or request.ask["names"]:
         for ancestor in sorted(history.lineage(name)):
+            if failures := ways_to_fail(history, ancestor, request.end) & set(request.error):
+                return f"its task could end with {min(failures)}"
             if reason := _excuse_object(history, request, name, ancestor):
                 return reason
             if _parted_late(history, request, ancestor):
                 return "the probe found the network still cut"
     return None
+
+
+def ways_to_fail(history: History, name: str, until: float) -> set[str]:
+    """The errors that may by then be the outcome of the task that makes an object."""
+    declared = history.objects[name]
+    faults = [each for each in history.faults if each.overlaps(declared["time"], until, lingering=HEAL_S)]
+    everywhere = {node for event in history.events["cluster"] for node in event["nodes"]}
+    allowed = {
+        "TaskCancelledError": history.cancelled.get(name, until) < until,
+        "TaskTimeoutError": declared.get("timeout"),
+        "OutOfDiskError": any(
+            each.kind == "full" and each.nodes == everywhere and each.start < history.saved_at(name) for each in faults
+        ),
+    }
+    crashed = declared.get("once") and not all(each.harmless or each.of_disks for each in faults)
+    return {error for error, may in allowed.items() if may} | (_CRASHES if crashed else set())
 
 
 def harms_in_life(history: History, name: str, request: Request) -> list[Fault]:
@@ -33,7 +53,10 @@ def _during(fault: Fault, request: Request) -> bool:
 def _parted_late(history: History, request: Request, name: str) -> bool:
     """Whether the reader, the object's owner and its actor's hosts could not all talk, during the request."""
     declared = history.objects[name]
-    parties = [request.ask, declared, *history.births[declared.get("actor", "")]]
+    births = [each for each in history.births[declared.get("actor", "")] if each["time"] <= request.end]
+    # Instances that had been replaced before the call was made have no part in it.
+    replaced = max(0, sum(each["time"] < declared["time"] for each in births) - 1)
+    parties = [request.ask, declared, *births[replaced:]]
     hosts = {event["host"] for event in parties}
     return any(
         late.hosts <= hosts and late.start <= request.end and request.start <= late.end + HEAL_S
@@ -47,7 +70,7 @@ def _excuse_object(history: History, request: Request, name: str, ancestor: str)
     harms = harms_in_life(history, ancestor, request)
     # Once a cut or a freeze is over, what was saved before it can be read again.
     felt = [each for each in harms if each.destroys or _during(each, request) or history.saved_at(name) > each.start]
-    if owner != driver and any(history.hits(fault, owner) for fault in harms):
+    if owner != driver and any(history.hits(fault, owner) for fault in felt):
         return "its owner was hit"
     if "OwnerDiedError" in request.error and history.released_at(owner) < request.end:
         return "its owner was an actor that its driver had let go"
@@ -57,10 +80,12 @@ def _excuse_object(history: History, request: Request, name: str, ancestor: str)
         return "its driver was hit"
     if "actor" in declared and history.saved_at(name) > request.end and _actor_may_fail(history, request, ancestor):
         return "its actor was hit"
-    if not declared.get("pure") and any(fault.nodes for fault in felt):
+    # A drain moves every copy first.
+    failures = [fault for fault in harms if fault.nodes and fault.kind != "drain"]
+    if not declared.get("pure") and any(fault in felt for fault in failures):
         if declared.get("copies") == 1:
             return "its only copy may have been hit"
-        if _overwhelming([fault for fault in harms if fault.nodes]):
+        if _overwhelming(failures):
             return "both copies may have been hit"
     return None
 
@@ -74,9 +99,9 @@ def _job_was_orphaned(history: History, request: Request, name: str) -> bool:
 
 
 def _overwhelming(faults: list[Fault]) -> bool:
-    """Whether two nodes failed with no time between them to repair copies."""
+    """Whether two nodes failed with no time between them to repair copies. Damage is not found until it is read."""
     return any(len(fault.nodes) > 1 for fault in faults) or any(
-        later.start - earlier.end < REPAIR_S for earlier, later in pairwise(faults)
+        later.start - earlier.end < REPAIR_S or earlier.kind == "damage" for earlier, later in pairwise(faults)
     )
 
 
@@ -94,5 +119,5 @@ def _actor_may_fail(history: History, request: Request, call: str) -> bool:
     return any(
         fault.start < first_born or any(history.hits(fault, place) for place in places)
         for fault in history.harms
-        if fault.overlaps(since, request.end, lingering=HEAL_S)
+        if not fault.of_disks and fault.overlaps(since, request.end, lingering=HEAL_S)
     )

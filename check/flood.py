@@ -45,7 +45,7 @@ def _never() -> None:
 
 
 @treadle.remote(num_cpus=0, max_retries=-1)
-def _gate(name: str, fuse: list[Any]) -> bytes:
+def _gate(name: str, fuse: list[Any]) -> Any:
     with contextlib.suppress(treadle.exceptions.ObjectLostError):
         treadle.wait(fuse)
     return client.make([name], SMALL, "")[0]

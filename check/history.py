@@ -15,9 +15,12 @@ BOUND_S, PAUSE_S, REPAIR_S, HEAL_S = 30, 10, 30, 5
 BACKLOG_BYTES, BLOCKED_S = 768 << 20, 10
 # How far the clocks of two machines, or a fault and its record, may be apart.
 SKEW_S = 0.25
+# What a busy machine may add to a timeout.
+SLOW_TO_WAKE_S = 2
 
 Event = dict[str, Any]
 Process = tuple[str, int]
+Findings = Iterator[str]
 
 
 def process_of(event: Event) -> Process:
@@ -26,7 +29,10 @@ def process_of(event: Event) -> Process:
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is kill, freeze, cut, power or loss (of some packets). A kill or a freeze spares a node's drivers."""
+    """`kind` is kill, freeze, cut, power, drain, loss (of some packets), clock, or a disk's: full, stall or damage.
+
+    A kill, a freeze or a drain spares a node's drivers. A disk's fault spares all its processes.
+    """
 
     kind: str
     label: str
@@ -37,11 +43,17 @@ class Fault:
 
     @property
     def harmless(self) -> bool:
-        return self.kind == "loss" or (self.kind == "freeze" and self.end - self.start <= PAUSE_S + SKEW_S)
+        """Whether it takes nothing away that was there."""
+        paused = self.kind == "freeze" and self.end - self.start <= PAUSE_S + SKEW_S
+        return paused or self.kind in ("loss", "full", "clock")
 
     @property
     def destroys(self) -> bool:
-        return self.kind in ("kill", "power")
+        return self.kind in ("kill", "power", "drain", "damage")
+
+    @property
+    def of_disks(self) -> bool:
+        return self.kind in ("full", "stall", "damage")
 
     def overlaps(self, start: float, end: float, *, lingering: float = 0) -> bool:
         return self.start - SKEW_S <= end and start <= self.end + lingering + SKEW_S
@@ -73,6 +85,11 @@ class Request:
         return list(self.answer.get("error", []))
 
     @property
+    def tells_of_failure(self) -> bool:
+        """Whether its error is how a task ended, and not a loss or the reader's own impatience."""
+        return bool(self.error) and not {"ObjectLostError", "GetTimeoutError"} & set(self.error)
+
+    @property
     def confirmed(self) -> list[str]:
         return [*self.answer.get("digests", []), *self.answer.get("ready", [])]
 
@@ -94,6 +111,7 @@ class History:
         self.actors = {event["actor"]: event for event in self.events["actor"]}
         self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
         self.births = self.grouped("born", "actor")
+        self.cancelled = {event["name"]: event["time"] for event in self.events["cancelled"]}
         self.requests = self._requests()
         self._saved: dict[str, float] = {}
         for request in sorted(self.requests, key=lambda request: -request.end):
@@ -132,8 +150,12 @@ class History:
         return any(self.objects[each].get("fails") for each in self.lineage(name))
 
     def hits(self, fault: Fault, process: Process) -> bool:
-        spared = self.is_driver(process) and fault.kind in ("kill", "freeze")
+        spared = fault.of_disks or (self.is_driver(process) and fault.kind in ("kill", "freeze", "drain"))
         return process in fault.processes or (process[0] in fault.nodes and not spared)
+
+    def time_awake(self, process: Process, start: float, end: float) -> float:
+        freezes = (each for each in self.faults if each.kind == "freeze" and self.hits(each, process))
+        return end - start - sum(max(0, min(end, each.end) - max(start, each.start)) for each in freezes)
 
     def _late_heals(self, fault: Fault) -> Iterator[LateHeal]:
         """Each ends at the earlier of the two hosts' last failed tries, so it has no time when one got through."""

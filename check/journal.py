@@ -9,6 +9,8 @@ import uuid
 from pathlib import Path
 from typing import Any
 
+from check.clock import now
+
 FOLDER_VARIABLE = "CHECK_HISTORY"
 HOST_VARIABLE = "CHECK_HOST"
 
@@ -16,7 +18,7 @@ _open_requests: dict[str, float] = {}
 
 
 def append(folder: Path, host: str, event: str, **fields: Any) -> None:
-    line = json.dumps({"event": event, "time": time.time(), "host": host, "pid": os.getpid()} | fields)
+    line = json.dumps({"event": event, "time": now(), "host": host, "pid": os.getpid()} | fields)
     with open(folder / f"{host}.jsonl", "ab", buffering=0) as file:  # One write, so lines never interleave.
         file.write(f"{line}\n".encode())
 
@@ -31,7 +33,7 @@ def unique() -> str:
 
 def ask(request: str, verb: str, names: list[str], **fields: Any) -> None:
     _start_witness()
-    _open_requests[request] = time.time()
+    _open_requests[request] = now()
     note("ask", request=request, verb=verb, names=names, **fields)
 
 
@@ -50,5 +52,5 @@ def _witness() -> None:
     while True:
         time.sleep(1)
         for request, asked in _open_requests.copy().items():
-            if time.time() - asked > 2:
+            if now() - asked > 2:
                 note("waiting", request=request)

@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -16,6 +18,7 @@ from check.history import BOUND_S, PAUSE_S
 
 # Long enough that a waiter who is freed only by the fault's end is late.
 _LONG_S = BOUND_S + 8
+_CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
 _Fault = Callable[[float], None]
 
 
@@ -41,7 +44,7 @@ class Nemesis:
     def _deck(self) -> list[tuple[_Fault, float]]:
         pauses: list[_Fault] = [self._freeze_node, self._freeze_owner, self._freeze_driver]
         cuts: list[_Fault] = [partial(self._cut, way, 1) for way in ("both", "in", "out")]
-        cuts = [*cuts, partial(self._cut, "both", 2)] if self._cluster.network else []
+        cuts = [*cuts, partial(self._cut, "both", 2), self._cut_owner] if self._cluster.network else []
         kills: list[_Fault] = [partial(self._kill_nodes, 1, empty) for empty in (False, True) * 4]
         kills += [partial(self._kill_nodes, 2, True), self._kill_driver, *[self._kill_workers, self._kill_owner] * 3]
         pauses_only: list[_Fault] = [self._freeze_node, self._freeze_cluster, self._freeze_workers]
@@ -50,6 +53,11 @@ class Nemesis:
         deck += [(fault, self._chance.choice([1, 3, 6, 14])) for fault in cuts * 2]
         deck += [(fault, _LONG_S) for fault in self._chance.sample([*pauses, *cuts, kills[0]], 3)]
         deck += [(fault, 120) for fault in cuts[:1] if self._chance.random() < 0.2]
+        deck += [(self._jump_clocks, 3)] * 3
+        deck += [(self._damage_files, 3), (self._drain, BOUND_S)]
+        if self._cluster.nodes[0].disk:
+            disks: list[_Fault] = [partial(self._fill_disks, count) for count in (1, 2, len(self._cluster.nodes))]
+            deck += [(fault, self._chance.choice([6, 14])) for fault in [*disks, self._stall_disk]]
         self._chance.shuffle(deck)
         return deck
 
@@ -63,12 +71,63 @@ class Nemesis:
                 self._cluster.start_node(machine, empty=empty)
 
     def _cut(self, way: str, count: int, seconds: float) -> None:
+        self._cut_off(str(count), self._chance.sample(self._cluster.machines, count), way, seconds)
+
+    def _cut_owner(self, seconds: float) -> None:
+        for machine, _ in self._a_lender():
+            self._cut_off("owner", [machine], self._chance.choice(["both", "in", "out"]), seconds)
+
+    def _cut_off(self, whom: str, machines: Sequence[Machine], way: str, seconds: float) -> None:
         assert self._cluster.network
-        machines = self._chance.sample(self._cluster.machines, count)
-        with self._noted("cut", f"{count} cut off, {way}", machines):
+        with self._noted("cut", f"{whom} cut off, {way}", machines):
             self._cluster.cut(machines, way)
             time.sleep(seconds)
             self._cluster.network.heal()
+
+    def _fill_disks(self, count: int, seconds: float) -> None:
+        """They are topped up, since a node makes room whenever it deletes a file."""
+        machines = self._chance.sample(self._cluster.nodes, count)
+        disks = [machine.disk for machine in machines if machine.disk]
+        with self._noted("full", f"{count} with a full disk", machines):
+            until = time.time() + seconds
+            while time.time() < until:
+                for disk in disks:
+                    disk.fill()
+                time.sleep(0.1)
+            for disk in disks:
+                (disk.path / "filler").unlink()
+
+    def _stall_disk(self, seconds: float) -> None:
+        machine = self._chance.choice(self._cluster.nodes)
+        assert machine.disk
+        with self._noted("stall", "disk stalled", [machine]):
+            machine.disk.stall()
+            time.sleep(seconds)
+            machine.disk.resume()
+
+    def _damage_files(self, seconds: float) -> None:
+        """A bit in the middle of each of one node's spilled files."""
+        spills = {machine.name: list(machine.node_folder.glob("spill/*")) for machine in self._cluster.nodes}
+        machine = max(self._cluster.nodes, key=lambda each: len(spills[each.name]))
+        if spills[machine.name]:
+            with self._noted("damage", "spilled files damaged", [machine]):
+                for path in spills[machine.name]:
+                    _flip_a_bit(path)
+                time.sleep(seconds)
+
+    def _drain(self, _seconds: float) -> None:
+        machine = self._chance.choice(self._cluster.nodes)
+        with self._noted("drain", "node drained", [machine]):
+            self._cluster.drain_node(machine)
+            self._cluster.start_node(machine)
+
+    def _jump_clocks(self, seconds: float) -> None:
+        """They stay wrong, through the faults that follow."""
+        machines = self._chance.sample(self._cluster.machines, 3)
+        with self._noted("clock", "3 clocks set wrong", machines):
+            for machine in machines:
+                machine.clock.set_wrong_by(self._chance.choice([-1, 1]) * self._chance.choice(_CLOCK_ERRORS_S))
+            time.sleep(seconds)
 
     def _freeze_node(self, seconds: float) -> None:
         machine = self._chance.choice(self._cluster.nodes)
@@ -170,6 +229,12 @@ class Nemesis:
                 self._lenders.append(event["pid"])
             case "hello":
                 self._drivers.add(event["pid"])
+
+
+def _flip_a_bit(path: Path) -> None:
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        middle = file.seek(0, os.SEEK_END) // 2
+        os.pwrite(file.fileno(), bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, middle)), middle)
 
 
 def _freeze(processes: Sequence[psutil.Process], seconds: float) -> None:

@@ -6,11 +6,11 @@ Only tries that were made and failed count as an outage, so a probe that is dead
 import asyncio
 import contextlib
 import socket
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from check import journal
+from check.clock import now
 
 PORT = 7399
 # Each try has new sockets, so no back-off of the kernel's delays the first one after a heal.
@@ -40,6 +40,7 @@ async def probe(addresses: Mapping[str, str]) -> None:
     loop = asyncio.get_running_loop()
     await loop.create_server(_Hangup, "0.0.0.0", PORT)
     await loop.create_datagram_endpoint(_Echo, ("0.0.0.0", PORT))
+    journal.note("probing")
     await asyncio.gather(*(_watch(peer, socket.gethostbyname(address)) for peer, address in addresses.items()))
 
 
@@ -49,7 +50,7 @@ async def _watch(peer: str, ip: str) -> None:
     try:
         while True:
             both = asyncio.gather(_gets_through(ip, socket.SOCK_STREAM), _gets_through(ip, socket.SOCK_DGRAM))
-            tries.append((time.time(), both))
+            tries.append((now(), both))
             await asyncio.sleep(_EVERY_S)
             while tries and tries[0][1].done():
                 tried, outcome = tries.pop(0)
@@ -60,6 +61,7 @@ async def _watch(peer: str, ip: str) -> None:
 
 async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
     loop = asyncio.get_running_loop()
+    began = loop.time()
     with socket.socket(type=kind) as line, contextlib.suppress(OSError):
         line.setblocking(False)
         # A refusal has been there and back as well.
@@ -70,7 +72,8 @@ async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
                     line.send(b"?")
                     await loop.sock_recv(line, 1)
         return True
-    return False
+    # One that overslept may have missed the answer.
+    return loop.time() - began > _PATIENCE_S + _EVERY_S
 
 
 class _Hangup(asyncio.Protocol):

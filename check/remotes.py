@@ -54,6 +54,11 @@ class Handle:
         refs = (each.ref for each in inputs)
         return Named(name, self.actor.count.remote(name, self._caller, self._calls, size, given, *refs))
 
+    def keep(self, name: str, given: str, value: Any) -> Named:
+        """`value` is the object called `given`, or a ref to it."""
+        journal.note("declare", names=[name], actor=self.name, inputs=[given])
+        return Named(name, self.actor.keep.remote(name, given, value))
+
     def lend(self, name: str) -> list[Named]:
         """Objects that the actor owns, one of them still pending. Empty if the call failed."""
         journal.note("declare", names=[name], actor=self.name)
@@ -77,6 +82,7 @@ class _Counter:
     def __init__(self, name: str) -> None:
         self._identity = {"actor": name, "instance": journal.unique()}
         self._count = 0
+        self._kept: dict[str, Any] = {}
         journal.note("born", **self._identity)
 
     def count(self, name: str, caller: str, number: int, size: int, given: list[str], *inputs: Any) -> Any:
@@ -85,6 +91,13 @@ class _Counter:
         journal.note("called", name=name, caller=caller, number=number, **self._identity)
         journal.note("started", names=[name], digests=dict(zip(given, map(client.digest, inputs), strict=True)))
         return client.make([name], size, f"{self._identity}{self._count}")[0]
+
+    def keep(self, name: str, given: str, value: Any) -> Any:
+        """Holds on to an argument, and looks again at all that it holds."""
+        journal.note("started", names=[name], digests={given: client.digest(value)})
+        self._kept[given] = value
+        client.look(self._kept)
+        return client.make([name], SMALL, "")[0]
 
     def lend(self, name: str) -> tuple[Any, list[Named]]:
         journal.note("lending")

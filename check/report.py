@@ -9,6 +9,7 @@ from pathlib import Path
 from check.excuses import excuse, harms_in_life
 from check.history import BOUND_S, History
 from check.rules import RULES
+from check.work_rules import WORK_RULES
 
 _SHOWN = 3
 
@@ -29,7 +30,7 @@ def report(folders: Sequence[Path]) -> bool:
 
 def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
     history = History.load(folder)
-    findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in RULES}
+    findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in RULES + WORK_RULES}
     lines = [f"{rule}: {finding}\n" for rule, found in findings.items() for finding in found]
     (folder / "violations.txt").write_text("".join(lines))
     counts = _coverage(history)
@@ -63,6 +64,8 @@ def _coverage(history: History) -> Counter[str]:
     counts["actor calls run"] = len(history.events["called"])
     counts["actor restarts"] = sum(len(births[1:]) for births in history.births.values())
     counts["submissions refused"] = len(history.events["refused"])
+    counts["looks at values that were held"] = sum(len(each["digests"]) for each in history.events["looked"])
+    counts["tasks run on several CPUs"] = sum(each["cpus"] > 1 for each in history.events["ran"])
     made = Counter(name for event in history.events["made"] for name in event["digests"])
     counts["objects made twice"] = sum(times > 1 for times in made.values())
     for request in history.requests:

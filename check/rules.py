@@ -5,23 +5,21 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-from check.excuses import excuse
+from check.excuses import excuse, ways_to_fail
 from check.history import (
     BACKLOG_BYTES,
     BLOCKED_S,
     BOUND_S,
     HEAL_S,
     SKEW_S,
+    SLOW_TO_WAKE_S,
     Event,
+    Findings,
     History,
     Process,
     Request,
     process_of,
 )
-
-Findings = Iterator[str]
-# What a busy machine may add to a timeout.
-_SLOW_TO_WAKE_S = 2
 
 
 def exact_bytes(history: History) -> Findings:
@@ -58,8 +56,11 @@ def ready_means_saved(history: History) -> Findings:
         for name in request.answer.get("ready", []):
             causes = [name, *(each for each in history.lineage(name) if history.objects[each].get("fails"))]
             unmade = all(each not in finished or finished[each] > request.end + SKEW_S for each in causes)
-            # A dead actor is an outcome, and so is ready.
-            if unmade and not any("actor" in history.objects[each] for each in history.lineage(name)):
+            # A dead actor is an outcome, and so is ready. So are the other ways to fail.
+            if unmade and not any(
+                "actor" in history.objects[each] or ways_to_fail(history, each, request.end)
+                for each in history.lineage(name)
+            ):
                 yield f"{name} was ready before its task had finished: {request}"
 
 
@@ -87,12 +88,13 @@ def deadline(history: History, request: Request) -> float:
     called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
     due = request.start + BOUND_S
     for fault in history.faults:
-        if fault.overlaps(request.start, due):
+        if fault.kind != "clock" and fault.overlaps(request.start, due):
             # Nothing is lost when only the process that runs a call is frozen: the call is merely slow.
             still = fault.kind == "freeze" and (
                 history.hits(fault, process_of(request.ask)) or called & fault.processes
             )
-            due = max(due, (fault.end if still else fault.start) + BOUND_S)
+            # And a drain takes nothing away until it ends.
+            due = max(due, (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S)
     return due
 
 
@@ -106,7 +108,7 @@ def errors_are_typed(history: History) -> Findings:
         if (
             "ObjectLostError" in request.error
             and direct
-            and request.ask["verb"] != "put"
+            and request.ask["verb"] not in ("put", "next")
             and not request.answer["blamed"]
         ):
             yield f"The error names no object: {request}"
@@ -128,6 +130,7 @@ def healthy_nodes_stay(history: History) -> Findings:
         if not any(
             event["node"] in fault.nodes or (history.hits(fault, process_of(event)) and fault.kind == "cut")
             for fault in recent
+            if not fault.of_disks
         ):
             yield f"{process_of(event)} was told at {event['time']:.2f} that {event['node']} is dead"
 
@@ -149,9 +152,7 @@ def backlog_is_bounded(history: History) -> Findings:
     floods = {process_of(event) for event in history.events["hello"] if event.get("floods")}
     for refusal in history.events["refused"]:
         start, end, process = refusal["start"], refusal["time"], process_of(refusal)
-        frozen = (each for each in history.faults if each.kind == "freeze" and history.hits(each, process))
-        blocked = end - start - sum(each.end - each.start for each in frozen if each.overlaps(start, end))
-        if process not in floods or blocked > BLOCKED_S + _SLOW_TO_WAKE_S:
+        if process not in floods or history.time_awake(process, start, end) > BLOCKED_S + SLOW_TO_WAKE_S:
             yield f"{process} was refused at {start:.2f}, after {end - start:.1f} s"
 
 
@@ -177,7 +178,7 @@ def one_instance(history: History) -> Findings:
             if not history.actors[actor]["restarts"] and calls[old["instance"]]:
                 yield f"{actor} was started again at {new['time']:.2f}, with no restarts allowed"
             harms = [each for each in history.harms if each.overlaps(old["time"], new["time"], lingering=HEAL_S)]
-            if not harms:
+            if all(fault.of_disks for fault in harms):
                 yield f"{actor} was started again at {new['time']:.2f}, though nothing had failed"
             # A frozen process cannot help going on with the call that it had begun.
             thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harms)

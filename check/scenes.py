@@ -3,6 +3,7 @@
 import threading
 import time
 from random import Random
+from typing import Any
 
 from check import client, journal, remotes
 from check.client import LARGE, SMALL, STORED, Named
@@ -10,6 +11,7 @@ from check.remotes import Handle
 
 # Set when the run is over, to cut the long scenes short.
 CURTAIN = threading.Event()
+_LEAST_CARGO, _MOST_CARGO = 64 << 10, 24 << 20
 
 
 def shuffle(name: str, chance: Random) -> None:
@@ -69,6 +71,53 @@ def failure(name: str, chance: Random) -> None:
     client.get(dependent)
 
 
+def wide(name: str, chance: Random) -> None:
+    """Tasks that need a whole node, among tasks that need less."""
+    needs = [chance.choice([0.5, 1, min(client.cpus_by_host().values())]) for _ in range(12)]
+    client.get([client.submit([f"{name}/{at}"], SMALL, delay=0.1, cpus=cpus)[0] for at, cpus in enumerate(needs)])
+
+
+def stream(name: str, chance: Random) -> None:
+    client.stream([f"{name}/{index}" for index in range(10)], chance.choice([SMALL, STORED]))
+
+
+def verdicts(name: str, chance: Random) -> None:
+    """Tasks that race a cancellation, a timeout, or a fault with no retry. All must hear of one winner, for ever."""
+    size = chance.choice([SMALL, STORED])
+    tasks = client.submit([f"{name}/cancelled"], size, delay=0.2)
+    tasks += client.submit([f"{name}/timed"], size, delay=chance.uniform(0.1, 0.3), timeout=0.2)
+    tasks += client.submit([f"{name}/once"], size, pure=False, once=True, delay=1.0)
+    borrowers = [remotes.spawn(remotes.borrow, f"{each.name}/borrower", [each], 0) for each in tasks]
+    time.sleep(chance.uniform(0, 0.4))
+    client.cancel(tasks[0])
+    for each in tasks + borrowers:
+        client.get([each])
+    # After a failure, for long enough that a cut may heal and an attempt that was given up on come back.
+    CURTAIN.wait(0 if client.get(tasks[-1:]) else 20)
+    for each in tasks:
+        client.get([each])
+
+
+def cargo(name: str, chance: Random) -> None:
+    """Middling and large values by every road. The driver and an actor hold them, after their refs have gone."""
+    keeper = Handle.create(f"{name}/keeper", restarts=True, retries=True)
+    held: dict[str, Any] = {}
+    for turn in range(8):
+        size = round(_LEAST_CARGO * (_MOST_CARGO / _LEAST_CARGO) ** min(1, chance.uniform(0, 1.1)))
+        item, array = f"{name}/{turn}", chance.random() < 0.7
+        if chance.random() < 0.5:
+            objects = client.put(item, size, array=array)
+        else:
+            objects = client.submit([item], size, pure=chance.random() < 0.5, array=array)
+        if objects and (got := client.get(objects)):
+            held |= got
+            client.get([keeper.keep(f"{item}/kept", item, chance.choice([objects[0].ref, got[item]]))])
+        del objects
+        if CURTAIN.wait(0.7):
+            return
+        client.look(held)
+
+
 def hoard(name: str, chance: Random) -> None:
     """Saves one of each kind of object, and reads them again and again while faults come and go."""
     actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
@@ -80,8 +129,8 @@ def hoard(name: str, chance: Random) -> None:
         objects.append(actor.count(size))
     saved = [each for each in objects if client.wait([each], 1)]
     # Reading makes copies, so some objects are left alone until late.
-    until, turn = time.time() + chance.choice([8, 15, 50]), 0
-    while saved and time.time() < until and not CURTAIN.wait(1):
+    until, turn = time.monotonic() + chance.choice([8, 15, 50]), 0
+    while saved and time.monotonic() < until and not CURTAIN.wait(1):
         turn += 1
         each = chance.choice(saved[: turn // 2 + 1])
         client.poll([each])
@@ -94,6 +143,7 @@ def hoard(name: str, chance: Random) -> None:
 def counter(name: str, chance: Random) -> None:
     restarts, retries = chance.choice([(False, False), (True, False), (True, True)])
     actor = Handle.create(name, restarts=restarts, retries=retries)
+    failed: list[Named] = []
     for turn in range(15):
         other = remotes.spawn(remotes.call, f"{name}/caller{turn}", name, actor.actor)
         # The first call waits for its input, and the later ones must not overtake it.
@@ -101,6 +151,10 @@ def counter(name: str, chance: Random) -> None:
         replies += [actor.count(chance.choice([SMALL, SMALL, STORED])) for _ in range(5)]
         answered = [client.get([reply]) for reply in replies]
         client.get([other])
+        # A call that failed stays failed, though the actor is back.
+        failed += [reply for reply, value in zip(replies, answered, strict=True) if not value]
+        for reply in failed[:3]:
+            client.get([reply])
         if CURTAIN.wait(0.4) or not (restarts or any(answered)):
             return
 
@@ -120,4 +174,13 @@ def loan(name: str, chance: Random) -> None:
 
 
 # A driver has a thread for each row.
-THREADS = [[shuffle, chain, failure], [gamble, relay, nested], [hoard], [hoard], [counter], [loan]]
+THREADS = [
+    [shuffle, chain, failure],
+    [gamble, relay, nested],
+    [wide, stream, verdicts],
+    [cargo],
+    [hoard],
+    [hoard],
+    [counter],
+    [loan],
+]

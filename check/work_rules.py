@@ -1,0 +1,101 @@
+"""More rules of PROMISES.md: how tasks run and end, and what becomes of the values in a reader's hands."""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from check.excuses import harms_in_life, ways_to_fail
+from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Findings, History, Process, Request, process_of
+
+# The probe tries twice a second, and needs two failures in a row.
+_VISIBLE_CUT_S = 2.9
+# Those of a task that does not say.
+_RETRIES = 3
+
+
+def held_values_stay(history: History) -> Findings:
+    made = {pair for event in history.events["made"] for pair in event["digests"].items()}
+    first: dict[tuple[Process, str], str] = {}
+    for look in history.events["looked"]:
+        for name, digest in look["digests"].items():
+            if (name, digest) not in made or first.setdefault((process_of(look), name), digest) != digest:
+                yield f"{name} was {digest} in the hands of {process_of(look)} at {look['time']:.2f}"
+        yield from (f"{process_of(look)} could write to {name}" for name in look["writable"])
+
+
+def outcomes_never_change(history: History) -> Findings:
+    outcomes: dict[str, dict[str, Request]] = defaultdict(dict)
+    for request in history.requests:
+        for name in request.answer.get("digests", []):
+            outcomes[name].setdefault("a value", request)
+        if request.ask["verb"] == "get" and len(request.ask["names"]) == 1 and request.tells_of_failure:
+            outcomes[request.ask["names"][0]].setdefault(request.error[0], request)
+    for name, seen in outcomes.items():
+        if len(seen) > 1:
+            yield f"{name} had the outcomes {sorted(seen)}: {max(seen.values(), key=lambda each: each.end)}"
+
+
+def failures_have_a_cause(history: History) -> Findings:
+    """A reader or an owner that is hit may be told of a loss, which can pass. But no task may fail for good."""
+    for request in history.requests:
+        if request.ask["verb"] != "get" or not request.tells_of_failure or "PlannedError" in request.error:
+            continue
+        if not any(
+            "actor" in history.objects[each]
+            or ways_to_fail(history, each, request.end) & set(request.error)
+            or len(harms_in_life(history, each, request)) > _RETRIES
+            for name in request.ask["names"]
+            for each in history.lineage(name)
+        ):
+            yield str(request)
+
+
+def tasks_run_once(history: History) -> Findings:
+    runs: dict[str, int] = defaultdict(int)
+    for event in history.events["started"]:
+        runs[event["names"][0]] += 1
+    for name, count in runs.items():
+        if count > 1 and history.objects[name].get("once"):
+            yield f"{name} ran {count} times, with no retries allowed"
+
+
+def cpus_are_a_limit(history: History) -> Findings:
+    """Counts only tasks that never wait, since one that does gives up its CPUs."""
+    cpus = {host: count for hello in history.events["hello"] for host, count in hello.get("cpus", {}).items()}
+    steps: dict[tuple[str, str, str], list[tuple[float, float]]] = defaultdict(list)
+    for run in history.events["ran"]:
+        place = run["name"].partition("/")[0], run["host"], run["node"]
+        steps[place] += [(run["start"], run["cpus"]), (run["time"], -run["cpus"])]
+    for (job, host, _), changes in steps.items():
+        used = 0.0
+        for time, change in sorted(changes):
+            used += change
+            if change > 0 and used > cpus.get(host, used):
+                yield f"{job} used {used:g} CPUs of the {cpus[host]:g} on {host} at {time:.2f}"
+
+
+def submissions_return(history: History) -> Findings:
+    """`backlog_is_bounded` times those that were refused, and this those that were taken in the end."""
+    for event in history.events["blocked"]:
+        process, start, end = process_of(event), event["start"], event["time"]
+        if history.time_awake(process, start, end) > BLOCKED_S + SLOW_TO_WAKE_S:
+            yield f"{process} was blocked in a submission at {start:.2f}, after {end - start:.1f} s"
+
+
+def cuts_were_real(history: History) -> Findings:
+    """A check of the check: a cut that parted nobody would excuse errors, and test nothing."""
+    for cut in history.faults if history.events["probing"] else []:
+        seen = (each for each in history.events["outage"] if cut.overlaps(each["start"], each["end"]))
+        parted = {host for outage in seen for host in (outage["host"], outage["peer"])}
+        if cut.kind == "cut" and cut.end - cut.start > _VISIBLE_CUT_S and not cut.nodes <= parted:
+            yield f"The probe did not see the cut of {sorted(cut.nodes)} at {cut.start:.2f}"
+
+
+WORK_RULES: list[Callable[[History], Findings]] = [
+    held_values_stay,
+    outcomes_never_change,
+    failures_have_a_cause,
+    tasks_run_once,
+    cpus_are_a_limit,
+    submissions_return,
+    cuts_were_real,
+]
