@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import sys
 import threading
 import time
@@ -12,7 +13,7 @@ import treadle
 from support import KIB, MIB, ON_RAY
 from support.processes import driver
 from support.signals import Gate
-from support.tasks import echo
+from support.tasks import Keeper, echo
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -164,6 +165,24 @@ def test_calls_that_may_be_retried_wait_for_a_restart_that_waits_for_a_lease():
 def test_both_sides_of_a_cut_are_told_and_carry_on_when_it_heals():
     with driving(4, networked=True) as fleet:
         losses.heal(20, fleet)
+
+
+def test_a_ref_outlives_its_lender_while_its_borrower_cannot_reach_the_owner():
+    """The cut lasts longer than a dead process's holds would in a healthy cluster."""
+    content = losses.value(0, 200 * KIB)
+    with driving(3, networked=True) as fleet:
+        home, between, beyond = fleet.members
+        borrower = pinned(Keeper, beyond).remote()
+        lender = pinned(Keeper, between).remote(borrower, [treadle.put(content)])
+        pid, _ = treadle.get([lender.pid.remote(), borrower.pid.remote()])
+        time.sleep(2)  # For the lender to register, so that nothing else keeps the object.
+        fleet.network.cut([home.host], [beyond.host])
+        treadle.get(lender.call.remote(lambda items: treadle.get(items[0].add.remote(items[1]))), timeout=10)
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(35)
+        fleet.heal()
+        time.sleep(losses.HEALS_IN_S)
+        assert treadle.get(borrower.call.remote(lambda items: treadle.get(items[0][0])), timeout=30) == content
 
 
 SLOW_DRIVER = """

@@ -48,7 +48,7 @@ pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
 pub const GIVE_UP_ON_DISK_AFTER: Duration = Duration::from_secs(5);
 /// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
-/// How long a dead process's holds last, so that whoever it passed a ref to can register.
+/// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
 pub const HOLD_GRACE: Duration = Duration::from_secs(30);
 /// How long an actor may run after its node asked for a lease that was then granted.
 pub const LEASE: Duration = Duration::from_secs(13);

@@ -3,6 +3,10 @@
 
 use crate::chance::Chance;
 
+/// From here on, every seed passes refs from hand to hand, and kills their holders while others are out of touch.
+/// Ordinary seeds meet that too seldom.
+const DYING_LENDERS_FROM: u64 = 1_000_000_000;
+
 /// How much goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Weather {
@@ -21,6 +25,9 @@ pub enum Weather {
 impl Weather {
     pub fn of(seed: u64) -> Self {
         use Weather::*;
+        if seed >= DYING_LENDERS_FROM {
+            return Storm;
+        }
         [Calm, Gentle, Single, Single, Spaced, Storm, Storm][(seed % 7) as usize]
     }
 }
@@ -43,6 +50,10 @@ pub enum Fault {
     FlipByte,
     FillDisk,
     StallDisk,
+    /// One site from one other, so that the rest still reach both.
+    CutPair,
+    /// Every worker that is keeping a borrowed ref alive for somebody else.
+    KillLenders,
 }
 
 impl Fault {
@@ -104,7 +115,21 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(weather: Weather, chance: &mut Chance) -> Self {
+    pub fn draw(seed: u64, chance: &mut Chance) -> Self {
+        let plan = Self::ordinary(Weather::of(seed), chance);
+        if seed >= DYING_LENDERS_FROM { plan.with_dying_lenders(chance) } else { plan }
+    }
+
+    fn with_dying_lenders(self, chance: &mut Chance) -> Self {
+        use Fault::*;
+        let mut faults = vec![KillLenders; chance.of([2, 4, 8])];
+        faults.push(chance.of([CutPair, CutPair, CutPair, CutOff, LongPause]));
+        let features = Features { relays: true, nested_tasks: true, nested_refs: true, ..self.features };
+        let nodes = chance.within(3..6);
+        Self { nodes, machines: nodes, loopback: false, steps: chance.of([16, 32]), features, faults, ..self }
+    }
+
+    fn ordinary(weather: Weather, chance: &mut Chance) -> Self {
         // A cluster of more than 64 nodes lays its stripes out in a grid.
         let nodes: u32 = if chance.one_in(300) { 70 } else { chance.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]) };
         let machines = chance.of([1, nodes.div_ceil(2), nodes, nodes]);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, RequestId, Sources, runs};
-use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Ticket, Version};
+use crate::ids::{Attempt, NodeId, ObjectId, Party, RecordId, Ticket, Version};
 use crate::member::Listing;
 use crate::node::Report;
 use crate::resources::Resources;
@@ -58,6 +58,11 @@ pub enum NodeToOwner {
     Copied {
         id: RequestId,
         holder: Option<NodeId>,
+    },
+    /// Who else must answer this call.
+    Roll {
+        id: RequestId,
+        parties: Vec<Party>,
     },
     Report(Ticket, Box<Report>),
     Explained(Ticket, Box<Finding>),

@@ -23,6 +23,9 @@ pub enum OwnerToOwner {
     Settled(Version),
     /// To a worker: I have registered the refs inside this result of yours.
     Unpin(Version),
+    /// A roll call: answer with `Present` once every hold that you have taken is confirmed.
+    Call(RequestId),
+    Present(RequestId),
 
     /// I could not read this. Answered by `Located` or `Lost`.
     Locate(ObjectId),

@@ -83,6 +83,12 @@ pub enum OwnerToNode {
         id: RequestId,
         pieces: Blobs,
     },
+    /// Answered by `Roll`, unless some node is out of touch. The `first` to be asked also lists the nodes and the driver.
+    CallRoll {
+        id: RequestId,
+        job: JobId,
+        first: bool,
+    },
     AskReport(Ticket),
     /// Answered by `Explained`.
     Explain(Ticket, Version),

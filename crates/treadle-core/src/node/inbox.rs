@@ -36,6 +36,7 @@ impl Node {
             Copy { id, version, indices, holders } => self.on_copy(id, version, indices, holders),
             Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
+            CallRoll { id, job, first } => self.on_call_roll(owner, id, job, first),
             AskReport(ticket) => self.tell_owner(owner, NodeToOwner::Report(ticket, self.report().into())),
             Explain(ticket, version) => {
                 self.tell_owner(owner, NodeToOwner::Explained(ticket, self.explain(version).into()))

@@ -19,6 +19,7 @@ mod incidents;
 mod liveness;
 mod queues;
 mod replicate;
+mod roll;
 mod roster;
 mod routing;
 mod sealing;

@@ -89,6 +89,11 @@ impl Roster {
         self.listing(node).map_or(Standing::Silent, |listing| listing.standing)
     }
 
+    pub fn is_long_silent(&self, now: Time, node: NodeId) -> bool {
+        let is_old = |entry: &Entry| now - entry.heard_at >= FORGET_AFTER;
+        self.standing(node) == Standing::Silent && self.entries.get(&node.into()).is_some_and(is_old)
+    }
+
     /// Every other node that has neither died nor begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
         let staying = self.listings().filter(|listing| matches!(listing.standing, Standing::Alive | Standing::Silent));

@@ -79,6 +79,7 @@ impl Owner {
             DiskStalled(copies) => self.on_disk_stalled(node, copies),
             DiskStirred => self.forget_stall(node),
             Copied { id, holder } => self.on_copied(id, holder),
+            Roll { id, parties } => self.on_roll(node, id, parties),
             Report(ticket, report) => self.on_report(ticket, *report),
             Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
             History(ticket, page) => self.answer(ticket, Answer::History(page)),
@@ -107,6 +108,8 @@ impl Owner {
             Settle(version) => self.holds.once_registered(from, Settled(version)),
             Settled(version) => self.end_argument_loan(version),
             Unpin(version) => self.end_result_loan(version),
+            Call(id) => self.holds.once_registered(from, Present(id)),
+            Present(id) => _ = self.grace.answered(id, from.into()),
 
             Locate(object) => self.on_locate(from, object.record),
             Located { record, outcome } => self.on_located(record, outcome),

@@ -13,7 +13,7 @@ use crate::ids::{ObjectId, OwnerId, RecordId, Span};
 use crate::message::{OwnerToNode, OwnerToOwner, RequestId, Sources};
 use crate::outcome::Outcome;
 use crate::tally::Tally;
-use crate::time::{HOLD_GRACE, Time};
+use crate::time::Time;
 use crate::{BUDGET, Map, Set};
 
 /// A hint that carried a larger value would cost more than the question that it saves.
@@ -54,8 +54,8 @@ impl Lifetimes {
         self.holders.keys().copied()
     }
 
-    pub fn has_dead_holders(&self) -> bool {
-        self.holders.values().any(|holder| holder.died_at.is_some())
+    pub fn in_grace_since(&self) -> impl Iterator<Item = Time> {
+        self.holders.values().filter_map(|holder| holder.died_at)
     }
 
     pub fn holders_of(&self, record: RecordId) -> impl Iterator<Item = OwnerId> {
@@ -180,10 +180,8 @@ impl Owner {
 
     /// A dead holder may have passed a ref on just before it died, so its holds outlast it by a grace period.
     pub(super) fn bury_dead_holders(&mut self) {
-        let can_hear = self.can_hear();
         let expired = |id: &OwnerId, holder: &mut Holder| {
-            holder.died_at.take_if(|_| !can_hear);
-            self.post.is_dead((*id).into()) && self.now - *holder.died_at.get_or_insert(self.now) >= HOLD_GRACE
+            self.post.is_dead((*id).into()) && self.grace.is_over(self.now, *holder.died_at.get_or_insert(self.now))
         };
         let Lifetimes { holders, dead_holds, .. } = &mut self.lifetimes;
         dead_holds.extend(holders.extract_if(expired).map(|(_, holder)| holder.holds.into_iter()));

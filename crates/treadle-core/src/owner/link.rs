@@ -70,11 +70,6 @@ impl Owner {
         self.link.health == Health::GivenUp
     }
 
-    /// A grace period is time for a hold to reach us, so it starts again whenever none could.
-    pub(super) fn can_hear(&self) -> bool {
-        self.link.health == Health::Fine
-    }
-
     /// A driver's link broke: it asks to be reattached at once.
     pub fn link_broke(&mut self) {
         self.link.broken = true;
@@ -181,8 +176,7 @@ impl Owner {
         watching.retain(|&party| party != self.id.into() && !self.post.is_dead(party));
 
         self.link.pulsed_at = Some(self.now);
-        let in_grace = self.lifetimes.has_dead_holders() || !self.loans.is_empty();
-        if !watching.is_empty() || !self.tickets.is_empty() || in_grace || self.id.is_driver() {
+        if !watching.is_empty() || !self.tickets.is_empty() || self.id.is_driver() {
             self.link.unanswered_since.get_or_insert(self.now);
             self.effects.push(Effect::Send(Frame::Pulse { watching: watching.into_iter().collect() }));
         }

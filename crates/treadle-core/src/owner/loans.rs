@@ -8,7 +8,7 @@ use crate::Map;
 use crate::ids::{Party, Span, TableId, Version};
 use crate::member::Health;
 use crate::message::OwnerToOwner;
-use crate::time::{HOLD_GRACE, Time};
+use crate::time::Time;
 
 #[derive(Debug, Default)]
 pub(super) struct Loans(Map<Subject, Loan>);
@@ -25,7 +25,7 @@ struct Loan {
     to: Party,
     spans: Vec<Span>,
     table: Option<TableId>,
-    expires_at: Option<Time>,
+    in_grace_since: Option<Time>,
 }
 
 impl Loans {
@@ -35,6 +35,10 @@ impl Loans {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn in_grace_since(&self) -> impl Iterator<Item = Time> {
+        self.0.values().filter_map(|loan| loan.in_grace_since)
     }
 
     pub fn borrowers(&self) -> impl Iterator<Item = Party> {
@@ -54,7 +58,7 @@ impl Owner {
             return;
         }
         table.into_iter().for_each(|table| self.use_table(table));
-        self.lend(Subject::Arguments(version), Loan { to, spans, table, expires_at: None });
+        self.lend(Subject::Arguments(version), Loan { to, spans, table, in_grace_since: None });
         if let Party::Owner(worker) = to {
             self.tell_owner(worker, OwnerToOwner::Settle(version));
         }
@@ -63,7 +67,7 @@ impl Owner {
     pub(super) fn lend_result(&mut self, version: Version, spans: Vec<Span>) {
         self.lend(
             Subject::Result(version),
-            Loan { to: version.record.owner.into(), spans, table: None, expires_at: None },
+            Loan { to: version.record.owner.into(), spans, table: None, in_grace_since: None },
         );
     }
 
@@ -92,10 +96,11 @@ impl Owner {
         let (mut loans, mut expired) = (mem::take(&mut self.loans.0), Vec::new());
         for (subject, loan) in &mut loans {
             // A worker on a silent node cannot register anything, and may yet come back.
-            let in_grace = self.can_hear()
-                && matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
-            loan.expires_at = in_grace.then(|| loan.expires_at.unwrap_or(self.now + HOLD_GRACE));
-            expired.extend(loan.expires_at.is_some_and(|at| at <= self.now).then_some(*subject));
+            let in_grace =
+                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
+            loan.in_grace_since = in_grace.then(|| loan.in_grace_since.unwrap_or(self.now));
+            let is_over = loan.in_grace_since.is_some_and(|since| self.grace.is_over(self.now, since));
+            expired.extend(is_over.then_some(*subject));
         }
         self.loans.0 = loans;
         expired.into_iter().for_each(|subject| self.end_loan(subject));

@@ -15,6 +15,7 @@ mod contents;
 mod cuts;
 mod explain;
 mod get;
+mod grace;
 mod holds;
 mod inbox;
 mod launch;
@@ -90,6 +91,7 @@ pub struct Owner {
     contents: contents::Contents,
     holds: holds::Holds,
     loans: loans::Loans,
+    grace: grace::Grace,
     puts: puts::Puts,
     readiness: readiness::Readiness,
     tickets: tickets::Tickets,
@@ -142,6 +144,7 @@ impl Owner {
             contents: Default::default(),
             holds: Default::default(),
             loans: Default::default(),
+            grace: Default::default(),
             puts: Default::default(),
             readiness: Default::default(),
             tickets: Default::default(),
@@ -252,6 +255,7 @@ impl Owner {
         self.post.tick(self.now);
         self.tend_link();
         self.tend_score();
+        self.tend_grace();
         self.tend_holds();
         self.tend_loans();
         self.cuts.tick(self.now);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::node::Event;
+use treadle_core::owner::Census;
 use treadle_core::time::Time;
 
 use super::daemon::Daemon;
@@ -74,6 +75,12 @@ impl World {
                 let other = rest.collect();
                 return self.cut(one, other, true);
             }
+            Fault::CutPair => {
+                let others: Vec<Site> = self.geography.sites().filter(|&other| other != site).collect();
+                let other = self.chance.pick(&others).expect("such a plan has several nodes");
+                return self.cut(site.into(), other.into(), true);
+            }
+            Fault::KillLenders => self.kill_lenders(),
             Fault::FlipByte | Fault::FillDisk | Fault::StallDisk => return self.damage_disk(fault, node),
             Fault::KillNode if others_remain => return self.kill_node(node),
             Fault::PowerOff => return self.power_off(self.geography.machine(site)),
@@ -125,6 +132,15 @@ impl World {
             self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.next_fork_fails = true;
         } else if let Some(victim) = self.chance.pick(&candidates) {
+            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
+            self.end_process(victim, End::Fault);
+        }
+    }
+
+    fn kill_lenders(&mut self) {
+        let lends = |census: Census| census.loans > 0 && census.borrowed_records > 0;
+        let lenders = self.processes.iter().filter(|(id, it)| !id.is_driver() && lends(it.owner.census()));
+        for victim in lenders.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.end_process(victim, End::Fault);
         }

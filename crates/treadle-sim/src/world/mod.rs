@@ -25,7 +25,7 @@ use self::process::Process;
 use crate::agenda::Agenda;
 use crate::chance::Chance;
 use crate::ledger::{Ledger, Tally};
-use crate::plan::{Plan, Weather};
+use crate::plan::Plan;
 use crate::trace::Trace;
 
 /// Far more than any seed needs: a run that gets here is going round in circles.
@@ -70,7 +70,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, trace: Trace) -> Self {
         let mut chance = Chance::new(seed);
-        let plan = Plan::draw(Weather::of(seed), &mut chance);
+        let plan = Plan::draw(seed, &mut chance);
         Self {
             geography: Geography::new(plan.machines, &mut chance),
             plan,
