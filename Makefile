@@ -4,6 +4,7 @@
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters for DURATION, from SEED, and checks what their clients saw
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
+# make check-attacks   attacks real nodes without the key; needs root
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -19,7 +20,7 @@ MINUTES ?= 60
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises soak demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises check-attacks soak demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -51,6 +52,9 @@ check-promises: build
 
 soak: build
 	PYTHONPATH=tests $(BIN)/python -m check.soak run --minutes $(MINUTES) --seed $(SEED)
+
+check-attacks: build
+	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack
 
 demo: build
 	$(BIN)/python examples/demo.py

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import maturin
+import notices
 from maturin import build_sdist as build_sdist
 from maturin import get_requires_for_build_editable as get_requires_for_build_editable
 from maturin import get_requires_for_build_sdist as get_requires_for_build_sdist
@@ -20,6 +21,7 @@ from maturin import prepare_metadata_for_build_editable as prepare_metadata_for_
 from maturin import prepare_metadata_for_build_wheel as prepare_metadata_for_build_wheel
 
 DAEMON = Path("python/treadle/bin/treadle")
+NOTICES = DAEMON.with_name("THIRD-PARTY-NOTICES")
 
 os.environ["MATURIN_NO_MISSING_BUILD_BACKEND_WARNING"] = "1"
 
@@ -28,6 +30,7 @@ def build_wheel(
     wheel_directory: str, config_settings: Mapping[str, Any] | None = None, metadata_directory: str | None = None
 ) -> str:
     _build_daemon()
+    NOTICES.write_text("\n\n".join(map(notices.notice, notices.shipped_crates())), "utf-8")
     return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import hmac
 import random
+import resource
 import socket
 import struct
 
@@ -10,7 +11,8 @@ import psutil
 import pytest
 
 import treadle
-from support import MIB
+from support import MIB, eventually
+from support.command import refusal
 from support.processes import driver
 from support.tasks import echo, on
 
@@ -152,6 +154,27 @@ def test_silent_connections_keep_nobody_out(node):
             assert treadle.get(on("b", echo).remote(1)) == 1
 
 
+def test_silent_connections_leave_the_node_most_of_its_descriptors(node):
+    before = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (512, before[1]))
+    with contextlib.ExitStack() as stack:
+        stack.callback(resource.prlimit, node.pid, resource.RLIMIT_NOFILE, before)
+        oldest, *_, newest = [stack.enter_context(over_tcp(node)) for _ in range(300)]
+        # It is closed to make room, and so the newest has not yet been closed for their silence.
+        assert oldest.recv(1) == b""
+        newest.settimeout(1)
+        with pytest.raises(TimeoutError):
+            newest.recv(1)
+
+
+def test_refused_callers_cannot_fill_the_log(node):
+    wrong = greeting(version_of(node), b"another key")
+    for _ in range(500):
+        with over_unix_socket(node) as link:
+            send_until_closed(link, wrong)
+    assert eventually(lambda: (node.folder / "node.log").read_text().count("refused a caller")) < 50
+
+
 def test_garbage_on_the_heartbeat_port_is_ignored(node):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for length in range(1400):
@@ -161,3 +184,12 @@ def test_garbage_on_the_heartbeat_port_is_ignored(node):
 def test_a_local_cluster_keeps_its_key_private_and_listens_on_loopback(node):
     assert node.key_file.stat().st_mode & 0o777 == 0o600
     assert {link.laddr.ip for link in psutil.Process(node.pid).net_connections()} == {"127.0.0.1"}
+
+
+def test_a_chosen_folder_is_closed_to_others_and_a_shared_one_is_refused(shared_cluster, tmp_path):
+    tmp_path.chmod(0o1777)
+    assert "anyone can write" in refusal("node", "--dir", tmp_path)
+    assert tmp_path.stat().st_mode & 0o7777 == 0o1777
+    tmp_path.chmod(0o755)
+    shared_cluster.remove_node(shared_cluster.add_node(folder=tmp_path))
+    assert tmp_path.stat().st_mode & 0o7777 == 0o700

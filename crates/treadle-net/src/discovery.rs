@@ -17,10 +17,12 @@ pub const AUTO: &str = "auto";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DiscoveryError {
-    #[error("cannot use {}: {source}. Set TREADLE_HOME to a folder that you can write to", path.display())]
+    #[error("cannot use {}: {source}. Set TREADLE_HOME, or --dir, to a folder that you can write to", path.display())]
     Unusable { path: PathBuf, source: io::Error },
-    #[error("{} is not a folder of yours. Set TREADLE_HOME to one that is", .0.display())]
+    #[error("{} is not a folder of yours. Set TREADLE_HOME, or --dir, to one that is", .0.display())]
     NotOurs(PathBuf),
+    #[error("anyone can write to {}. Set TREADLE_HOME, or --dir, to a new folder inside it", .0.display())]
+    Shared(PathBuf),
     #[error("no cluster is running on this machine. Start one with `treadle up`, or give the address of a node")]
     NoCluster,
     #[error("{0:?} is not an address. Give HOST:PORT, as `treadle up` prints it, or \"auto\"")]
@@ -101,15 +103,7 @@ impl Home {
     }
 
     pub fn at(path: &Path) -> Result<Self, DiscoveryError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable(path))?;
-        // Anyone can plant a folder or a link in /tmp, so both the name and what it leads to must be ours.
-        for metadata in [path.symlink_metadata(), path.metadata()] {
-            if metadata.map_err(unusable(path))?.uid() != user_id() {
-                return Err(DiscoveryError::NotOurs(path.to_owned()));
-            }
-        }
-        fs::set_permissions(path, fs::Permissions::from_mode(0o700)).map_err(unusable(path))?;
-        Ok(Self(std::path::absolute(path).map_err(unusable(path))?))
+        private_folder(path).map(Self)
     }
 
     pub fn path(&self) -> &Path {
@@ -194,6 +188,22 @@ impl Home {
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.started));
         Ok(entries)
     }
+}
+
+/// Makes the folder if need be, closes it to other users, and returns its absolute path.
+pub fn private_folder(path: &Path) -> Result<PathBuf, DiscoveryError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable(path))?;
+    // Anyone can plant a folder or a link in /tmp, so both the name and what it leads to must be ours.
+    let (name, folder) = (path.symlink_metadata().map_err(unusable(path))?, path.metadata().map_err(unusable(path))?);
+    if name.uid() != user_id() || folder.uid() != user_id() {
+        return Err(DiscoveryError::NotOurs(path.to_owned()));
+    }
+    // Others may have left something in it for us to run, or may need it, as they do /tmp.
+    if folder.mode() & libc::S_IWOTH != 0 {
+        return Err(DiscoveryError::Shared(path.to_owned()));
+    }
+    fs::set_permissions(path, fs::Permissions::from_mode(0o700)).map_err(unusable(path))?;
+    std::path::absolute(path).map_err(unusable(path))
 }
 
 /// Splits `HOST:PORT`, taking the brackets off an IPv6 host.

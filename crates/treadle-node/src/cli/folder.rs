@@ -1,11 +1,10 @@
 //! A node's folder: its socket, its copy of the key, its logs and what it spills.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use treadle_net::discovery::Home;
+use treadle_net::discovery::{Home, private_folder};
 use treadle_node::logs::Log;
 
 use super::Error;
@@ -34,9 +33,7 @@ impl Folder {
     /// Takes `chosen`, making it if need be, or else a new folder in `home`.
     pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
         let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
-        let path = chosen.unwrap_or(&fresh);
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::file(path))?;
-        let path = std::path::absolute(path).map_err(Error::file(path))?;
+        let path = private_folder(chosen.unwrap_or(&fresh))?;
         Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))
     }
 

@@ -1,79 +1,94 @@
 //! Answering callers. Until one has proved the key it has a bounded time, and a place in a bounded line.
 
-use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use treadle_core::ids::OwnerId;
-use treadle_net::{Arrival, Error, Hello, Welcome};
+use treadle_net::{Arrival, Error, Hello, Welcome, now};
 
 use super::inbox::Input;
+use super::line::Line;
 use super::{Context, admin};
 
 /// Generous, because giving up on a handshake that is merely slow only adds another to the load.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-/// Beyond this the oldest is dropped, so callers that say nothing cannot keep the others out.
 const MOST_HANDSHAKES: usize = 2048;
 /// Accepting fails when descriptors or memory have run out, and would fail again at once.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// Or else a stranger could push everything else out of the log.
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 pub async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(HANDSHAKE_LIMIT, handshake).await.unwrap_or(Err(Error::TimedOut))
 }
 
 pub fn start(tcp: TcpListener, unix: UnixListener, context: Arc<Context>) {
-    tokio::spawn(Arc::new(Door { context, drivers: AtomicU32::new(0) }).run(tcp, unix));
+    tokio::spawn(
+        Arc::new(Door { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) }).run(tcp, unix),
+    );
 }
 
 struct Door {
     context: Arc<Context>,
     /// How many have been given an id.
     drivers: AtomicU32,
+    next_warning: AtomicU64,
 }
 
 impl Door {
     async fn run(self: Arc<Self>, tcp: TcpListener, unix: UnixListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = Line::new(MOST_HANDSHAKES);
         loop {
             match self.clone().accept(&tcp, &unix).await {
-                Ok(handshake) => handshakes.push_back(handshake),
+                Ok((from, handshake)) => handshakes.join(from, handshake),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a caller");
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() > MOST_HANDSHAKES {
-                handshakes.pop_front().inspect(|oldest| oldest.abort());
-            }
         }
     }
 
-    async fn accept(self: Arc<Self>, tcp: &TcpListener, unix: &UnixListener) -> io::Result<AbortHandle> {
-        let handshake = tokio::select! {
+    async fn accept(
+        self: Arc<Self>,
+        tcp: &TcpListener,
+        unix: &UnixListener,
+    ) -> io::Result<(Option<IpAddr>, AbortHandle)> {
+        let (from, handshake) = tokio::select! {
             caller = tcp.accept() => {
-                let (socket, _) = caller?;
-                tokio::spawn(async move { self.greet(in_time(self.context.endpoint.answer_tcp(socket)).await).await })
+                let (socket, from) = caller?;
+                let greet = async move { self.greet(in_time(self.context.endpoint.answer_tcp(socket)).await).await };
+                (Some(from.ip()), tokio::spawn(greet))
             }
             caller = unix.accept() => {
                 let (socket, _) = caller?;
-                tokio::spawn(async move { self.greet(in_time(self.context.endpoint.answer_unix(socket)).await).await })
+                let greet = async move { self.greet(in_time(self.context.endpoint.answer_unix(socket)).await).await };
+                (None, tokio::spawn(greet))
             }
         };
-        Ok(handshake.abort_handle())
+        Ok((from, handshake.abort_handle()))
     }
 
     async fn greet(&self, arrival: Result<Arrival, Error>) {
         match async { self.admit(arrival?).await }.await {
             Ok(()) => {}
-            Err(error @ (Error::WrongKey | Error::WrongVersion { .. })) => tracing::warn!(%error, "refused a caller"),
+            Err(error @ (Error::WrongKey | Error::WrongVersion { .. })) if self.may_warn() => {
+                tracing::warn!(%error, "refused a caller");
+            }
             Err(error) => tracing::debug!(%error, "a handshake failed"),
         }
+    }
+
+    fn may_warn(&self) -> bool {
+        let now = now();
+        let postpone = |next| (next <= now.0).then_some((now + BETWEEN_WARNINGS).0);
+        self.next_warning.fetch_update(Ordering::Relaxed, Ordering::Relaxed, postpone).is_ok()
     }
 
     async fn admit(&self, arrival: Arrival) -> Result<(), Error> {

@@ -13,6 +13,7 @@ mod housekeeping;
 mod http;
 mod inbox;
 mod join;
+mod line;
 mod owners;
 mod peers;
 mod pump;

@@ -204,14 +204,20 @@ impl Dialler {
                     inbox.send(Event::Met(self.member.clone())).await;
                     return Some(link);
                 }
-                Ok(_) => inbox.send(Event::ProvedDead(node)).await,
-                Err(error) if error.is_refused() || error.is_mismatch() => {
-                    inbox.send(if self.is_local() { Event::ProvedDead(node) } else { Event::Refused(node) }).await;
+                // Anyone on the path can lead a call astray, so a successor must itself lay claim to the address.
+                Ok((_, welcome)) if welcome.member.address() == self.member.address() => {
+                    inbox.send(Event::ProvedDead(node)).await;
                 }
+                Ok(_) => inbox.send(self.refusal()).await,
+                Err(error) if error.is_refused() || error.is_mismatch() => inbox.send(self.refusal()).await,
                 Err(error) => tracing::debug!(%node, %error, "cannot dial"),
             }
         }
         None
+    }
+
+    fn refusal(&self) -> Event {
+        if self.is_local() { Event::ProvedDead(self.member.id) } else { Event::Refused(self.member.id) }
     }
 
     /// No firewall stands between us and such a node.

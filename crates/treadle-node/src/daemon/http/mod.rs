@@ -7,7 +7,6 @@ mod metrics;
 mod survey;
 mod targets;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,13 +19,12 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
-use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use treadle_net::token::{Refusal, Scope};
 
 use super::Context;
+use super::line::Line;
 
-/// Beyond this the oldest is dropped, so callers that say nothing can neither keep others out nor use up descriptors.
 const MOST_CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 16 << 10;
 const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
@@ -41,18 +39,14 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
         .fallback((StatusCode::NOT_FOUND, "Nothing is here. `treadle dashboard` prints a link to the dashboard.\n"));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(TIME_FOR_A_REQUEST).max_buf_size(LONGEST_REQUEST);
-    let mut connections = VecDeque::<AbortHandle>::new();
+    let mut connections = Line::new(MOST_CONNECTIONS);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok((socket, from)) = listener.accept().await else {
             sleep(PAUSE_AFTER_FAILURE).await;
             continue;
         };
         let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes.clone()));
-        connections.retain(|connection| !connection.is_finished());
-        connections.push_back(tokio::spawn(connection).abort_handle());
-        if connections.len() > MOST_CONNECTIONS {
-            connections.pop_front().inspect(|oldest| oldest.abort());
-        }
+        connections.join(Some(from.ip()), tokio::spawn(connection).abort_handle());
     }
 }
 

@@ -1,0 +1,111 @@
+"""Replayed, forged and misdelivered packets neither keep a dead node alive nor get a live one declared dead."""
+
+import time
+from collections.abc import Iterator
+from socket import IPPROTO_UDP
+
+import pytest
+
+import treadle
+from check.attack.wire import Packet, Tap, address_of, host_of
+from faultkit import Fleet, Member
+from faultkit.fleet import await_rosters
+from support import eventually
+
+# A node is given up on after 15 s of silence, or after 18 s or more if nothing but its heartbeats arrive.
+BEYOND_PATIENCE_S = 16.5
+WELL_WITHIN_PATIENCE_S = 5
+
+
+def during(seconds: float) -> Iterator[None]:
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        time.sleep(0.05)
+        yield
+
+
+def written_off(observer: Member, node: Member) -> bool:
+    alive = {listed["node_id"] for listed in observer.roster() if listed["alive"]}
+    return observer.metrics()["peers_given_up_total"] > 0 or node.node_id not in alive
+
+
+def answers_believed(observer: Member) -> float:
+    return observer.metrics()["heartbeat_rtt_seconds_count"]
+
+
+def sent(tap: Tap, sender: Member, receiver: Member) -> list[bytes]:
+    ends = address_of(sender), address_of(receiver)
+    return [packet.payload for packet in tap.heard(IPPROTO_UDP) if (packet.source, packet.target) == ends]
+
+
+def forgeries(beat: bytes) -> Iterator[bytes]:
+    """A heartbeat is four words (its kind, sender, receiver and time) and then their signature."""
+    yield beat
+    yield bytes([beat[0] ^ 1]) + beat[1:8] + beat[16:24] + beat[8:16] + beat[24:]
+    for at in range(len(beat)):
+        yield beat[:at]
+        for bits in (1, 2, 255):
+            yield beat[:at] + bytes([beat[at] ^ bits]) + beat[at + 1 :]
+
+
+@pytest.mark.parametrize("genuine", [False, True], ids=["attack", "control"])
+def test_only_its_own_fresh_heartbeats_keep_a_node_alive(fleet: Fleet, genuine: bool) -> None:
+    observer, victim = fleet.start(2)
+    near, far = Tap(host_of(observer)), Tap(host_of(victim))
+    time.sleep(2)
+    recorded = sent(far, victim, observer)
+    assert recorded
+    fleet.cut_off(victim)
+    before = answers_believed(observer)
+    for _ in during(BEYOND_PATIENCE_S):
+        asked = sent(near, observer, victim)
+        beats = recorded + [forged for beat in asked for forged in forgeries(beat)]
+        if genuine:
+            for beat in asked:
+                far.deliver(Packet(address_of(observer), address_of(victim), beat))
+            beats += sent(far, victim, observer)
+        for beat in beats:
+            near.deliver(Packet(address_of(victim), address_of(observer), beat))
+    # One answer may have been on its way as the cut came.
+    assert (answers_believed(observer) > before + 1) == genuine
+    assert written_off(observer, victim) != genuine
+
+
+def test_forged_and_misdelivered_heartbeats_get_nobody_written_off(fleet: Fleet) -> None:
+    """Among them the signed answers of a third node, which is handed what was meant for the victim."""
+    observer, victim, third = fleet.start(3)
+    near, far, aside = (Tap(host_of(node)) for node in (observer, victim, third))
+    for _ in during(WELL_WITHIN_PATIENCE_S):
+        for beat in sent(near, observer, victim):
+            aside.deliver(Packet(address_of(observer), address_of(third), beat))
+        for beat in sent(far, victim, observer) + sent(aside, third, observer):
+            for forged in forgeries(beat):
+                near.deliver(Packet(address_of(victim), address_of(observer), forged))
+    assert not written_off(observer, victim)
+
+    fleet.restart(victim)  # The control: real news of a death is believed this soon.
+    eventually(lambda: written_off(observer, victim), WELL_WITHIN_PATIENCE_S)
+
+
+@pytest.mark.parametrize("lie", ["refuse", "divert"])
+def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str) -> None:
+    """Its links are reset, and new ones are refused or led to another node, and then the lie ends."""
+    [observer, third], [victim] = fleet.start(2), fleet.start(resources="victim=1")
+    time.sleep(2)
+    ip, port = address_of(victim)
+    here = host_of(observer)
+    new = "reject with tcp reset" if lie == "refuse" else f"dnat to {third.address}"
+    rules = f"""table ip lies {{
+        chain old {{ type filter hook input priority 0; ip saddr {ip} ct mark 0 reject with tcp reset; }}
+        chain new {{ type nat hook output priority -100; ip daddr {ip} tcp dport {port} ct mark set 1 {new}; }}
+    }}"""
+    here.run("nft -f -", rules)
+    here.run(f"ss --kill --tcp dst {ip}")
+    fleet.start()  # News for the observer to pass on.
+    time.sleep(WELL_WITHIN_PATIENCE_S)
+    assert written_off(observer, victim)  # The control: the lie was heard, and taken as a cut would be.
+
+    here.run("nft delete table ip lies")
+    await_rosters(fleet.members)
+    treadle.init(observer.address)
+    assert treadle.get(treadle.remote(lambda: 1).options(resources={"victim": 1}).remote(), timeout=20) == 1

@@ -1,0 +1,29 @@
+"""The crates that are built into the daemon and the extension. Their licences ask that their notices go with them."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).parent.parent
+NOTICE_FILES = ("LICENSE", "LICENCE", "COPYING", "COPYRIGHT", "NOTICE")
+
+
+def shipped_crates() -> list[dict[str, Any]]:
+    """As `cargo metadata` describes them, without our own."""
+    packages = "--package=treadle-node", "--package=treadle-py"
+    tree = _cargo("tree", "--edges=normal,no-proc-macro", "--prefix=none", *packages)
+    linked = {tuple(line.split()[:2]) for line in tree.splitlines()}
+    host = _cargo("--version", "--verbose").partition("host: ")[2].split()[0]
+    known = json.loads(_cargo("metadata", "--format-version=1", f"--filter-platform={host}"))["packages"]
+    return [crate for crate in known if crate["source"] and (crate["name"], f"v{crate['version']}") in linked]
+
+
+def notice(crate: dict[str, Any]) -> str:
+    files = sorted(Path(crate["manifest_path"]).parent.rglob("*"))
+    texts = [file.read_text("utf-8") for file in files if file.name.upper().startswith(NOTICE_FILES) and file.is_file()]
+    return "\n\n".join([f"==== {crate['name']} {crate['version']}: {crate['license']} ====", *texts])
+
+
+def _cargo(*arguments: str) -> str:
+    return subprocess.check_output(["cargo", *arguments], cwd=ROOT, encoding="utf-8")
