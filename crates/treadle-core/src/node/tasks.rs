@@ -162,8 +162,10 @@ impl Node {
         }
         let task = self.tasks.get_mut(&version).expect("only a known task is queued");
         task.stage = Stage::Queued;
-        if let Some(job) = self.jobs.get_mut(&task.job) {
-            job.insert(&task.batch.template.demand, task.rank, version);
+        match self.jobs.get_mut(&task.job) {
+            Some(job) => job.insert(&task.batch.template.demand, task.rank, version),
+            // Its worker handed it back after the job had ended.
+            None => _ = self.remove_task(version),
         }
         self.dispatch.stir();
     }
