@@ -114,8 +114,9 @@ impl Owner {
 
     fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
         let (id, since) = (self.new_request(), self.now);
+        // Time spent on an object that is merely slow must not count, or the first miss after it would be an error.
         let in_doubt = |span: &Span| self.recovery.is_troubled(span.record);
-        let doubted = matches!(&survey, Survey::Unready(spans) if spans.iter().any(in_doubt));
+        let doubted = matches!(&survey, Survey::Unready(spans) if spans.iter().all(in_doubt));
         let get = self.open_get(ticket).expect("it was just surveyed");
         if doubted {
             get.misses.join(since);
