@@ -10,7 +10,7 @@ import time
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY
+from support import KIB, MIB, ON_RAY, eventually, living_node_ids
 from support.processes import driver
 from support.signals import Gate
 from support.tasks import Keeper, echo
@@ -104,6 +104,19 @@ def test_those_whose_turn_to_read_is_far_off_are_told_in_thirty_seconds():
             print(backlogs.wait_behind_a_disk_and_a_cut(fleet))
         finally:
             treadle.shutdown()
+
+
+def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starting():
+    need(disk=True)
+    with driving(1) as fleet:
+        disk = fleet.add_disk(16 * MIB)
+        [stalling] = fleet.start(dir=disk.path / "node")
+        eventually(lambda: stalling.node_id in living_node_ids())
+        disk.stall()
+        spread = echo.options(scheduling_strategy="SPREAD")
+        assert treadle.get([spread.remote(number) for number in range(20)], timeout=20) == list(range(20))
+        disk.resume()
+        assert stalling.metrics()["workers_started_total"] > 0
 
 
 @pytest.mark.parametrize("reader", ["get", "task"])

@@ -46,8 +46,7 @@ def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
     """One holder's disk stalls, and another is cut off from the reader's node alone. Starts its own nodes."""
     disk = fleet.add_disk(64 * MIB)
     [home], [reader] = fleet.start(resources='{"held": 1}'), fleet.start(cpus=2, resources='{"reader": 2}')
-    # It is given no tasks, since no worker can start while the disk with its log is stalled.
-    [stalling] = fleet.start(cpus=0, dir=disk.path / "node", object_store_memory="1MiB")
+    [stalling] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
     parted, slow = fleet.start(2)
     treadle.init(address=home.address)
 

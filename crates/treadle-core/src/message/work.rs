@@ -115,6 +115,8 @@ pub enum Fate {
     InputMissing(Miss),
     /// Handed back untouched.
     Unstarted,
+    /// Handed back untouched, because no worker is starting on this node.
+    NoWorker,
     /// The actor is not here any more. Its owner will say what became of it.
     ActorGone {
         may_have_run: bool,

@@ -92,7 +92,7 @@ impl Node {
             return self.report_result(ended, storage);
         }
         match (&ended.fate, template.kind) {
-            (Fate::Unstarted, _) => return self.requeue(id, version),
+            (Fate::Unstarted | Fate::NoWorker, _) => return self.requeue(id, version),
             (Fate::Made(_), _) | (Fate::Failed { .. }, Kind::Method) | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.dismiss_actor(id, None),
             (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),

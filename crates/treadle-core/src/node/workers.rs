@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::slots::Grant;
-use super::tasks::Stage;
+use super::tasks::{Inputs, Stage, Task};
 use super::{Effect, Node};
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, OwnerId, RecordId, Version};
-use crate::message::NodeToOwner;
+use crate::message::{Fate, NodeToOwner};
 use crate::resources::UNIT;
+use crate::task::{Kind, Strategy};
 use crate::time::Time;
 use crate::{Map, Set};
 
@@ -17,12 +18,16 @@ const MOST_WORKERS: usize = 8192;
 /// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
 const KEEP_IDLE: Duration = Duration::from_secs(60);
 const KEEP_SURPLUS: Duration = Duration::from_secs(2);
+/// With no worker starting for this long, as on a stalled disk, the tasks that wait for one are better off elsewhere.
+const START_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Workers {
     pub all: Map<OwnerId, Worker>,
     started: u32,
     starting: usize,
+    /// When a worker last attached, or was started with no other on its way.
+    progress_at: Time,
     /// Those that may now have something to be sent.
     pub stirred: Vec<OwnerId>,
     /// Those that are running a short task, and have not been sent the next.
@@ -94,6 +99,9 @@ impl Node {
     }
 
     pub(super) fn start_worker(&mut self, job: JobId) -> OwnerId {
+        if self.workers.starting == 0 {
+            self.workers.progress_at = self.now;
+        }
         self.workers.started += 1;
         self.workers.starting += 1;
         self.counters.workers_started += 1;
@@ -122,6 +130,7 @@ impl Node {
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
         worker.attached = true;
         self.workers.starting -= 1;
+        self.workers.progress_at = self.now;
         if let Some(job) = self.jobs.get(&worker.job) {
             self.tell_owner(id, NodeToOwner::Job(job.job.clone()));
         }
@@ -243,6 +252,24 @@ impl Node {
             }
         }
         unneeded.into_iter().for_each(|id| self.retire(id, false));
+        if self.workers.starting > 0 && self.now - self.workers.progress_at >= START_WITHIN {
+            self.hand_back_tasks_with_no_worker();
+        }
+    }
+
+    /// One whose inputs are still coming is left, so that a miss is reported as one.
+    fn hand_back_tasks_with_no_worker(&mut self) {
+        let may_move = |task: &Task| {
+            let template = &task.batch.template;
+            template.kind == Kind::Function
+                && !matches!(template.strategy, Strategy::OnNode { .. })
+                && !matches!(task.inputs, Inputs::Coming(_))
+                && self.now - task.arrived_at >= START_WITHIN
+        };
+        let waiting = self.workers.all.values().filter(|worker| !worker.attached).flat_map(|worker| &worker.unsent);
+        for version in waiting.copied().filter(|version| may_move(&self.tasks[version])).collect::<Vec<_>>() {
+            self.end_task(version, Fate::NoWorker);
+        }
     }
 
     pub(super) fn retire_idle_workers(&mut self) {

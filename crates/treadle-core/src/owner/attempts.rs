@@ -17,7 +17,7 @@ use crate::task::Kind;
 
 /// How long a node is passed over after it could not read an input, and after it had no room for a result.
 const SHUN_FOR: Duration = Duration::from_secs(1);
-const SHUN_FULL_FOR: Duration = Duration::from_secs(20);
+const SHUN_UNFIT_FOR: Duration = Duration::from_secs(20);
 
 impl Owner {
     pub(super) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
@@ -54,9 +54,7 @@ impl Owner {
             }
             (Fate::Made(product), _) => self.on_rerun_ended(version, product),
             (Fate::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
-                if self.task(id).is_some_and(|task| self.shapes.has_other_seat(&task.template, node)) {
-                    self.shun(id, node, SHUN_FULL_FOR);
-                }
+                self.prefer_other_nodes(id, node);
                 // The call has run, and its actor's later calls may have too.
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
@@ -64,6 +62,10 @@ impl Owner {
             (Fate::InputMissing(miss), _) => self.on_input_missing(id, node, miss),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
+            (Fate::NoWorker, _) => {
+                self.prefer_other_nodes(id, node);
+                self.try_again(id);
+            }
             (Fate::Unstarted, _) => {
                 let task = self.task_mut(id);
                 task.bounces = task.bounces.saturating_add(1);
@@ -230,6 +232,12 @@ impl Owner {
         }
         self.tables.reconsider(table);
         self.try_again(id);
+    }
+
+    fn prefer_other_nodes(&mut self, id: RecordId, than: NodeId) {
+        if self.task(id).is_some_and(|task| self.shapes.has_other_seat(&task.template, than)) {
+            self.shun(id, than, SHUN_UNFIT_FOR);
+        }
     }
 
     fn shun(&mut self, id: RecordId, node: NodeId, duration: Duration) {

@@ -76,7 +76,7 @@ pub(super) struct Seat {
     pub has_waiting: bool,
     /// The slots that a recall under way is meant to fill.
     pub recalling: u32,
-    /// It could not read an input that we can reach, or had no room for a result.
+    /// It could not read an input that we can reach, had no room for a result, or could not start a worker.
     pub shunned_until: Option<Time>,
 }
 
