@@ -44,7 +44,14 @@ impl World {
             self.phase = next;
             self.begin_phase();
         }
+        self.budget.begin_second(self.is_waiting_out_the_hour(), self.daemons.len() + self.processes.len());
         self.agenda.after(Duration::from_secs(1), Happening::Inspect);
+    }
+
+    /// `is_clear` lets a run get this far only if some death is unproved.
+    fn is_waiting_out_the_hour(&self) -> bool {
+        let (Phase::Releasing { since } | Phase::Leaving { since }) = self.phase else { return false };
+        self.now() - since.max(self.ledger.last_activity) >= CLEARING_LIMIT
     }
 
     fn next_phase(&mut self) -> Option<Phase> {

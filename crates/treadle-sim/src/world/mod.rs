@@ -1,5 +1,6 @@
 //! Everything around the state machines, and the loop that drives it.
 
+mod budget;
 mod daemon;
 mod disk;
 mod ending;
@@ -16,6 +17,7 @@ use treadle_core::ids::{NodeId, OwnerId};
 use treadle_core::node::{Chore, ChoreId, Event};
 use treadle_core::time::Time;
 
+use self::budget::Budget;
 use self::daemon::Daemon;
 use self::ending::Phase;
 use self::geography::Geography;
@@ -27,9 +29,6 @@ use crate::chance::Chance;
 use crate::ledger::{Ledger, Tally};
 use crate::plan::Plan;
 use crate::trace::Trace;
-
-/// Far more than any seed needs: a run that gets here is going round in circles.
-const MOST_HAPPENINGS_A_NODE: u32 = 3_000_000;
 
 #[derive(Debug)]
 enum Happening {
@@ -58,6 +57,7 @@ pub struct World {
     trace: Trace,
     ledger: Ledger,
     phase: Phase,
+    budget: Budget,
     geography: Geography,
     links: Links,
     daemons: BTreeMap<NodeId, Daemon>,
@@ -73,6 +73,7 @@ impl World {
         let plan = Plan::draw(seed, &mut chance);
         Self {
             geography: Geography::new(plan.machines, &mut chance),
+            budget: Budget::new(plan.nodes),
             plan,
             chance,
             agenda: Agenda::new(),
@@ -94,7 +95,7 @@ impl World {
             self.start_node(site);
         }
         self.agenda.after(Duration::ZERO, Happening::Inspect);
-        for _ in 0..MOST_HAPPENINGS_A_NODE * self.plan.nodes {
+        while self.budget.spend() {
             let happening = self.agenda.advance().expect("there is always a next inspection");
             self.ledger.now = self.now();
             self.dispatch(happening);

@@ -1,0 +1,34 @@
+//! Telling a run that goes round in circles from one that is merely long. Work has a fixed budget of happenings. Waiting
+//! out the hour for an unproved death costs heartbeats for each party that is left, so that is held to a rate instead.
+
+/// Six times the most that was seen.
+const WORK_A_NODE: u64 = 1_000_000;
+/// About twice the most that was seen, over a whole wait.
+const WAITING_A_PARTY_A_SECOND: u64 = 100;
+
+#[derive(Debug)]
+pub struct Budget {
+    for_work: u64,
+    for_waiting: u64,
+    is_waiting: bool,
+}
+
+impl Budget {
+    pub fn new(nodes: u32) -> Self {
+        Self { for_work: WORK_A_NODE * u64::from(nodes), for_waiting: 0, is_waiting: false }
+    }
+
+    /// Neither account ever pays for the other.
+    pub fn begin_second(&mut self, is_waiting: bool, parties: usize) {
+        self.is_waiting = is_waiting;
+        if is_waiting {
+            self.for_waiting += WAITING_A_PARTY_A_SECOND * parties as u64;
+        }
+    }
+
+    /// Returns whether one more happening could be afforded.
+    pub fn spend(&mut self) -> bool {
+        let account = if self.is_waiting { &mut self.for_waiting } else { &mut self.for_work };
+        account.checked_sub(1).map(|left| *account = left).is_some()
+    }
+}
