@@ -1,9 +1,9 @@
 # The independent check
 
 `check/` was written from the documents and the command line alone, without reading Treadle's source or tests. It borrows
-only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both.)
-[check/PROMISES.md](../check/PROMISES.md) lists the fifteen rules and what they
-leave out; `tests/test_promises.py` breaks each rule with a doctored history. `make check-promises` repeats it in four minutes.
+only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; the last section reviews them.)
+[check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
+leave out; `tests/test_promises.py` and `tests/test_work_rules.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -61,7 +61,7 @@ no waiter has been late. No submission was refused, so that rule was not put to 
    38 s cut both ways, inwards and outwards. Five tasks and two actor calls, made before and during the cut, raised
    `ObjectFetchTimedOutError` from `wait` and `get` from 15.4 s on, and all gave their values 5 s after the heal.
 4. **One machine stayed out of touch with some of its peers for up to 30 s after a heal** (promise 7, which allows 5 s;
-   22 times, on the 24 machines). **Not seen again, and its cause is not proved:** see the last section.
+   22 times, on the 24 machines). **Not seen again, and its cause is not proved:** see "Measuring the heals".
    - 11 to 30 s after two cuts of 38 s had healed, 20 requests raised `OwnerDiedError` (16) or `ActorUnavailableError` (4)
      about owners and an actor that were alive. The first of these heals was followed by a power loss elsewhere and 5% packet
      loss, the second by 10% loss on a third machine.
@@ -121,3 +121,90 @@ trusts the node as soon as it hears from it (a3b2074). In 66 more cuts such a dr
 
 We first took five other delays, of 4.7 to 5.3 s, for slow links. They began after those pairs had already answered again, and
 struck three clusters at the same moment: the shared machine, at a load of 75, had stalled.
+
+## A second list, a review, and the soak
+
+Someone else, who also read neither the source nor its tests, listed the promises again from the design and the documents, and
+only then opened `check/`. The last column was filled in afterwards.
+
+| Promise | From | Checked by |
+|---|---|---|
+| A get gives the saved bytes or a lost error: never part of them, never others. | design 1 | `exact_bytes` |
+| All readers agree, though the task is nondeterministic and ran twice. | design 1 | `readers_agree` |
+| A value read in place stays as it was for as long as it is held, and is read-only. | design 1, quick start | new: `held_values_stay` |
+| Damaged bytes are never handed out. | promises 1 | new fault, on disk only |
+| A ref inside a value or an argument works while its owner lives and the value was not computed again. | promises 1, ray | `no_needless_error` |
+| A task or actor call starts only after its inputs are saved; a failed input fails it unrun. | design 2 | `inputs_first` |
+| `wait` reports only saved objects, and a ready one is never pending again. | design 3 | `ready_means_saved`, `ready_stays_ready` |
+| A recorded outcome (exception, cancellation, dead actor, timeout) is ready, is raised by get, and never changes. | design 3 | new: `outcomes_never_change` |
+| A loss is not a result: `wait` raises, naming the lost refs, and only those. | design 3 | `errors_are_typed`, but not "only those" |
+| Every waiter for a lost object has bytes or an error in 30 s, on both sides of a cut. | design 4 | `thirty_seconds` |
+| A task that is only slow is waited for, and is never called lost. | promises 4 | `no_needless_error`, for seconds only |
+| Heartbeats keep a p99 under 100 ms with a million waits. | design 5 | **not here** |
+| No healthy node is given up on. | design 5 | `healthy_nodes_stay` |
+| The backlog is bounded; `.remote()` blocks for up to 10 s and then refuses; there is room for a million small tasks. | promises 6 | `backlog_is_bounded`, new: `submissions_return`; not the million |
+| A refused task never runs. | design 6 | `refused_never_runs` |
+| No notification is dropped: every accepted task ends, and its waiters hear. | design 6 | `thirty_seconds` |
+| One failure at a time loses nothing saved, while its owner lives. | design 7 | `no_needless_error` |
+| What can be computed again is, after any number of failures. | design 7 | the same, and new: `failures_have_a_cause` |
+| A node answers nothing from an old disk, and has a new identity. | design 7 | `exact_bytes` |
+| A pause of up to 10 s causes no error. Within 5 s of a cut's healing, reads and actors work. | promises 7 | `no_needless_error` |
+| `max_retries=0` runs at most once, and an actor's call is never run again to remake its result. | promises 7 | new: `tasks_run_once`; `calls_run_once` |
+| With no room, new objects fail with `OutOfDiskError` and old ones stay. | promises 7 | new faults |
+| A driver outlives its node. A dead driver's job ends, and what it held is freed. | promises, clock | `everything_recovers`, the soak |
+| A drain moves every copy first. | promises 7 | new fault |
+| An actor runs each caller's calls in order. | quick start | `calls_in_order` |
+| Its state survives a pause or a cut; two instances never both take calls; it restarts at most `max_restarts` times. | promises 7 | `one_instance`, but no limit between 0 and none |
+| It ends with its last handle. | quick start | the soak |
+| CPUs are a hard limit within a job. | ray | new: `cpus_are_a_limit` |
+| A task that needs much is not passed for ever by tasks that need little. | ray | new load, under `thirty_seconds` |
+| Long tasks never shut out another job's short one. | ray | **not here** |
+| A generator gives its items in order, each once. | ray | new load, under `exact_bytes` |
+| Nothing is kept for what has gone: memory, descriptors and time per job stay flat. | clock, cluster | the soak |
+| Logs rotate at 4 MiB and keep one older file. | cluster | the soak, though its logs are small |
+| Without the key nothing runs and nothing is read. | README, cluster | **not here** |
+
+The load now also has values of 64 KiB to 24 MiB, as bytes and as arrays, that a driver and an actor hold and look at again;
+tasks of half a CPU to a whole node; generators; and tasks that race a cancellation or a timeout, or have no retries. The deck
+has gained full, stalled and damaged disks, drains, cuts aimed at an owner, and clocks that jump by 20 s to 400 days and stay
+wrong. Only the time of day is wrong: the hosts of a local cluster share one monotonic clock.
+
+### The review
+
+- **The flood** is sound: its refused task waits on a gate that later opens, so it would run if it had been queued. It is weak
+  on notifications, since only 200 of some 8,700 tasks have a borrower. It tries neither small tasks nor large arguments.
+- **`backlog_is_bounded`** can fail in both directions, and had three holes, now closed. It timed only refusals, so a submission
+  could block for a minute and be taken. It subtracted the whole of a freeze that merely touched the submission. And a refused
+  actor call or nested task was swallowed unrecorded.
+- **The probe** is sound, but one that overslept a try counted it as failed, though it says that a starved probe excuses
+  nothing. It no longer does. Nothing held the cuts against the probe either; `cuts_were_real` does.
+- **`_parted_late`** needs both ends to agree and ends with the first try that gets through, which is right. It counted every
+  host that an actor ever had, even later ones, and now counts only those of the call. It has no upper bound, so read the
+  report's count of late heals. No run here used it.
+- **Two older excuses were too wide.** A worker that had been cut off excused errors about its objects for ever, and now does
+  for 5 s after the heal, if they were saved before. A reader that was hit excused any error, which left violation 3 to be tried
+  by hand; `failures_have_a_cause` now allows it only a loss.
+- **Still wide:** two faults within 30 s excuse the loss of anything that cannot be recomputed, and faults come about every
+  10 s. So the repair of copies is hardly held to account here.
+
+### Runs
+
+Each was run once, on a machine with a load of 17 to 40.
+
+| Source as of | Run | Faults | Gets | Looks at held values | Found |
+|---|---|---|---|---|---|
+| 7b558f6 | seeds 1-2, before drains, stalls and damage | 42 | 52,868 | 11,999 | nothing |
+| 095a445 | seeds 3-4 | 93 | 126,340 | 29,453 | **5** |
+| 9ea22ee | seeds 5-6 | 44 | 51,995 | 11,902 | nothing |
+| 7b558f6 | the soak, 32 minutes, 10,303 jobs | 92 | | | **6** |
+
+5. **`OutOfDiskError` while other nodes have room** (promise 7 allows it "with no room anywhere"; 4 times, two clusters).
+   **Open.** Give the driver's node a store of 64 MiB and a full disk, and two other nodes 1 GiB each. The fourth `put` of 20 MiB
+   fails, and so does every task and actor call that is passed 20 MiB by value. Arguments by ref, and a task's result, work.
+6. **A killed node leaves its record in `TREADLE_HOME`**, 400 bytes, though another node takes its folder and its port. **Open.**
+   Run `treadle node --dir D --port P` and kill it, three times: three `.json` files stay, until `treadle down`.
+
+In the soak every answer was right, and nothing else grew beyond its leeway. Two things are worth watching for a full hour. The
+private memory of the long-lived driver's node went from 21.3 to 22.4 to 23.9 MiB, where the other two stayed at 16 to 19. And in
+the seventh minute two nodes gained 40 mappings at once, which look like glibc's arenas and cached stacks after a burst of
+threads. They stayed level for the other 25 minutes, but such a step late in a run would fail it.
