@@ -157,15 +157,43 @@ not yet asked for, was not told of any loss until its turn came (2 of 21,000); t
 that suspicions had drawn out past 30 s was forgotten, and began again (1 of 7,000). With both mended, none of 21,000 is late.
 
 **Still open.** Nobody looks for a cut on behalf of tasks whose nodes are all busy with other work, since that would have every node
-listen for the holders of every queued input. And one of those 21,000 seeds fails in another way. A lender died while its borrower
-was cut off for longer than the 30 s that a dead process's holds last, and the object was freed. The borrower got a lost error.
-Of 100,000 ordinary seeds, 91943 uses up the simulator's budget of events, 3,155 s into the hour for which an unproved death is
-waited out. It passes with twice the budget, which we have not raised.
+listen for the holders of every queued input.
+
+## A dead lender's refs
+
+A lender died while its borrower was cut off from the owner for longer than the 30 s that a dead process's holds lasted. The owner
+freed the object, or retired as unneeded, and after the heal the borrower got a lost error. One of the 21,000 seeds above showed it,
+and a drill on three real nodes gave `ObjectFreedError` at the first try.
+
+No fixed wait can be right, and nor can watching particular peers, since only the dead process knew who has the ref. So whoever keeps
+something for the dead, as its owner or as an earlier lender, first calls the roll (`owner/grace.rs`). Every node names the job's
+workers, and they and the driver answer once their own holds are confirmed. Two full calls in a row, both within the 30 s, free it.
+
+| | Before | Now |
+|---|---|---|
+| Of 20,000 seeds that kill lenders during a cut or a pause, failing | 14 | 0 |
+| The drill, with a cut of 35 s | `ObjectFreedError` | the value |
+| The test in which a killed borrower's object is freed, in a healthy cluster | | 30.5 s |
+
+A call costs a question and an answer for each node and for each of the job's processes, and is made only while something is kept for
+the dead. We have not measured that at 1,000 nodes. While the caller's own node knows of a silent node, a call goes no further. Having
+the stuck borrower spread a rumour would have been cheaper, but a paused one can spread nothing. The price is that one silent node
+keeps what every dead process held, for up to an hour.
+
+## A second review
+
+| Change | Verdict |
+|---|---|
+| The backlog drill's stalling node had no CPUs | **Looser.** With them it failed: tasks that any node could run waited on that one for a worker. No answer was wrong and nothing was lost, so promises 4 and 7 held to the letter, but the wait had no end. A node now hands a task back after 5 s in which no worker has started, and the drill has its CPUs again. |
+| The check on `Unreachable` counts from when a draining node ends | Sound. The check was new, and the older one is unchanged. Without that clause 1 of 28,570 stormy seeds fails: a driver's node left 30 s after it was asked to, the driver was left with no node, and it was told 15 s later. The leaving is the fault, and `docs/promises.md` now says so. |
+| `wait` before a spill file is damaged | As strict. The test still needs exactly one loss, and the right bytes for the rest. |
+| 7630a1a, which counts a get's wait for an object in doubt | **Too wide**, by reading. A get of one object briefly in doubt and one slow task counted the task's time too, so a first miss 18 to 30 s later was an error even if a rerun could have helped. It now counts only if all that the get waits for is in doubt. No test shows the difference. |
+| 9ed540a, which began the grace again when the owner could not hear its node | Right, but half of the problem. The roll call replaces it, and its seeds still pass. |
 
 ## Left as it is
 
-- No worker can start on a node whose disk is stalled, it seems because its log is there. Those that are running carry on.
-  A task that is sent there and needs a new worker waits for the disk.
+- No worker can start on a node whose disk is stalled, since the key that it must read is there. Those that are running carry on.
+  An actor that is sent there waits for the disk.
 - Of 103 trials of a 250 x 250 job on 8 nodes, one missed its time limit: a remote driver's node killed, 0.39 s against
   twice 0.19, on the busy machine. Fourteen more at the same moment took at most 0.11 s extra. We did not find the cause.
   Nor do we know why the restart with no folder, above, took 2 s extra; ten smaller ones took at most 0.17 s.

@@ -16,6 +16,15 @@ handed a stream's item that never came to exist; two, that a driver which one no
 and one, that an actor whose creator was cancelled just after claiming its name kept its callers waiting. With those mended, all
 100,000 pass again at e7bd029.
 
+Seeds from 1,000,000,000 up are bent: they pass refs from hand to hand, and kill the lenders during a cut or a pause. At cd729a2 the
+first 100,000 ordinary seeds pass.
+
+**Long is not endless.** Seed 91943 used up a budget of 3 million happenings a node while it waited out the hour for an unproved death.
+Nothing was going round in circles: 40 processes were kept for the silent, and each pulsed and probed twice a second, which is how a
+heal is noticed. That grows with parties and seconds, not with nodes. Over 15,000 seeds, no run's work took more than 161,033 happenings
+a node, and no wait more than 44 a party a second. Work now has a million, and waiting has 100 a party a second from an account of its own.
+So a wait may cost more in all than it could, if there are more than about eight parties to a node; everything else may cost less.
+
 ## Can it fail?
 
 Bugs were planted in the core one at a time, and seeds run upwards from zero.
