@@ -199,10 +199,16 @@ Each was run once, on a machine with a load of 17 to 40.
 | 7b558f6 | the soak, 32 minutes, 10,303 jobs | 92 | | | **6** |
 
 5. **`OutOfDiskError` while other nodes have room** (promise 7 allows it "with no room anywhere"; 4 times, two clusters).
-   **Open.** Give the driver's node a store of 64 MiB and a full disk, and two other nodes 1 GiB each. The fourth `put` of 20 MiB
+   Give the driver's node a store of 64 MiB and a full disk, and two other nodes 1 GiB each. The fourth `put` of 20 MiB
    fails, and so does every task and actor call that is passed 20 MiB by value. Arguments by ref, and a task's result, work.
-6. **A killed node leaves its record in `TREADLE_HOME`**, 400 bytes, though another node takes its folder and its port. **Open.**
+   **Fixed:** a node with no room for the first copy now sends it to one more node, apart from the second, before the owner hears
+   of it. The same went for an actor's result. The simulator had excused the error for whatever could not be made elsewhere.
+   Without that excuse 8 of its first 3,000 seeds failed; now 100,000 pass. Two nodes must still have room: in a cluster of two, one
+   full node is enough for the error, and docs/promises.md now says so in place of "anywhere".
+6. **A killed node leaves its record in `TREADLE_HOME`**, 400 bytes, though another node takes its folder and its port.
    Run `treadle node --dir D --port P` and kill it, three times: three `.json` files stay, until `treadle down`.
+   **Fixed:** a node removes the records of the dead nodes that had its folder. Those of other folders stay, because `treadle logs`
+   and `treadle down` find a killed node's files by them.
 
 In the soak every answer was right, and nothing else grew beyond its leeway. Two things are worth watching for a full hour. The
 private memory of the long-lived driver's node went from 21.3 to 22.4 to 23.9 MiB, where the other two stayed at 16 to 19. And in

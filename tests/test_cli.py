@@ -147,6 +147,17 @@ def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, 
     theirs.parent.rmdir()
 
 
+def test_a_node_that_takes_a_killed_ones_folder_clears_its_entry_and_no_other(home):
+    for folder in ("other", "chosen", "chosen", "chosen"):
+        with foreground("--dir", home / folder) as node:
+            assert node.stdout.readline()
+            node.kill()
+    assert len(list(home.glob("*.json"))) == 2
+    run("down")
+    (home / "other").rmdir()
+    (home / "chosen").rmdir()
+
+
 @pytest.mark.parametrize("name", ["address", "node_id"])
 def test_drain_returns_when_the_node_has_left(name):
     leaving, staying = alive(up("--nodes=2"))

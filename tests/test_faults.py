@@ -283,3 +283,26 @@ def test_a_detached_node_outlives_a_disk_too_full_for_its_log(monkeypatch):
         finally:
             treadle.shutdown()
             _daemon.run("down")
+
+
+@pytest.mark.parametrize("networked", [False, True], ids=["one machine", "several"])
+def test_what_a_full_node_makes_is_kept_on_two_others(networked):
+    @treadle.remote
+    class Doubler:
+        def double(self, value):
+            return value * 2
+
+    need(networked, disk=True)
+    with Fleet(networked=networked) as fleet:
+        disk = fleet.add_disk(64 * MIB)
+        [full] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB", resources="full=1")
+        others = fleet.start(2)
+        with treadle.init(address=full.address):
+            doubler, value = Doubler.options(resources={"full": 1}).remote(), os.urandom(2 * MIB)
+            treadle.get(doubler.double.remote(1))
+            disk.fill()
+            refs = [treadle.put(value), doubler.double.remote(value)]
+            treadle.wait(refs, num_returns=2, timeout=60, fetch_local=False)
+            assert all(node.metrics()["store_memory_bytes"] >= 6 * MIB for node in others)
+            fleet.kill(others[0])
+            assert treadle.get(refs, timeout=30) == [value, value * 2]

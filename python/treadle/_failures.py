@@ -130,8 +130,8 @@ def failure_error(failure: Failure) -> RayError:
             )
         case "no_room":
             return exceptions.OutOfDiskError(
-                f"Node {failure.node_id} has no room for object {failure.object_id}, in its store or on its disk. "
-                "Drop refs that are no longer needed, or give the node more space."
+                f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
+                "and disks are full. Drop refs that are no longer needed, or give the nodes more space."
             )
         case "end_of_stream":
             return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")

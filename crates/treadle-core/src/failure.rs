@@ -35,7 +35,7 @@ pub enum Failure {
         actor: RecordId,
         reason: String,
     },
-    /// The store is full, and so is the disk that it spills to.
+    /// Too few nodes have room for the copies of what this one made, in their stores or on their disks.
     NoRoom {
         node: NodeId,
     },

@@ -2,6 +2,7 @@
 //!
 //! The first copy stays whole on the node that made it. The second is cut by index into stripes, one for each node of
 //! a row. Sibling tasks use the same rows, so a reader of one index from each finds them gathered on a few nodes.
+//! If the maker had no room, every stripe is listed as moved, and the maker holds none.
 
 use std::ops::Range;
 use std::sync::Arc;

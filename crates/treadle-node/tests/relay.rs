@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use treadle_core::frame::{Frame, Lane, Packet, Signals};
-use treadle_core::ids::Party;
+use treadle_core::ids::{NodeId, Party};
 use treadle_core::member::Standing;
 use treadle_core::message::{Message, NodeToNode, RequestId};
 use treadle_core::wire::Blobs;
@@ -50,6 +50,22 @@ impl Node {
 
     fn connect(&self, hello: Hello) -> Connection {
         connect_unix(&self.socket, &self.key, hello, PATIENCE).unwrap()
+    }
+
+    /// Keeps giving it something to send to `node`, and returns whether it lists that as dead within the time.
+    fn finds_dead(&self, node: NodeId, within: Duration) -> bool {
+        let (mut admin, mut driver, deadline) =
+            (self.connect(Hello::Admin), self.connect(DRIVER), Instant::now() + within);
+        while Instant::now() < deadline {
+            driver.sender.queue(&packet(party(&driver), node.into(), Lane::Main, 0, &Bytes::new()));
+            driver.sender.flush_by(Instant::now() + PATIENCE).unwrap();
+            let Reply::Roster(roster) = admin.request(&Request::Roster, PATIENCE).unwrap() else { panic!() };
+            if roster.iter().any(|listing| listing.member.id == node && listing.standing == Standing::Dead) {
+                return true;
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        false
     }
 
     fn await_standing_of(&self, other: &Node, standing: Standing) {
@@ -144,4 +160,24 @@ fn a_paused_neighbour_falls_silent_and_comes_back() {
         kill_process(Pid::from_child(&large.process), signal).unwrap();
         small.await_standing_of(&large, standing);
     }
+}
+
+#[test]
+fn whoever_answers_at_a_nodes_address_proves_its_death_only_by_advertising_that_address() {
+    // It leads to loopback, but does not look it. There, any refusal would be proof.
+    const AFAR: &str = "--advertise=127.1";
+    let home = tempfile::tempdir().unwrap();
+    let observer = Node::start(&home, &["--cpus=1"]);
+    let victim = Node::start(&home, &["--cpus=1", AFAR, "--join", &observer.address]);
+    observer.await_standing_of(&victim, Standing::Alive);
+    let (id, address) = (victim.connect(Hello::Admin).welcome.member.id, victim.address.clone());
+    drop(victim);
+
+    let key = format!("--key-file={}", observer.socket.with_file_name("node.key").display());
+    let port = format!("--port={}", address.rsplit_once(':').unwrap().1);
+    let bystander = Node::start(&home, &["--cpus=1", &key, &port]);
+    assert!(!observer.finds_dead(id, Duration::from_secs(4)));
+    drop(bystander);
+    let _successor = Node::start(&home, &["--cpus=1", &key, &port, AFAR]);
+    assert!(observer.finds_dead(id, PATIENCE));
 }

@@ -81,7 +81,7 @@ impl Node {
 
         let (row, pieces) = (&self.grid.row, pieces as usize);
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            self.pick_holder(&[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
+            self.pick_holder(self.me.id, &[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
         } else {
@@ -97,10 +97,11 @@ impl Node {
         self.grid.layout.stand_in(node, is_able).filter(|&other| !except.contains(&other) && self.may_push_to(other))
     }
 
-    /// A node that seems able to take a copy: on another machine if possible, and then one that we already talk to.
-    pub(super) fn pick_holder(&mut self, except: &[NodeId]) -> Option<NodeId> {
+    /// A node that seems able to take a copy: on another machine than `twin`, which has the other, if possible, and
+    /// then one that we already talk to.
+    pub(super) fn pick_holder(&mut self, twin: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let eligible = |node: &NodeId| !except.contains(node) && self.may_push_to(*node);
-        let apart = |node: &NodeId| node.machine() != self.me.id.machine();
+        let apart = |node: &NodeId| node.machine() != twin.machine();
         let afar = |node: &NodeId| apart(node) && eligible(node);
         let mut candidates: Vec<NodeId> = self.grid.row.iter().copied().filter(afar).collect();
         // A node that we do not watch only seems fine, which counts for little while most that we do watch are silent.
@@ -111,7 +112,8 @@ impl Node {
             candidates = self.roster.others().filter(afar).collect();
         }
         if candidates.is_empty() {
-            candidates = self.roster.others().filter(|node| !apart(node) && eligible(node)).collect();
+            let near = |node: &NodeId| !apart(node) || node.machine() == self.me.id.machine();
+            candidates = self.roster.others().filter(|node| near(node) && eligible(node)).collect();
         }
         self.rng.choice(candidates)
     }

@@ -40,6 +40,8 @@ struct Push {
 enum Reason {
     /// With the node that it is meant for.
     Stripe(u32, NodeId),
+    /// A stripe of a first copy that found no room here. With the node that has the second, or else this one.
+    Rehome(u32, NodeId),
     Repair(RequestId),
 }
 
@@ -60,6 +62,25 @@ impl Node {
         let (reason, except) = (Reason::Stripe(stripe, to), Holders::from_elem(self.me.id, 1));
         let push = Push { version, indices, segment: cut, reason, except, refusals: 0 };
         if self.may_push_to(to) { self.send_push(push, Some(to)) } else { self.redirect(push) }
+    }
+
+    pub(super) fn push_first_copy(
+        &mut self,
+        version: Version,
+        stripe: u32,
+        cut: Segment,
+        indices: Range<u32>,
+        except: Holders,
+    ) {
+        let twin = except.iter().copied().find(|&node| node != self.me.id).unwrap_or(self.me.id);
+        self.redirect(Push {
+            version,
+            indices,
+            segment: cut,
+            reason: Reason::Rehome(stripe, twin),
+            except,
+            refusals: 0,
+        });
     }
 
     pub(super) fn on_copy(&mut self, id: RequestId, version: Version, indices: Range<u32>, holders: Holders) {
@@ -118,8 +139,12 @@ impl Node {
         if push.refusals >= REFUSALS || self.post.is_dead(push.version.record.owner.into()) {
             return self.finish_push(push, None);
         }
-        let stand_in = if let Reason::Stripe(_, node) = push.reason { self.stand_in(node, &push.except) } else { None };
-        let to = stand_in.or_else(|| self.pick_holder(&push.except));
+        let (stand_in, twin) = match push.reason {
+            Reason::Stripe(_, node) => (self.stand_in(node, &push.except), self.me.id),
+            Reason::Rehome(_, twin) => (None, twin),
+            Reason::Repair(_) => (None, self.me.id),
+        };
+        let to = stand_in.or_else(|| self.pick_holder(twin, &push.except));
         if to.is_some() || self.awaits_any_but(&push.except) {
             self.send_push(push, to);
         } else {
@@ -164,6 +189,7 @@ impl Node {
             Reason::Stripe(stripe, _) => {
                 self.on_stripe_placed(push.version, stripe, holder, holder.is_none() && push.refusals > 0);
             }
+            Reason::Rehome(stripe, _) => self.on_rehomed(push.version, stripe, holder),
             Reason::Repair(id) => self.tell_owner(push.version.record.owner, NodeToOwner::Copied { id, holder }),
         }
     }

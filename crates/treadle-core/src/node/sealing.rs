@@ -1,5 +1,6 @@
 //! From a result to the news of it. A small one goes straight to its owner. A large one is stored here and striped
-//! over other nodes, and its owner hears of it only when every stripe has been acknowledged.
+//! over other nodes, and its owner hears of it only when every stripe has been acknowledged. If there is no room
+//! here, each stripe goes to one more node instead.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ struct Unsealed {
     seal: Seal,
     /// The first copy, and the stripes not yet acknowledged.
     copies_awaited: u32,
+    /// Until the first copy is kept here, or is sent elsewhere.
+    homeless: Option<Segment>,
     no_room: bool,
     job: Option<JobId>,
 }
@@ -86,7 +89,8 @@ impl Node {
         let cuts: Vec<_> = stripes.iter().map(|&(stripe, _)| seal.indices_of(stripe)).collect();
 
         self.count_unsealed(storage.job, bytes as i64);
-        let unsealed = Unsealed { seal, copies_awaited: 1 + stripes.len() as u32, no_room: false, job: storage.job };
+        let (copies_awaited, homeless) = (1 + stripes.len() as u32, Some(segment.clone()));
+        let unsealed = Unsealed { seal, copies_awaited, homeless, no_room: false, job: storage.job };
         self.sealing.unsealed.insert(version, unsealed);
         for ((stripe, holder), indices) in stripes.into_iter().zip(cuts) {
             self.push_stripe(version, stripe, segment.cut(indices.clone()), indices, holder);
@@ -95,24 +99,57 @@ impl Node {
     }
 
     pub(super) fn on_first_copy(&mut self, version: Version, kept: bool) {
-        self.count_copy(version, kept);
+        if kept {
+            self.unsealed(version).homeless = None;
+        }
+        self.count_copy(version, false);
     }
 
     /// `holder` is `None` if no node took the stripe; `no_room` if that is because they were full, not gone.
     pub(super) fn on_stripe_placed(&mut self, version: Version, stripe: u32, holder: Option<NodeId>, no_room: bool) {
-        let seal = &mut self.sealing.unsealed.get_mut(&version).expect("a stripe belongs to a sealing").seal;
+        let seal = &mut self.unsealed(version).seal;
         if holder != seal.second_holder(stripe) {
             seal.set_holders(stripe, holder.into_iter().chain([seal.home]).collect::<Holders>());
         }
-        self.count_copy(version, !no_room);
+        self.count_copy(version, no_room);
     }
 
-    fn count_copy(&mut self, version: Version, had_room: bool) {
-        let unsealed = self.sealing.unsealed.get_mut(&version).expect("a copy belongs to a sealing");
-        unsealed.no_room |= !had_room;
+    /// `holder` has taken this node's place for one stripe.
+    pub(super) fn on_rehomed(&mut self, version: Version, stripe: u32, holder: Option<NodeId>) {
+        let seal = &mut self.unsealed(version).seal;
+        let others = seal.holders(stripe).into_iter().filter(|&node| node != seal.home);
+        seal.set_holders(stripe, others.chain(holder).collect());
+        self.count_copy(version, holder.is_none());
+    }
+
+    fn unsealed(&mut self, version: Version) -> &mut Unsealed {
+        self.sealing.unsealed.get_mut(&version).expect("a copy belongs to a sealing")
+    }
+
+    fn count_copy(&mut self, version: Version, no_room: bool) {
+        let unsealed = self.unsealed(version);
+        unsealed.no_room |= no_room;
         unsealed.copies_awaited -= 1;
         if unsealed.copies_awaited == 0 {
-            self.finish_sealing(version);
+            match unsealed.homeless.take() {
+                Some(segment) if !unsealed.no_room => self.rehome(version, &segment),
+                _ => self.finish_sealing(version),
+            }
+        }
+    }
+
+    /// Sends the first copy elsewhere. The second has been placed by now, so the two can be kept apart.
+    fn rehome(&mut self, version: Version, segment: &Segment) {
+        let unsealed = self.unsealed(version);
+        let seal = unsealed.seal.clone();
+        if !seal.row.is_empty() && (0..seal.stripes()).any(|stripe| seal.holders(stripe).len() < 2) {
+            unsealed.no_room = true;
+            return self.finish_sealing(version);
+        }
+        unsealed.copies_awaited = seal.stripes();
+        for stripe in 0..seal.stripes() {
+            let indices = seal.indices_of(stripe);
+            self.push_first_copy(version, stripe, segment.cut(indices.clone()), indices, seal.holders(stripe));
         }
     }
 

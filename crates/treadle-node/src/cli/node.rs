@@ -66,6 +66,9 @@ impl Node {
     fn start(&self) -> Result<Started, Error> {
         let home = Home::open()?;
         let folder = Folder::create(&home, self.dir.as_deref())?;
+        if self.dir.is_some() {
+            forget_predecessors(&home, folder.path())?;
+        }
         let logging = logging::start(folder.path(), self.launcher.is_none()).map_err(Error::file(folder.path()))?;
         if self.launcher.is_some() {
             logging::capture_output(folder.path()).map_err(Error::file(folder.path()))?;
@@ -121,6 +124,13 @@ impl Node {
             environment: vec![(folder::MARK.to_owned(), folder.to_owned())],
         })
     }
+}
+
+/// Removes the entries of dead nodes that had this folder. Others stay, for `treadle logs` and `treadle down`.
+fn forget_predecessors(home: &Home, folder: &Path) -> Result<(), Error> {
+    let folder = folder.canonicalize().map_err(Error::file(folder))?;
+    let had_it = |entry: &&Entry| entry.folder.canonicalize().is_ok_and(|theirs| theirs == folder);
+    Ok(home.stale()?.iter().filter(had_it).try_for_each(|entry| home.forget(entry))?)
 }
 
 /// Every node keeps its own copy, so the cluster stays joinable whichever nodes leave, and nobody's original is touched.

@@ -2,7 +2,7 @@
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{ObjectId, OwnerId, RecordId};
-use treadle_core::task::{Kind, Returns, Strategy};
+use treadle_core::task::Strategy;
 use treadle_core::time::Time;
 use treadle_core::wire;
 
@@ -53,9 +53,7 @@ impl Case<'_> {
                 self.retries_ran_out() || self.someone_was_silenced()
             }
             Failure::Unschedulable { .. } => self.tasks().any(|(_, task)| self.lost_its_node(task)),
-            Failure::NoRoom { .. } => {
-                ledger.a_disk_failed() && (self.retries_ran_out() || self.could_not_move() || ledger.setbacks() > 1)
-            }
+            Failure::NoRoom { .. } => ledger.room_may_have_run_out(),
             Failure::ActorDied { actor, .. } => self.depends_on(*actor) && self.may_have_died(*actor),
             Failure::ActorUnavailable { actor, .. } => {
                 self.depends_on(*actor) && (self.may_have_died(*actor) || ledger.was_struck(*actor))
@@ -110,18 +108,6 @@ impl Case<'_> {
     fn retries_ran_out(&self) -> bool {
         let setbacks = self.ledger.setbacks();
         setbacks > 0 && self.tasks().any(|(_, task)| setbacks.saturating_add(task.raises) > task.template.retries)
-    }
-
-    /// Whether some value had to be stored where it was made.
-    fn could_not_move(&self) -> bool {
-        let tied = |task: &Task| {
-            let template = &task.template;
-            template.kind == Kind::Method
-                || template.returns == Returns::Stream
-                || matches!(template.strategy, Strategy::OnNode { .. })
-        };
-        self.ancestry.iter().any(|object| self.ledger.puts.contains_key(object))
-            || self.tasks().any(|(_, task)| tied(task))
     }
 
     fn lost_its_node(&self, task: &Task) -> bool {

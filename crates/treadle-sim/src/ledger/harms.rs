@@ -95,8 +95,11 @@ impl Ledger {
         drained || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
     }
 
-    pub(super) fn a_disk_failed(&self) -> bool {
-        self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk)
+    /// One useless disk is no cause while two other nodes can take the copies.
+    pub(super) fn room_may_have_run_out(&self) -> bool {
+        let takes_room = |harm: &&Harm| !matches!(harm.kind, HarmKind::Crash | HarmKind::Rot);
+        let several = self.harms.iter().filter(takes_room).count() > 1;
+        self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk && (several || harm.beyond_promise))
     }
 
     /// How many attempts at one task the faults can have cost.
