@@ -164,7 +164,7 @@ impl Owner {
             self.tell_owner(nested.0, OwnerToOwner::Unpin(version));
         }
         if let Body::Stored(seal) = product.body {
-            self.drop_copies(version.record, &seal);
+            self.drop_copies(version.record, seal);
         }
     }
 

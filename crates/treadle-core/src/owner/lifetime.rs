@@ -244,7 +244,7 @@ impl Owner {
         self.lifetimes.held_bytes -= old.bytes();
         if let State::Stored(seal) = old {
             self.repairs.count_out();
-            self.drop_copies(id, &seal);
+            self.drop_copies(id, seal);
         }
     }
 

@@ -13,6 +13,7 @@ mod cancel;
 mod columns;
 mod contents;
 mod cuts;
+mod drops;
 mod explain;
 mod get;
 mod grace;
@@ -99,6 +100,7 @@ pub struct Owner {
     stalls: stalls::Stalls,
     cuts: cuts::Cuts,
     repairs: repair::Repairs,
+    drops: drops::Drops,
 
     tasks: submit::Tasks,
     tables: tables::Tables,
@@ -152,6 +154,7 @@ impl Owner {
             stalls: Default::default(),
             cuts: Default::default(),
             repairs: Default::default(),
+            drops: Default::default(),
             tasks: Default::default(),
             tables: Default::default(),
             loose: Default::default(),
@@ -231,6 +234,7 @@ impl Owner {
             || self.release_one()
             || self.unpin_one()
             || self.settle_one()
+            || self.drop_one_records_copies()
             || self.examine_one_record()
             || self.sweep_one_record()
     }
@@ -264,6 +268,7 @@ impl Owner {
         self.tend_gets();
         self.tend_streams();
         self.trim_records();
+        self.drops.tick();
         self.tend_shapes();
         self.tend_functions();
         self.tend_actors();
@@ -279,6 +284,7 @@ impl Owner {
             || !self.records.is_empty()
             || !self.tickets.is_empty()
             || !self.loans.is_empty()
+            || self.drops.needs_ticks()
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()
             || self.scoring.has_news()

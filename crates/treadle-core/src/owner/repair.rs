@@ -60,10 +60,6 @@ impl Repairs {
 }
 
 impl Owner {
-    pub(super) fn drop_copies(&mut self, id: RecordId, seal: &Seal) {
-        seal.all_holders().into_iter().for_each(|node| self.tell_node(node, OwnerToNode::Drop(seal.version(id))));
-    }
-
     /// The seal, if this is the attempt that counts.
     fn seal_of(&self, version: Version) -> Option<&Arc<Seal>> {
         self.records.get(&version.record)?.seal().filter(|seal| seal.attempt == version.attempt)
