@@ -168,4 +168,6 @@ pub struct Miss {
     pub may_pass: bool,
     /// The node hears from none of those who have it.
     pub cut_off: bool,
+    /// Nor from a good part of the others that it deals with, so the fault is likelier its own.
+    pub isolated: bool,
 }

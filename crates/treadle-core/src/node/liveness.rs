@@ -189,6 +189,12 @@ impl Liveness {
         mem::take(&mut self.nodes_changed).then(|| self.watched_nodes().collect())
     }
 
+    /// Whether a quarter of the watched nodes are silent, and more than the holders of one object.
+    pub fn misses_many(&self) -> bool {
+        let silent = self.nodes().filter(|(_, peer)| peer.health != Health::Fine).count();
+        silent > 2 && 4 * silent >= self.nodes().count()
+    }
+
     pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes().map(|(node, _)| node)
     }

@@ -144,12 +144,21 @@ impl Node {
             Reason::Rehome(_, twin) => (None, twin),
             Reason::Repair(_) => (None, self.me.id),
         };
-        let to = stand_in.or_else(|| self.pick_holder(twin, &push.except));
+        let to = stand_in.or_else(|| self.way_out(&push)).or_else(|| self.pick_holder(twin, &push.except));
         if to.is_some() || self.awaits_any_but(&push.except) {
             self.send_push(push, to);
         } else {
             self.finish_push(push, None);
         }
+    }
+
+    /// A node that can reach few others is sure of one: that of the owner who has just asked it for a copy.
+    fn way_out(&self, push: &Push) -> Option<NodeId> {
+        let owner = push.version.record.owner;
+        let node = self.roster.driver(owner).unwrap_or(owner.home);
+        let is_needed = matches!(push.reason, Reason::Repair(_)) && self.liveness.misses_many();
+        let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
+        (is_needed && will_do).then_some(node)
     }
 
     /// One copy will do only when every other node is taken to be gone. A suspect one may be back in a moment.

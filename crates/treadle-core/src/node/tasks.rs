@@ -220,6 +220,7 @@ impl Node {
             sought_for,
             may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
             cut_off: outcome.is_some_and(|it| it.keepers(object).iter().all(is_silent)),
+            isolated: self.liveness.misses_many(),
         }
     }
 

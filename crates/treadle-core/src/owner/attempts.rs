@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::launch::Flight;
 use super::lifetime::lost;
 use super::record::State;
-use super::task::Stage;
+use super::task::{Stage, Task};
 use super::{Owner, Target};
 use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, RecordId, Version};
@@ -209,9 +209,10 @@ impl Owner {
     }
 
     fn on_input_missing(&mut self, id: RecordId, node: NodeId, miss: Miss) {
-        let Miss { object, sought_for, may_pass, cut_off } = miss;
+        let Miss { object, sought_for, mut may_pass, cut_off, .. } = miss;
         if cut_off {
             self.note_cut(node, miss);
+            may_pass |= self.try_detour(id, node, miss);
         }
         let now = self.now;
         let task = self.task_mut(id);
@@ -234,15 +235,20 @@ impl Owner {
         self.try_again(id);
     }
 
-    fn prefer_other_nodes(&mut self, id: RecordId, than: NodeId) {
-        if self.task(id).is_some_and(|task| self.shapes.has_other_seat(&task.template, than)) {
+    /// Says whether there are any.
+    pub(super) fn prefer_other_nodes(&mut self, id: RecordId, than: NodeId) -> bool {
+        let may_move =
+            |task: &Task| task.template.kind != Kind::Method && self.shapes.has_other_seat(&task.template, than);
+        let has_choice = self.task(id).is_some_and(may_move);
+        if has_choice {
             self.shun(id, than, SHUN_UNFIT_FOR);
         }
+        has_choice
     }
 
     fn shun(&mut self, id: RecordId, node: NodeId, duration: Duration) {
         let (template, until) = (self.task_mut(id).template.clone(), self.now + duration);
-        self.shapes.update_seat(&template, node, |seat| seat.shunned_until = Some(until));
+        self.shapes.update_seat(&template, node, |seat| seat.shunned_until = seat.shunned_until.max(Some(until)));
     }
 
     /// Stops every attempt that is still out. What each was given is kept a while, in case it passed a ref on.

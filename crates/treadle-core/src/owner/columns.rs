@@ -47,8 +47,9 @@ impl Shape {
     /// For a reader that was handed back: an idle seat of its column, or the least busy unless it may leave.
     pub fn reseat_reader(&self, column: Column) -> Option<NodeId> {
         let mates = || self.seats.iter().filter(|(_, seat)| seat.column == Some(column) && seat.slots > 0);
-        let (&node, best) =
-            mates().min_by_key(|(_, seat)| (seat.idle_slots() as usize <= seat.nearby.len(), seat.backlog()))?;
+        let (&node, best) = mates().min_by_key(|(_, seat)| {
+            (seat.shunned_until, seat.idle_slots() as usize <= seat.nearby.len(), seat.backlog())
+        })?;
         let may_leave = mates().any(|(_, seat)| seat.recalling > 0 && seat.is_open());
         (best.idle_slots() as usize > best.nearby.len() || !may_leave).then_some(node)
     }

@@ -45,6 +45,11 @@ impl Cuts {
         self.ahead.keys().copied()
     }
 
+    /// Whether this reader has lately found this keeper silent.
+    pub fn lies_between(&self, reader: NodeId, keeper: Party) -> bool {
+        self.all.contains_key(&(reader, keeper))
+    }
+
     pub fn tick(&mut self, now: Time) {
         self.all.retain(|_, cut| now - cut.met_at <= LONGEST_GAP);
         self.ahead.retain(|_, at| now - *at <= LONGEST_GAP);

@@ -42,7 +42,8 @@ struct Sample<'a> {
 impl Owner {
     pub(super) fn preference(&self, id: RecordId, shape: &Shape) -> Option<Preference> {
         let (samples, handed_back) = (self.sample_inputs(id)?, self.task(id)?.bounces > 0);
-        let load = |node: &NodeId| shape.seats.get(node).map_or(usize::MAX, Seat::backlog);
+        let load =
+            |node: &NodeId| shape.seats.get(node).map_or((None, usize::MAX), |it| (it.shunned_until, it.backlog()));
         match column_of(&samples) {
             Some(column) if handed_back => Some(Preference::InColumn(shape.reseat_reader(column)?, column)),
             None if handed_back => None,

@@ -13,6 +13,7 @@ mod cancel;
 mod columns;
 mod contents;
 mod cuts;
+mod detours;
 mod drops;
 mod explain;
 mod get;
@@ -101,6 +102,7 @@ pub struct Owner {
     cuts: cuts::Cuts,
     repairs: repair::Repairs,
     drops: drops::Drops,
+    detours: detours::Detours,
 
     tasks: submit::Tasks,
     tables: tables::Tables,
@@ -155,6 +157,7 @@ impl Owner {
             cuts: Default::default(),
             repairs: Default::default(),
             drops: Default::default(),
+            detours: Default::default(),
             tasks: Default::default(),
             tables: Default::default(),
             loose: Default::default(),
@@ -263,6 +266,7 @@ impl Owner {
         self.tend_holds();
         self.tend_loans();
         self.cuts.tick(self.now);
+        self.detours.tick(self.now);
         self.tend_recovery();
         self.tend_repairs();
         self.tend_gets();

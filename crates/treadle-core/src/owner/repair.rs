@@ -113,7 +113,7 @@ impl Owner {
         }
     }
 
-    fn start_repair(&mut self, version: Version, stripe: u32, indices: Range<u32>, holders: Holders) {
+    pub(super) fn start_repair(&mut self, version: Version, stripe: u32, indices: Range<u32>, holders: Holders) {
         if self.repairs.running.len() >= REPAIRS_AT_ONCE {
             self.repairs.queued.insert(version.record);
         } else if !self.repairs.running.values().any(|repair| repair.version == version && repair.stripe == stripe)

@@ -179,6 +179,7 @@ impl Owner {
                     object,
                     sought_for: took + GIVE_UP_ON_DISK_AFTER,
                     may_pass: false,
+                    isolated: false,
                     cut_off: false,
                 }),
                 None => {

@@ -26,6 +26,7 @@ const STEP: Duration = Duration::from_millis(5);
 const STARTS_A_STEP: usize = 5;
 const STEPS_A_BEAT: usize = (BEAT.as_millis() / STEP.as_millis()) as usize;
 const STEPS_A_LOOK: usize = 10;
+const FRIENDS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -34,6 +35,8 @@ struct Crowd {
     hosts: Vec<Host>,
     /// What waits for one of its ends to come back: from, to, and the frame.
     held_up: Vec<(usize, NodeId, Frame)>,
+    /// These hear and reach only the first few machines, among which is the driver's.
+    estranged: Vec<usize>,
     now: Time,
     steps: usize,
     /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
@@ -90,7 +93,12 @@ impl Crowd {
     fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let away: Vec<bool> = self.hosts.iter().map(|host| self.now < host.away_until).collect();
-        let connects = |from: usize, to: NodeId| !away[from] && !away[to.machine() as usize];
+        let estranged = self.estranged.clone();
+        let is_lost_to = |one: usize, other: usize| away[one] || (other >= FRIENDS && estranged.contains(&one));
+        let connects = |from: usize, to: NodeId| {
+            let to = to.machine() as usize;
+            !is_lost_to(from, to) && !is_lost_to(to, from)
+        };
         self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
             if (self.steps + nth).is_multiple_of(STEPS_A_BEAT) {
                 host.heartbeats += host.watched.len();

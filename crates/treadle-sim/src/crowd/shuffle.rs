@@ -128,6 +128,11 @@ mod tests {
     /// A row and a column, about six neighbours, and the driver's node, whose own links add one to the mean.
     const GRID_PEERS: f64 = 2.0 * 15.0 + 6.0 + 2.0;
 
+    /// Whether host 100 has asked all of its column for their pieces.
+    fn has_begun_to_read(crowd: &Crowd) -> bool {
+        crowd.members[96..112].iter().filter(|mate| crowd.hosts[100].linked.contains(&mate.id)).count() == 15
+    }
+
     #[test]
     fn a_node_talks_only_to_its_row_and_column() {
         let shuffled = shuffle(NODES, SIZE);
@@ -157,15 +162,24 @@ mod tests {
     #[test]
     fn a_reader_that_is_cut_off_does_not_turn_to_every_first_copy() {
         let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
-            let has_begun_to_read =
-                crowd.members[96..112].iter().filter(|mate| crowd.hosts[100].linked.contains(&mate.id)).count() == 15;
-            if has_begun_to_read && crowd.hosts[100].away_until == Time(0) {
+            if has_begun_to_read(crowd) && crowd.hosts[100].away_until == Time(0) {
                 crowd.hosts[100].away_until = crowd.now + GIVE_UP_AFTER;
                 crowd.run_for(GIVE_UP_AFTER - BEAT);
                 assert!(crowd.hosts[100].linked.len() < NODES / 4, "{}", crowd.hosts[100].linked.len());
             }
         });
         assert!(shuffled.backups > 0, "{shuffled:?}");
+    }
+
+    /// They are in one row and in one column, so some stripes have both copies on them, and some readers start there.
+    #[test]
+    fn nodes_that_only_the_driver_and_a_few_others_can_reach_cost_no_error() {
+        let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
+            if has_begun_to_read(crowd) {
+                crowd.estranged = vec![100, 101, 116, 132];
+            }
+        });
+        assert!(shuffled.simulated_s < GIVE_UP_AFTER.as_secs_f64(), "{shuffled:?}");
     }
 
     #[test]

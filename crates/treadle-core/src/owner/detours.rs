@@ -1,0 +1,83 @@
+//! Ways round a cut that the owner does not see: a task missed an input whose holders answer us.
+//!
+//! Either the reader's node is out of touch with much of the cluster, and the task should run elsewhere; or the holders
+//! are, and one of them should pass a copy to a node that it can still reach. While either is being tried, a miss
+//! is no reason to fail the task.
+
+use std::time::Duration;
+
+use super::Owner;
+use crate::Map;
+use crate::ids::{NodeId, ObjectId, RecordId};
+use crate::member::Health;
+use crate::message::Miss;
+use crate::time::{GIVE_UP_AFTER, Time};
+
+/// Long enough to make the copy, and for the attempts that were sent without it to come back.
+const COPY_TAKES: Duration = Duration::from_secs(8);
+const MOST_HOLDERS: usize = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Detours {
+    /// By record and stripe. Each gets one try for as long as it goes on being missed.
+    copies: Map<(RecordId, u32), ExtraCopy>,
+}
+
+#[derive(Debug)]
+struct ExtraCopy {
+    asked_at: Time,
+    missed_at: Time,
+}
+
+impl Detours {
+    pub fn tick(&mut self, now: Time) {
+        self.copies.retain(|_, copy| now - copy.missed_at <= GIVE_UP_AFTER);
+    }
+}
+
+impl Owner {
+    /// Says whether there is a way round that has yet to fail.
+    pub(super) fn try_detour(&mut self, id: RecordId, node: NodeId, miss: Miss) -> bool {
+        if self.recovery.is_troubled(miss.object.record) {
+            return false;
+        }
+        if miss.isolated && self.prefer_other_nodes(id, node) {
+            return true;
+        }
+        let is_new = |input: &ObjectId| self.stripe_of(*input).is_some_and(|it| !self.detours.copies.contains_key(&it));
+        if is_new(&miss.object) {
+            // A miss names one input. The task's others that lie beyond the same cut would each cost another.
+            let task = self.task(id).expect("it has just missed");
+            let is_beyond = |input: &ObjectId| {
+                self.outcome_of(input.record).keepers(*input).iter().all(|&it| self.cuts.lies_between(node, it))
+            };
+            let inputs = (0..self.input_count(task)).map(|position| self.input(task, position));
+            for input in inputs.filter(is_new).filter(is_beyond).collect::<Vec<_>>() {
+                self.copy_across(input);
+            }
+        }
+        let copy = self.stripe_of(miss.object).and_then(|stripe| self.detours.copies.get_mut(&stripe));
+        copy.is_some_and(|copy| {
+            copy.missed_at = self.now;
+            self.now - copy.asked_at < COPY_TAKES
+        })
+    }
+
+    /// `None` unless the object is ours and is stored.
+    fn stripe_of(&self, object: ObjectId) -> Option<(RecordId, u32)> {
+        let seal = self.records.get(&object.record)?.seal().filter(|_| self.owns(object.record))?;
+        Some((object.record, seal.stripe_of(object.index)))
+    }
+
+    fn copy_across(&mut self, object: ObjectId) {
+        let (id, record) = (object.record, &self.records[&object.record]);
+        let seal = record.seal().cloned().expect("it has a stripe");
+        let stripe = seal.stripe_of(object.index);
+        let (holders, wants_one_copy) = (seal.holders(stripe), record.rare.as_ref().is_some_and(|rare| rare.one_copy));
+        if !wants_one_copy && holders.len() < MOST_HOLDERS && holders.iter().any(|&it| self.health(it) == Health::Fine)
+        {
+            self.detours.copies.insert((id, stripe), ExtraCopy { asked_at: self.now, missed_at: self.now });
+            self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
+        }
+    }
+}
