@@ -96,7 +96,12 @@ def of_harms(lines: list[dict]) -> list[dict]:
     return [{"what": what, "hosts": len(at), "from": min(at), "to": max(at)} for what, at in times.items()]
 
 
+def of_latecomers(lines: list[dict]) -> dict:
+    return {"hosts": len(lines), "most_s": max(it["seconds"] for it in lines)}
+
+
 SUMS = {
+    "late": of_latecomers,
     "job": of_jobs,
     "small_tasks": of_small_tasks,
     "refs": of_rounds,
