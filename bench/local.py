@@ -15,9 +15,9 @@ MIB = 1 << 20
 
 
 def output_of(*command: object) -> list[str]:
-    """The lines that a command prints. Its failure ends the benchmark."""
+    """The lines that a command prints. Its failure ends the benchmark. It runs here, where Spark's workers import from."""
     words = list(map(str, command))
-    done = subprocess.run(words, stdout=subprocess.PIPE, text=True)
+    done = subprocess.run(words, cwd=BENCH, stdout=subprocess.PIPE, text=True)
     if done.returncode != 0:
         sys.exit(f"{' '.join(words)} failed:\n{done.stdout}")
     return done.stdout.splitlines()

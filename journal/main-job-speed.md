@@ -5,7 +5,39 @@ in order. Commit 298da36 has each choice behind a knob; runs made with the knobs
 job on a fresh virtual machine takes two to three times as long as the next, because its host has yet to supply the
 memory (see [store-memory.md](store-memory.md)).
 
-## The baseline
+## Where it stands
+
+The baseline, bf8ea3d, and ff7172e were run in turn, three times each, with every answer checked (floor 0.66 to 0.83 s):
+
+| | Baseline | ff7172e |
+|---|---|---|
+| Embedded | 3.28, 2.74, 3.36 | 1.80, 1.84, 1.86 |
+| 32 nodes, first job after `treadle up` | 5.94 (a fresh machine), 2.75, 3.46 | 3.26, 2.50, 2.97 |
+| 32 nodes, second job | 3.10, 2.77, 3.31 | 2.84, 2.51, 2.66 |
+
+Three runs each, the first of them straight after `treadle up`. Those marked † are from 095a445, on another such machine.
+
+| Setting | Median | Limit | Worst | Seconds |
+|---|---|---|---|---|
+| Embedded, x floor | 2.32 | 3 | 2.69 | 1.80, 1.95, 1.79 |
+| Times faster than Ray, which took 124 s in one run | **69** | 100 | 64 | |
+| 32 nodes, x floor | 3.64 | 4 | 4.06 | 2.85, 2.46, 2.50 |
+| 400 nodes, x floor | 5.20 | 7 | 7.82 | 6.07, 4.55, 4.48 |
+| `--barrier`, x plain † | 1.10 | 1.6 | 1.11 | 2.82, 2.85, 2.93 |
+| `--form puts`, x plain † | 1.73 | 4 | 1.76 | 4.42, 4.58, 4.38 |
+| 5,000 x 5,000, for each object, x 2,000 x 2,000 | 0.81 | 1.3 | 0.89 | 5.96, 5.60, 5.92 |
+| Beside `neighbours.py` (p99 52 ms, none missed), x alone † | 1.04 | 1.3 | 1.05 | 2.79, 2.77, 2.63 |
+
+The driver peaked at 184 MiB (198 on 400 nodes), and stores were idle again within 1.4 s.
+
+**A hundred times Ray is missed.** Ray takes 160 times the floor on these machines, not the 230 to 310 that we began from, so a
+hundredth of it is 1.24 s, or 1.6 times the job's own Python. That leaves half a second to start 32 workers, put 7.6 GiB into
+fresh pages, and copy it four times and sum it twice. [hatch.md](hatch.md) has the last design that we tried, and what is left.
+
+What the gains cost elsewhere: 0.4 MiB more for an idle node; up to 48 MiB of shared memory for a busy worker's link, until a second
+after its last use; a fifth of the rate of gets of a ready object ([submitting.md](submitting.md)).
+
+## The baseline, and the first round
 
 Commit bf8ea3d is the baseline. It and 372f346 were run in turn, three times each, with every answer checked:
 
@@ -32,8 +64,8 @@ and surviving faults. Nor did they get slower for everything else that was added
 | Beside `neighbours.py` (p99 77 ms, none missed), x alone | 1.06 | 1.3 | 1.08 | 3.53, 3.45, 3.37 |
 
 Stores were idle again within 1.2 s. **Embedded is at its limit, not safely under it:** another machine of the same kind gave
-3.3 s, or 3.4 x, and Ray took 145 s there, so we are 44 times as fast and not a hundred. At 400 nodes the job took 5.6 s at
-about 298da36; we have not found what made it slower since.
+3.3 s, or 3.4 x, and Ray took 145 s there, so we were 44 times as fast. At 400 nodes the job had taken 5.6 s at
+about 298da36; we never found what made it slower, and machines differ by as much.
 
 ## 1. The driver
 

@@ -10,7 +10,8 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
 | 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` fail** |
-| 400 machines; 1,000 machines | **not run** |
+| 400 machines | run: the main job, 40 at once and the faults are within their limits; **`--form puts` fails, and heartbeats miss theirs** |
+| 1,000 machines | **not run** |
 
 The machines are virtual, with one core and 4 GiB. Their network is a tunnel that uses that core, and gives each about
 100 MB/s. Processors differ by up to a factor of two, and we had three sets of 40, the second slowest. On 40 machines each
@@ -160,6 +161,53 @@ the second went to another node, behind a fork and that link's stripes, and its 
   seemed to make it worse, so it is 4 again, which has not been run since; the data path had changed meanwhile too.
 
 The small gets' 685 ms was measured with their machine also reading every node's metrics. Each host now reads its own.
+
+## 400 machines
+
+We went on although ten nodes to a core were not clean, since what failed there had ten times the workers or links that a
+machine has here. That was half right: `--form puts` fails here too. The whole night ran at ae0ead1 (`400x1`), and three rows
+again at 7c4c338 (`400x1-later`, and `400x1-last` for the second headline). Each machine caused its own faults, with a firewall
+and `SIGKILL`, so a loss of power is imitated.
+
+| Run | ae0ead1 | 7c4c338 | Limit |
+|---|---|---|---|
+| The floor: refs + exchange | 0.30 s + **not measured**: the bare exchange was reset on every machine | | counted as at most 1.8 s |
+| The headline, five jobs | 8.31 (cold), 4.84, 3.88, 3.94, 3.95 | 3.75, 3.21, 3.39, 4.04, 3.73 | 5.4; or 3.9 if the exchange takes 1 s |
+| Its small tasks' p99; none missed | 25 ms | 24 ms | 250 |
+| 40 jobs | **16 failed**; the rest 53 to 71 s | all right; 33.9 to 38.1 s, or 10.2 x one; 682 MiB left at worst | 2 x; 12 x |
+| The same with small tasks and a 30 s cut | **4 failed**; 51 to 60 s; p99 1.4 s | all right; 39.1 s; none missed; p99 1.5 s | |
+| 5,000 x 5,000 | 30.9 s; driver 1,002 MiB | | 2 GiB |
+| `--form puts` | **`OwnerDiedError`** | not run | right |
+| One cut off; one loses power; ten go | 6.4 against 4.8; 5.4 against 4.5; 9.9 against 3.6 | | 6 s for one |
+| Half against half | told in 17.4 s; all back 2.3 s after the heal | | 30; 30 |
+| A million waits | right; **heartbeats over 100 ms on 36 machines**; released in 34 s, with **small gets at 6.4 s** | | 100 ms |
+| 50,000 tasks on one object | right; **over on 170, and 68 give-ups** | | 100 ms; none |
+| A death with 200,000 waiters | told in 15.0 s; **over on 17**, counting only those answered | | 100 ms |
+
+The first headline at 7c4c338 began while our restart of the nodes was still under way. Its jobs took 16.7, 4.1 and 4.6 s, and
+then its time ran out.
+
+**What broke: the network, in part.** Under 40 jobs about six machines lost their tunnels to most others, for half a minute and
+more, and kept those to some drivers. The tunnels' own report said so. We had tested cuts that an owner sees, and made sure that
+one it does not see ends in an error; we had not asked whether it needed to. A reader on such a machine was passed over for one
+second, and then sent back there, since it was the idlest of its column. And a stripe with both copies on such machines looked
+well to its owner, so nothing was done about it. `owner/detours.rs` now does something about each. In the simulator's crowd the same
+fault failed the job after 18 s, and now it ends in 8.5. **The second night does not prove that fix:** the tunnels mostly held.
+
+Our first two tries at it failed in the crowd. Sending a reader anywhere but to a shunned node had it try a hundred nodes in turn.
+And a holder that can reach one node in thirty cannot find it by trying: it now sends the copy to its owner's node.
+
+**Dropping the refs took the driver 3.3 s,** not 0.25 as on one machine. Each record's 21 holders were told at once, a packet each,
+and the tunnel took the core from the Python that would have filled those packets. They are now told once a tick: 0.8 s.
+
+**Still broken.**
+
+- With `--form puts` every node needs a link to every other, which is what the bare exchange could not keep up either. One missing
+  link fails the job. Borrowing should go through the grid, or a node should relay for a peer that it can reach.
+- Heartbeats were slow on 22 machines during the bare exchange too, when Treadle had no work. How much of the rest is the tunnel's we
+  do not know. During the million waits one party was given up on, by the owner's machine; we take it for the waiter that is frozen.
+- The million tasks' owner sent 116,000 packets, of about nine tasks each, and its machine was busy for 47 s. Batches that form by
+  themselves stay small when the cost of a packet falls on another process.
 
 ## On the way to 100,000
 
