@@ -1,7 +1,7 @@
 # The independent check
 
 `check/` was written from the documents and the command line alone, without reading Treadle's source or tests. It borrows
-only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; the last section reviews them.)
+only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py` and `tests/test_work_rules.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
 
@@ -51,7 +51,7 @@ no waiter has been late. No submission was refused, so that rule was not put to 
    Fixed in ffccd9c; two of the seeds that had shown it then passed. **Fixed:** not seen at af2c178.
 2. **`nodes()` called healthy nodes dead** (promise 5; 59 times). Just as a cut of about 15 s or more healed, a driver on the
    side that was never cut off saw nodes of its own side with `Alive` false. No error followed.
-   **Fixed** in 426d3ce, as far as the rule sees: none at af2c178, where the earlier runs on 24 machines had 32 and 25. The
+   **It came back: see 7.** It seemed fixed in 426d3ce, as far as the rule sees: none at af2c178, where the earlier runs on 24 machines had 32 and 25. The
    rule excuses any report about a node of the smaller side, though, and one of those looks like this violation: see 4.
 3. **A driver that is cut off had its tasks fail for good** (promises 3 and 7; 392 times, two clusters). With no node on its
    own host and 15 s into a cut, its tasks used up their retries without running anywhere. `wait` called them ready, and
@@ -214,3 +214,81 @@ In the soak every answer was right, and nothing else grew beyond its leeway. Two
 private memory of the long-lived driver's node went from 21.3 to 22.4 to 23.9 MiB, where the other two stayed at 16 to 19. And in
 the seventh minute two nodes gained 40 mappings at once, which look like glibc's arenas and cached stacks after a burst of
 threads. They stayed level for the other 25 minutes, but such a step late in a run would fail it.
+
+## The repeat, after the last fixes
+
+By a third person, who wrote none of Treadle or `check/`, and read the source only for the two reviews below. Everything ran
+once, on a release build of ff7172e, with the rules and the load unchanged. **Both runs failed.**
+
+| Run | Faults | Gets | Waits and polls | Actor calls | Refusals | Findings |
+|---|---|---|---|---|---|---|
+| seeds 7300-7305, 1,234 s, on 20 shared cores | 588 | 866,378 | 338,320 | 341,582 | 229 | 13: **7** (7), e (6) |
+| 24 one-core machines, 10 minutes | 17 | 182,765 | 69,492 | 73,054 | 17 | 521: **7** (12), f (506), g (3) |
+| `make check-attacks` | | | | | | none: 22 passed |
+
+The machines had 9 partitions (one between two groups of three, which the rest could all reach), 5 power losses and 3 spells of
+packet loss. Neither run saw wrong bytes, readers that disagreed, a task before its inputs, a ready object pending again, an
+outcome that changed, a refused task that ran, or calls out of order or repeated. Violations 1, 3 and 5 did not recur.
+
+7. **`nodes()` still calls healthy nodes dead as a long cut heals** (promise 5; 19 times, at 5 heals, in three local clusters and on
+   the machines). This is violation 2 again, and it is **open**. Within 0.7 s of the heal of a cut of 18 or 38 s, a driver that was
+   never cut off sees `Alive` false for 1 to 10 nodes that were not either, twice for the node on its own host. No error was traced to it.
+   To see it, run the check's load on 16 nodes, cut 4 off for 20 s, and call `nodes()` every 20 ms beside each of the other 12.
+   At one heal of four, 8 of the 12 were told that the same node was dead, for 40 to 60 ms. The check asks only twice a
+   second, so it misses most of these. We guess that the returning side's opinion is still believed for a moment.
+
+The other findings look like the check's own. It was left as it is, so it will report them again.
+
+- **e. Six waits of 36 to 45 s** (seed 7302). A driver was cut off for 120 s. Its gets failed at once, so its load ran free, and
+  queued 4,186 tasks. After the heal they ran roughly in order, with 9 or more of the 10 CPUs busy from the fifth second, and the six waited
+  behind them. Five ended with their task's outcome, and one was told of its owner's death 2.2 s after that. Promise 4 lets a slow
+  task take any time, but `thirty_seconds` assumes that the load never has 30 s of work queued.
+- **f. 506 findings about cancelled tasks.** A borrower heard of the cancellation up to 11 ms "before" another machine recorded it.
+  `ways_to_fail` compares those two clocks without `SKEW_S`. With the cancellations put 0.1 s earlier, all 506 go and no others do.
+- **g. Three errors 6 to 22 s after a heal**, all on one machine, which the probe shows was still cut off. Two were about an owner
+  beyond the cut. They lack the excuse because a power loss ended that machine's probe before it wrote the outage down; the other end
+  did write it. The third, after 19.3 s, was about a result made beyond the cut, and the excuse does not count where an object was made.
+
+**The network was caught healing late.** After one heal, plain TCP and UDP between one machine and all six of the other side
+failed for 30.4 s more. After another they failed between it and three of the six for 26 s, and after a third 8 pairs took 5 s.
+That is the shape and the length of violation 4, so the inference about its cause now has a measurement behind it. The probe excused 25 errors.
+
+### Does the check hold the promises?
+
+It holds 1 to 4, 6 and 7, within the gaps that the first review lists, and of 5 only that healthy nodes stay. Three more gaps:
+
+- `thirty_seconds` starts again at any fault, even a harmless one or one on an unrelated node. Locally the nemesis waits for
+  the waiters, which makes up for it. On real machines it does not.
+- The documents now allow `OutOfDiskError` when only one node has room. The deck fills 1, 2 or all 5 disks, and never tries 3 or 4.
+- Every local cut parts the hosts into two sides. None is of the kind that an owner does not see, which 7c4c338 changed.
+
+### The simulator's budget (cd729a2)
+
+**No endless run can pass.** A loop in which no time passes is never paid, since only the inspection each second pays. One wait
+ends in an hour or fails as a leak, and each further wait costs 150 s from the account for work, which is never refilled. Loops
+were planted in a copy of the simulator, to begin with the wait. 7 of seeds 0 to 299 have such a wait.
+
+| Planted | Old budget fails | New budget fails |
+|---|---|---|
+| A loop that takes no time, or 200 µs a turn | 7 | 7 |
+| A wait that starts again for ever | 7 | 7, about seven times later |
+| A loop of 1 ms a turn | 0 | 6 |
+| A loop of 5 ms a turn | 0 | 0 |
+| A loop of 1 ms a turn, in seed 91943 | **yes** | **no** |
+
+So it is stricter nearly everywhere, but **not everywhere**. Of seeds 200,000 to 214,999, which all pass, 394 wait. In those the
+room left for a loop is a median of 0.11 of what it was, and in 2 it is more, by up to 1.6 times. In seed 91943, with 30 parties on 2
+nodes, it is 3.8 times. What can pass there is a busy loop in a run that ends anyway. [simulator.md](simulator.md) admits the trade, and we accept it.
+Seed 91943 now needs 4.4 of the old budget's 6 million, so it would pass without this change, and no longer guards it.
+
+### The two attacks that were corrected
+
+The first versions were never committed, so these are judged against what [attacks.md](attacks.md) says of them.
+
+- **Heartbeats: as strict.** The shorter time, 16.5 s, eases only the control. The attack must now see the node given up on sooner.
+  Had a replay been believed, that would take 18 s or more, and the count of answers believed would show it as well. The 6 s for which
+  heartbeats vouch are missing from the clock in docs/promises.md.
+- **A refusal: weaker than first written, and rightly so by the documents,** which said before the attack was written that a refusal gives up on
+  a node. It still demands that the same node comes back and runs a task, which the bug that it found would fail. But the design gives
+  up early only on proof of death, so a forged refusal remains an exception to "no healthy node is given up on". And the attack keeps no object
+  on the victim, so "nothing is deleted" is not tried.
