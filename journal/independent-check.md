@@ -231,11 +231,14 @@ packet loss. Neither run saw wrong bytes, readers that disagreed, a task before 
 outcome that changed, a refused task that ran, or calls out of order or repeated. Violations 1, 3 and 5 did not recur.
 
 7. **`nodes()` still calls healthy nodes dead as a long cut heals** (promise 5; 19 times, at 5 heals, in three local clusters and on
-   the machines). This is violation 2 again, and it is **open**. Within 0.7 s of the heal of a cut of 18 or 38 s, a driver that was
+   the machines). This is violation 2 again. Within 0.7 s of the heal of a cut of 18 or 38 s, a driver that was
    never cut off sees `Alive` false for 1 to 10 nodes that were not either, twice for the node on its own host. No error was traced to it.
    To see it, run the check's load on 16 nodes, cut 4 off for 20 s, and call `nodes()` every 20 ms beside each of the other 12.
    At one heal of four, 8 of the 12 were told that the same node was dead, for 40 to 60 ms. The check asks only twice a
    second, so it misses most of these. We guess that the returning side's opinion is still believed for a moment.
+   **Fixed since, by the system's authors:** `nodes()` reports such a rumour only once it has stood unrefuted for 2 s. That recipe
+   then showed nothing at four heals, which is weak evidence, since it had failed at one in four; a unit test holds the rule.
+   **The check has not been repeated since this fix.**
 
 The other findings look like the check's own. It was left as it is, so it will report them again.
 

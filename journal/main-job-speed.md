@@ -30,6 +30,9 @@ Three runs each, the first of them straight after `treadle up`. Those marked †
 
 The driver peaked at 184 MiB (198 on 400 nodes), and stores were idle again within 1.4 s.
 
+`micro.py` meets each limit against one run of Ray on the same machine (`bench/results/micro.json`): 69, 53 and 108 x where 30 are
+needed, and 1.9 x for the large object. The narrowest is `actor_round_trips`, at 10.6 x where 10 are needed, and 9.9 in the worst of three.
+
 **A hundred times Ray is missed.** Ray takes 160 times the floor on these machines, not the 230 to 310 that we began from, so a
 hundredth of it is 1.24 s, or 1.6 times the job's own Python. That leaves half a second to start 32 workers, put 7.6 GiB into
 fresh pages, and copy it four times and sum it twice. [hatch.md](hatch.md) has the last design that we tried, and what is left.

@@ -288,6 +288,7 @@ impl Owner {
             || !self.records.is_empty()
             || !self.tickets.is_empty()
             || !self.loans.is_empty()
+            || self.view.needs_ticks()
             || self.drops.needs_ticks()
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()

@@ -116,7 +116,7 @@ impl Owner {
         }
     }
 
-    /// Every node, with our own verdict on it where that is worse than the roster's.
+    /// Every node, with our own verdict on it where that is worse than the roster's. Hearsay must first have stood a while.
     pub fn roster(&mut self) -> Step {
         self.follow_roster();
         if !self.view.has_roster {
@@ -124,6 +124,7 @@ impl Owner {
         }
         let judged = |listing: &Listing| {
             let standing = match self.health(listing.member.id) {
+                Health::Fine | Health::Suspect if self.view.may_refute(listing) => Standing::Alive,
                 Health::Fine | Health::Suspect => listing.standing,
                 Health::GivenUp => listing.standing.max(Standing::Silent),
                 Health::Dead => Standing::Dead,

@@ -22,6 +22,8 @@ pub(super) struct View {
     verdicts: Map<Party, Health>,
     /// The node that a driver has just left stays suspect until it is heard from, or the new node has had time to judge.
     left: Option<(NodeId, Time)>,
+    /// Who has just been called silent, and may yet refute it. As a cut heals, each side brings stale news of the other.
+    newly_accused: Map<NodeId, Time>,
     nodes_changed: bool,
     owners_changed: bool,
 }
@@ -38,6 +40,7 @@ impl View {
             has_node_to_itself: false,
             verdicts,
             left,
+            newly_accused: Map::default(),
             nodes_changed,
             owners_changed,
         }
@@ -45,6 +48,14 @@ impl View {
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
         self.listings.get(&node).map(|listing| listing.standing)
+    }
+
+    pub fn may_refute(&self, listing: &Listing) -> bool {
+        listing.standing == Standing::Silent && self.newly_accused.contains_key(&listing.member.id)
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.newly_accused.is_empty()
     }
 
     /// Every node not known to be dead.
@@ -77,6 +88,7 @@ impl View {
     }
 
     pub fn tick(&mut self, now: Time) {
+        self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
         self.nodes_changed |= self.left.take_if(|(_, at)| now - *at > SUSPECT_AFTER * 3 / 2).is_some();
     }
 
@@ -111,6 +123,9 @@ impl Owner {
         for listing in listings {
             let (node, dead) = (listing.member.id, listing.standing == Standing::Dead);
             if self.view.listings.get(&node).is_none_or(|known| listing.supersedes(known)) {
+                if listing.standing == Standing::Silent && self.view.standing(node) == Some(Standing::Alive) {
+                    self.view.newly_accused.insert(node, self.now);
+                }
                 self.view.listings.insert(node, listing);
                 self.view.spans_machines |= node.machine() != self.id.home.machine();
                 if dead {
@@ -176,5 +191,40 @@ impl Owner {
             self.callers.stir_all();
             self.answer_for_the_silent();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Answer, Step};
+    use super::*;
+    use crate::ids::OwnerId;
+    use crate::resources::Resources;
+    use crate::time::TICK;
+
+    fn listing(standing: Standing, edition: u32) -> Listing {
+        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Resources::default());
+        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
+        Listing { member: member.into(), edition, standing }
+    }
+
+    fn reported(owner: &mut Owner) -> Standing {
+        let Step::Done(Answer::Roster(listings)) = owner.roster() else { panic!("the roster has come") };
+        listings[0].standing
+    }
+
+    #[test]
+    fn a_node_is_reported_silent_only_once_it_has_had_time_to_refute_that() {
+        let member = listing(Standing::Alive, 0).member;
+        let mut owner = Owner::worker(OwnerId::worker(member.id, 1), member, 0, Time(0));
+        for news in [listing(Standing::Silent, 0), listing(Standing::Alive, 1), listing(Standing::Silent, 1)] {
+            owner.on_roster(vec![news]);
+            assert_eq!(reported(&mut owner), Standing::Alive);
+        }
+        let mut now = Time(0);
+        while now <= Time(0) + SUSPECT_AFTER + TICK {
+            now = owner.poll(now, &mut Vec::new()).map_or(Time(u64::MAX), |at| at.max(now + TICK));
+        }
+        assert_eq!(reported(&mut owner), Standing::Silent);
     }
 }
