@@ -15,7 +15,7 @@ MIB = 1 << 20
 
 
 def output_of(*command: object) -> list[str]:
-    """The lines that a command prints. Its failure ends the benchmark. It runs here, where Spark's workers import from."""
+    """The lines that a command prints, run where Spark can import the job. Its failure ends the benchmark."""
     words = list(map(str, command))
     done = subprocess.run(words, cwd=BENCH, stdout=subprocess.PIPE, text=True)
     if done.returncode != 0:
