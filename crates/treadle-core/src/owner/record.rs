@@ -86,6 +86,10 @@ impl Record {
         if let State::Stored(seal) = &self.state { Some(seal) } else { None }
     }
 
+    pub fn wants_one_copy(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.one_copy)
+    }
+
     pub fn lacks_wanted_pieces(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| self.refs.overlaps(gone)))
     }

@@ -16,7 +16,7 @@ use crate::seal::{Holders, Seal};
 use crate::{Map, Set};
 
 /// Repair runs beside the job that it protects, so it takes a little at a time.
-const REPAIRS_AT_ONCE: usize = 128;
+pub(super) const REPAIRS_AT_ONCE: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct Repairs {
@@ -76,7 +76,7 @@ impl Owner {
     pub(super) fn repair(&mut self, id: RecordId) {
         let record = &self.records[&id];
         let Some(seal) = record.seal().cloned() else { return };
-        let copies = if record.rare.as_ref().is_some_and(|rare| rare.one_copy) { 1 } else { 2 };
+        let copies = if record.wants_one_copy() { 1 } else { 2 };
         let draining = |owner: &Owner, node: NodeId| owner.view.standing(node) == Some(Standing::Draining);
         let mut leavers = Vec::new();
         for stripe in 0..seal.stripes() {
@@ -84,7 +84,7 @@ impl Owner {
             let good = |node: &NodeId| self.health(*node) < Health::GivenUp && !draining(self, *node);
             let good: Holders = holders.iter().copied().filter(good).collect();
             let wanted = self.records[&id].refs.overlaps(seal.indices_of(stripe));
-            if wanted && self.could_be_safer(&holders, &good, copies) {
+            if wanted && (self.could_be_safer(&holders, &good, copies) || self.detours.awaits_copy(id, stripe)) {
                 self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
             } else if (!wanted || good.iter().any(|&node| self.health(node) == Health::Fine))
                 && holders.iter().any(|&node| draining(self, node))
@@ -127,6 +127,7 @@ impl Owner {
 
     pub(super) fn on_copied(&mut self, id: RequestId, holder: Option<NodeId>) {
         let Some(Repair { version, stripe, .. }) = self.repairs.running.remove(&id) else { return };
+        self.detours.note_answer(version.record, stripe);
         match (self.seal_of(version), holder) {
             (Some(seal), Some(holder)) => {
                 let mut holders = seal.holders(stripe);
