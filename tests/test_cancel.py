@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+import ctypes
+import functools
+import operator
+import os
 import time
 
 import pytest
@@ -76,6 +80,22 @@ def test_a_running_task_is_interrupted_and_not_retried(log, nap_s):
     treadle.cancel(ref)
     assert_cancelled(ref)
     assert log.wait_for(2) == ["started", "interrupted"]
+
+
+@pytest.mark.differs_from_ray("Ray lets a sleep end")
+def test_a_cancellation_that_lands_just_before_a_sleep_still_ends_it(tmp_path):
+    @treadle.remote
+    def sleep():
+        # Python looks for signals between bytecodes, and none runs between these. So the signal that ends the C
+        # library's pause is still unseen when the sleep begins.
+        started = functools.partial(os.mkdir, tmp_path / "started")
+        list(map(operator.call, [started, ctypes.CDLL(None).pause, functools.partial(time.sleep, 3600)]))
+
+    ref = sleep.remote()
+    eventually((tmp_path / "started").exists)
+    treadle.cancel(ref)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(ref, timeout=30)
 
 
 def test_force_kills_a_task_that_ignores_interrupts(gate):

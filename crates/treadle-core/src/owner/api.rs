@@ -25,7 +25,7 @@ pub enum Effect {
     Wake(Ticket),
     /// `next_task` may have something new.
     TaskArrived,
-    /// This running task was cancelled.
+    /// This running task was cancelled. For a function, repeated until it ends.
     Interrupt(RecordId),
     /// For the user's eyes.
     Warn(String),

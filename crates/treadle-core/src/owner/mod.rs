@@ -278,6 +278,7 @@ impl Owner {
         self.tend_actors();
         self.callers.stir_all();
         self.tend_printing();
+        self.interrupt_again();
         self.tend_retirement();
     }
 
@@ -293,7 +294,7 @@ impl Owner {
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()
             || self.scoring.has_news()
-            || self.work.is_retiring()
+            || self.work.needs_ticks()
     }
 
     pub fn census(&self) -> Census {

@@ -25,6 +25,8 @@ pub(super) struct Work {
     functions: Map<FunctionId, Arc<Function>>,
     queue: VecDeque<(Arc<Batch>, Target, Execution)>,
     running: Map<RecordId, Running>,
+    /// Functions that run on though they were cancelled, and for how many ticks they have.
+    interrupted: Map<RecordId, u64>,
     last_started_at: Time,
     /// By the clock that counts pauses.
     lease_until: Time,
@@ -33,6 +35,7 @@ pub(super) struct Work {
 
 #[derive(Debug)]
 struct Running {
+    kind: Kind,
     attempt: Attempt,
     /// By the clock that counts pauses: the other stands still while nothing wakes this owner.
     started_at: Time,
@@ -62,7 +65,11 @@ impl Work {
         self.functions.clear();
     }
 
-    pub fn is_retiring(&self) -> bool {
+    pub fn needs_ticks(&self) -> bool {
+        self.is_retiring() || !self.interrupted.is_empty()
+    }
+
+    fn is_retiring(&self) -> bool {
         matches!(self.retirement, Retirement::WhenUnneeded | Retirement::WhenIdle)
     }
 
@@ -115,6 +122,7 @@ impl Owner {
         running.insert(
             task,
             Running {
+                kind: batch.template.kind,
                 attempt,
                 started_at: now,
                 depth,
@@ -166,6 +174,7 @@ impl Owner {
     /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
         let running = self.work.running.remove(&task).expect("only a running task finishes");
+        self.work.interrupted.remove(&task);
         let version = Version { record: task, attempt: running.attempt };
         let exited = matches!(ending, Ending::ActorExited);
         let fate = match ending {
@@ -242,10 +251,21 @@ impl Owner {
             self.tell_own_node(OwnerToNode::Ended(Ended::new(version, Fate::failed(Failure::Cancelled { task }))));
         } else if let Some(running) = self.work.running.get_mut(&task).filter(|it| it.attempt == version.attempt) {
             self.effects.push(Effect::Interrupt(task));
+            if running.kind == Kind::Function {
+                self.work.interrupted.insert(task, 0);
+            }
             running.abandoned |= children == Children::Unwanted;
             for child in if children == Children::Cancelled { running.children.clone() } else { Vec::new() } {
                 _ = self.stop(child, false, children);
             }
+        }
+    }
+
+    /// A signal that lands just before a sleep begins does not end it. So it is repeated, ever more rarely.
+    pub(super) fn interrupt_again(&mut self) {
+        for (&task, ticks) in &mut self.work.interrupted {
+            *ticks += 1;
+            self.effects.extend(ticks.is_power_of_two().then_some(Effect::Interrupt(task)));
         }
     }
 

@@ -66,9 +66,9 @@ impl Cancellation {
     /// The task's own code is running, and has not been interrupted yet.
     const EXPOSED: u8 = 2;
 
-    /// Needs no GIL.
+    /// Signals each time, until the task has been interrupted. Needs no GIL.
     pub fn ask(&self) {
-        if self.0.fetch_or(Self::ASKED, Ordering::SeqCst) == Self::EXPOSED {
+        if self.0.fetch_or(Self::ASKED, Ordering::SeqCst) & Self::EXPOSED != 0 {
             let pid = std::process::id();
             // SAFETY: this only sends a signal, to our own main thread, for which `serve` has set a handler.
             unsafe { libc::syscall(libc::SYS_tgkill, pid, pid, interrupt_signal()) };
