@@ -197,3 +197,40 @@ def test_an_async_actor_can_await_tasks_and_itself():
 
     countdown = Countdown.remote()
     assert treadle.get(countdown.count.remote(3)) == [3, 2, 1, 0]
+
+
+@pytest.mark.treadle_only("how Ray's loop takes such treatment is not known")
+def test_a_call_that_its_actors_own_code_cancels_before_it_begins_is_answered(gate):
+    @treadle.remote
+    class Sweeper:
+        async def block(self):
+            gate.hold()
+
+        async def cancel_the_others(self):
+            for other in asyncio.all_tasks() - {asyncio.current_task()}:
+                other.cancel()
+
+        async def nap(self):
+            await asyncio.sleep(3600)
+
+    sweeper = Sweeper.remote()
+    sweeper.block.remote()
+    gate.wait_for()
+    sweeper.cancel_the_others.remote()
+    victim = sweeper.nap.remote()
+    assert stays_pending(victim)
+    gate.open()
+    with pytest.raises(treadle.exceptions.RayTaskError, match="CancelledError"):
+        treadle.get(victim, timeout=20)
+
+
+@pytest.mark.treadle_only("how Ray's loop takes such treatment is not known")
+def test_an_actor_that_stops_its_loop_still_answers():
+    @treadle.remote
+    class Stopper:
+        async def stop(self):
+            asyncio.get_running_loop().stop()
+
+    stopper = Stopper.remote()
+    for _ in range(2):
+        treadle.get(stopper.stop.remote(), timeout=20)

@@ -22,7 +22,7 @@ class AsyncHost(ActorHost):
     def __init__(self, cls: Callable[..., object]) -> None:
         super().__init__(cls)
         self._loop = asyncio.new_event_loop()
-        self._calls: dict[str, asyncio.Task[Any]] = {}
+        self._calls: dict[str, asyncio.Task[None]] = {}
         threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
@@ -32,8 +32,7 @@ class AsyncHost(ActorHost):
         self._loop.call_soon_threadsafe(self._start, task)
 
     def cancel(self, task_id: str) -> None:
-        # Two turns of the loop, so that a call dispatched just now has begun, and can report its cancellation.
-        self._loop.call_soon_threadsafe(self._loop.call_soon, self._interrupt, task_id)
+        self._loop.call_soon_threadsafe(self._interrupt, task_id)
 
     def _clean_up(self, method: Callable[[], object]) -> None:
         self._on_loop(method)
@@ -55,12 +54,23 @@ class AsyncHost(ActorHost):
     def _run_loop(self) -> None:
         asyncio.set_event_loop(self._loop)
         try:
-            self._loop.run_forever()
+            while True:  # The actor's own code may stop the loop, and later calls still need it.
+                self._loop.run_forever()
         except BaseException:
             abandon()
 
     def _start(self, task: Task) -> None:
-        self._calls[task.id] = self._loop.create_task(self._serve(task))
+        call = self._calls[task.id] = self._loop.create_task(self._serve(task))
+        call.add_done_callback(partial(self._forget, task))
+
+    def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
+        if self._calls.get(task.id) is call:  # Otherwise it has been retried already.
+            del self._calls[task.id]
+        if call.cancelled():  # Before it began, so `_serve` never ran.
+            try:
+                task.fail(asyncio.CancelledError())
+            except BaseException:
+                abandon()
 
     def _interrupt(self, task_id: str) -> None:
         if call := self._calls.get(task_id):
@@ -77,8 +87,6 @@ class AsyncHost(ActorHost):
                 task.finish(result)
         except BaseException:
             abandon()
-        finally:
-            del self._calls[task.id]
 
     async def _call(self, task: Task) -> object:
         if task.cancelled:
