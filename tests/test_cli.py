@@ -135,16 +135,21 @@ def test_an_up_that_is_killed_takes_its_nodes_with_it(home):
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])
 def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, ending):
-    theirs = home / "chosen" / "theirs"
-    theirs.parent.mkdir()
-    theirs.touch()
-    with foreground("--dir", theirs.parent) as node:
+    chosen = home / "chosen"
+    theirs = [chosen / "notes", chosen / "code" / "thesis.py"]
+    for file in theirs:
+        file.parent.mkdir()
+        file.touch()
+    with foreground("--dir", chosen) as node:
         assert [listed["pid"] for listed in alive(node.stdout.readline().strip())] == [node.pid]
-        assert "another node is using" in refusal("node", "--dir", theirs.parent)
+        assert "another node is using" in refusal("node", "--dir", chosen)
+        with treadle.init():
+            assert treadle.get(treadle.remote(abs).remote(-1)) == 1
         node.send_signal(ending)
     assert node.returncode == 0
-    theirs.unlink()
-    theirs.parent.rmdir()
+    for file in reversed(theirs):
+        file.unlink()
+        file.parent.rmdir()
 
 
 def test_a_node_that_takes_a_killed_ones_folder_clears_its_entry_and_no_other(home):

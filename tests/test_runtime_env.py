@@ -43,7 +43,7 @@ def zipped(path, files):
 
 
 def unpacked_on(node):
-    return {path for path in node.folder.glob("code/*") if path.is_dir()}
+    return {path for path in node.folder.glob("treadle-code/*") if path.is_dir()}
 
 
 def test_a_working_dir_serves_tasks_actors_and_their_children_after_the_original_is_gone(shared_cluster, tmp_path):

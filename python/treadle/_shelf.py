@@ -20,7 +20,7 @@ _UNFINISHED = ".part"
 
 class Shelf:
     def __init__(self, node_folder: str) -> None:
-        self._folder = os.path.join(node_folder, "code")
+        self._folder = os.path.join(node_folder, "treadle-code")
         # Never closed while any lock is wanted: closing one descriptor of a file lets go of them all.
         self._locks: int | None = None
         self._unused_since: dict[str, float] = {}

@@ -12,8 +12,8 @@ use super::Error;
 pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
 pub const SPILL: &str = "spill";
-/// Where workers unpack the code that drivers send.
-const CODE: &str = "code";
+/// Where workers unpack the code that drivers send. It is emptied unasked, so it has a name that no user would choose.
+const CODE: &str = "treadle-code";
 
 /// Names the folder in the environment of all that a node starts, so that `treadle down` can find stragglers.
 pub const MARK: &str = "TREADLE_NODE_DIR";

@@ -21,7 +21,8 @@ use super::{Error, say};
 pub struct Node {
     #[command(flatten)]
     options: NodeOptions,
-    /// The folder for its socket and spilled objects. It is closed to other users [default: a new one in TREADLE_HOME]
+    /// The folder for its socket, logs and spilled objects. It is closed to other users, and `spill` inside it is
+    /// emptied [default: a new one in TREADLE_HOME]
     #[arg(long, value_name = "FOLDER")]
     dir: Option<PathBuf>,
     /// Who holds the other end of the tether on standard input.
