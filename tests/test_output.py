@@ -3,6 +3,7 @@
 import ctypes
 import os
 import re
+import resource
 import subprocess
 import sys
 
@@ -153,3 +154,15 @@ def test_a_workers_warning_reaches_the_driver(job, capsys):
     impossible = speak.options(resources={"unobtainium": 1})
     _waiting = treadle.remote(lambda: treadle.get(impossible.remote(""))).remote()
     eventually(lambda: "unobtainium" in capsys.readouterr().err)
+
+
+def test_a_task_that_has_run_out_of_descriptors_can_still_print(job, capsys):
+    @treadle.remote(max_calls=1)
+    def starved():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+        for _ in range(100):
+            print("more than a pipe holds " * 100)
+
+    treadle.get(starved.remote(), timeout=20)
+    treadle.shutdown()
+    assert capsys.readouterr().out.count("\n") == 100
