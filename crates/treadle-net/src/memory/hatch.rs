@@ -28,7 +28,7 @@ const KEEP_WARM: Duration = Duration::from_secs(1);
 
 /// The memory, as either end sees it.
 #[derive(Debug)]
-struct Window {
+pub(super) struct Window {
     mapping: Mapping,
     /// A forked child shares these pages, and must leave their counts alone.
     process: u32,
@@ -192,7 +192,7 @@ impl Plan {
 pub(crate) struct FarHatch(Arc<Window>);
 
 /// Every hatch that this process may hold a block of.
-fn far_windows() -> MutexGuard<'static, Vec<Weak<Window>>> {
+pub(super) fn far_windows() -> MutexGuard<'static, Vec<Weak<Window>>> {
     static WINDOWS: Mutex<Vec<Weak<Window>>> = Mutex::new(Vec::new());
     WINDOWS.lock().expect("nothing panics with the windows locked")
 }

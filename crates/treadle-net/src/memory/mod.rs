@@ -1,6 +1,7 @@
 //! Memory for payloads: shared files for large values, a pool of private pages for the rest, and hatches through which
 //! the rest cross a Unix link. `journal/store-memory.md` and `journal/hatch.md` have the measurements behind them.
 
+mod forks;
 mod hatch;
 mod mapping;
 mod pool;
@@ -19,6 +20,7 @@ use rustix::mm::Advice;
 use rustix::param::page_size;
 use treadle_core::wire::SHARE_FROM_BYTES;
 
+pub use forks::expect_forks;
 pub(crate) use hatch::FarHatch;
 pub use hatch::{Hatch, to_keep};
 pub use shared::raise_descriptor_limit;

@@ -51,7 +51,7 @@ impl Drop for Lease {
     }
 }
 
-struct Pool {
+pub(super) struct Pool {
     /// By the bounds of what is lent from each. That leaves out its last page, so ranges of two slabs never touch.
     slabs: BTreeMap<(usize, usize), Mapping>,
     warm: Ranges,
@@ -59,7 +59,7 @@ struct Pool {
     sweeping: bool,
 }
 
-fn pool() -> MutexGuard<'static, Pool> {
+pub(super) fn pool() -> MutexGuard<'static, Pool> {
     static POOL: Mutex<Pool> =
         Mutex::new(Pool { slabs: BTreeMap::new(), warm: Ranges::new(), cold: Ranges::new(), sweeping: false });
     POOL.lock().expect("nothing panics with the pool locked")

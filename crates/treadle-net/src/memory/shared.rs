@@ -27,7 +27,7 @@ pub(crate) struct Place {
 /// For the first address of each mapping that can be passed on: its end, and its place.
 type Registry = BTreeMap<usize, (usize, Place)>;
 
-fn registry() -> MutexGuard<'static, Registry> {
+pub(super) fn registry() -> MutexGuard<'static, Registry> {
     static REGISTRY: Mutex<Registry> = Mutex::new(BTreeMap::new());
     REGISTRY.lock().expect("nothing panics with the registry locked")
 }

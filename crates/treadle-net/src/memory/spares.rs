@@ -28,7 +28,7 @@ struct Spare {
 }
 
 #[derive(Debug)]
-struct Spares {
+pub(super) struct Spares {
     /// Oldest first.
     files: Vec<Spare>,
     /// A forked child shares its parent's files, and must write none of them.
@@ -36,7 +36,7 @@ struct Spares {
     sweeping: bool,
 }
 
-fn spares() -> MutexGuard<'static, Spares> {
+pub(super) fn spares() -> MutexGuard<'static, Spares> {
     static SPARES: Mutex<Spares> = Mutex::new(Spares { files: Vec::new(), process: 0, sweeping: false });
     let mut spares = SPARES.lock().expect("nothing panics with the spares locked");
     if spares.process != process::id() {

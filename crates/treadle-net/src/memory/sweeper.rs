@@ -10,13 +10,13 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// Gives back what has been unused for long enough, and says whether any is left.
 type Sweep = Box<dyn FnMut() -> bool + Send>;
 
-struct Rota {
+pub(super) struct Rota {
     sweeps: Vec<Sweep>,
     /// The process whose thread is running. A forked child has its parent's list, but not its thread.
     running_in: Option<u32>,
 }
 
-fn rota() -> MutexGuard<'static, Rota> {
+pub(super) fn rota() -> MutexGuard<'static, Rota> {
     static ROTA: Mutex<Rota> = Mutex::new(Rota { sweeps: Vec::new(), running_in: None });
     ROTA.lock().expect("nothing panics with the rota locked")
 }

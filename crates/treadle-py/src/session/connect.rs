@@ -114,6 +114,7 @@ fn watch_for_forks() {
         Ledger::close_inherited();
         Link::close_inherited();
     }
+    treadle_net::memory::expect_forks();
     static ONCE: Once = Once::new();
     // SAFETY: the handler only stores to atomics and closes a descriptor, which is allowed right after a fork.
     ONCE.call_once(|| assert_eq!(unsafe { libc::pthread_atfork(None, None, Some(in_child)) }, 0));
