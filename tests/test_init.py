@@ -130,3 +130,13 @@ def test_a_ref_from_a_cluster_that_is_gone_gives_a_typed_error():
         with pytest.raises(RayError):
             use()
     assert treadle.get(fresh) == "new"
+
+
+@pytest.mark.treadle_only("it looks into a node's process")
+def test_a_node_keeps_nothing_for_the_past_jobs_of_a_process_that_lives_on(cluster):
+    node = psutil.Process(cluster.add_node().pid)
+    before = node.num_fds()
+    for _ in range(20):
+        treadle.init(address=cluster.address)
+        treadle.shutdown()
+    eventually(lambda: node.num_fds() <= before)

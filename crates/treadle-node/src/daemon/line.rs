@@ -17,14 +17,15 @@ const IPV6_NETWORK: u128 = u128::MAX << 64;
 
 pub struct Line {
     most: usize,
-    /// Counts some that have finished, until the line seems full.
+    /// Counts some that have finished. Each keeps its task's memory, so they are forgotten whenever this has doubled.
     len: usize,
+    forget_at_len: usize,
     sources: HashMap<Option<IpAddr>, VecDeque<(Instant, AbortHandle)>>,
 }
 
 impl Line {
     pub fn new(most: usize) -> Self {
-        Self { most, len: 0, sources: HashMap::new() }
+        Self { most, len: 0, forget_at_len: 0, sources: HashMap::new() }
     }
 
     /// `from` is `None` for a caller on the Unix socket.
@@ -33,7 +34,7 @@ impl Line {
         self.len += 1;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let most = (descriptors / DESCRIPTOR_SHARE).min(self.most as u64) as usize;
-        if self.len > most {
+        if self.len > most.min(self.forget_at_len) {
             self.forget_finished();
         }
         while self.len > most {
@@ -53,6 +54,7 @@ impl Line {
             !callers.is_empty()
         });
         self.len = self.sources.values().map(VecDeque::len).sum();
+        self.forget_at_len = 2 * self.len;
     }
 }
 
@@ -68,6 +70,17 @@ mod tests {
     use std::future::pending;
 
     use super::*;
+
+    #[tokio::test]
+    async fn callers_who_have_finished_are_let_go_long_before_the_line_is_full() {
+        let mut line = Line::new(200);
+        for _ in 0..100 {
+            let caller = tokio::spawn(async {});
+            line.join(None, caller.abort_handle());
+            caller.await.unwrap();
+        }
+        assert!(line.len < 20, "{}", line.len);
+    }
 
     #[tokio::test]
     async fn a_flood_pushes_out_only_its_own_oldest() {

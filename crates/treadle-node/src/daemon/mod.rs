@@ -5,9 +5,11 @@
 
 mod accept;
 pub mod admin;
+mod attachment;
 mod chores;
 mod config;
 mod core_loop;
+mod disk;
 mod history;
 mod housekeeping;
 mod http;

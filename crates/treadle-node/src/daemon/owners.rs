@@ -1,20 +1,17 @@
-//! Links to drivers and workers. The node hears that a process has exited only after the last frame that it sent.
+//! The core loop's ends of the links to drivers and workers.
 
-use std::pin::pin;
-
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use rustix::process::Pid;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use treadle_core::frame::Frame;
 use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
 use treadle_core::{Map, Set};
-use treadle_net::{Error, Link};
+use treadle_net::Link;
 
-use super::inbox::{Inbox, Input};
-use super::pump::{self, Outbox, Outgoing, Pump};
+use super::attachment::Attachment;
+use super::inbox::Inbox;
+use super::pump::{self, Outbox, Pump};
 
 pub struct Owners {
     inbox: Inbox,
@@ -46,18 +43,22 @@ impl Owners {
 
     /// Closes the link of a worker that we did not ask for, or of a driver that has since made a newer one.
     pub fn attach(&mut self, owner: OwnerId, moves: u32, pid: Option<Pid>, link: Link) -> Option<Event> {
-        let is_superseded = self.handles.get(&owner).is_some_and(|handle| handle.moves > moves);
-        if is_superseded || !owner.is_driver() && !self.expected.remove(&owner) {
+        let is_wanted = if owner.is_driver() {
+            self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
+        } else {
+            self.expected.remove(&owner)
+        };
+        if !is_wanted {
             return None;
         }
         let (outbox, outgoing) = pump::outbox();
         let pump = Pump::new(link, owner.into(), self.inbox.clone());
         let attachment = Attachment { owner, moves, pump, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {
-            (None, tokio::spawn(attachment.run(exit_of(pid))))
+            (None, tokio::spawn(attachment.serve_driver(pid)))
         } else {
             let (ended, reason) = oneshot::channel();
-            (Some(ended), tokio::spawn(attachment.run(async { reason.await.ok() })))
+            (Some(ended), tokio::spawn(attachment.serve_worker(reason)))
         };
         self.handles.insert(owner, Handle { outbox, moves, ended, task });
         Some(Event::Attached { owner, moves })
@@ -96,54 +97,4 @@ impl Owners {
             let _ = task.await;
         }
     }
-}
-
-struct Attachment {
-    owner: OwnerId,
-    moves: u32,
-    pump: Pump,
-    outgoing: Outgoing,
-    inbox: Inbox,
-}
-
-impl Attachment {
-    /// `exit` says why the process ended, or gives `None` if we shall never know.
-    async fn run(self, exit: impl Future<Output = Option<String>>) {
-        let Self { owner, moves, mut pump, mut outgoing, inbox } = self;
-        let mut exit = pin!(exit);
-        let mut reason = None;
-        let ending = loop {
-            tokio::select! {
-                biased;
-                ending = pump.run(Some(&mut outgoing)) => break ending,
-                exited = &mut exit, if reason.is_none() => {
-                    exited.is_some().then(|| pump.read_to_end());
-                    reason = Some(exited);
-                }
-            }
-        };
-        // Closing the link is what ends a worker that is still running.
-        drop((pump, outgoing));
-        let Err(error) = ending else { return };
-        if owner.is_driver() && !matches!(reason, Some(Some(_))) {
-            inbox.send(Input::DriverUnlinked { owner, moves, closed: matches!(error, Error::Closed) }).await;
-        }
-        let reason = match reason {
-            Some(known) => known,
-            None => exit.await,
-        };
-        if let Some(reason) = reason {
-            inbox.send(Event::Exited { owner, reason }).await;
-        }
-    }
-}
-
-/// The end of a link is not enough: a child that the driver forked can keep it open.
-async fn exit_of(pid: Option<Pid>) -> Option<String> {
-    let pid = pid?;
-    let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-    // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is owned.
-    let process = unsafe { AsyncFd::register_with_interest(process, Interest::READABLE) }.ok()?;
-    process.readable().await.ok()?.retain_ready();
-    Some(format!("process {pid} exited"))
 }
