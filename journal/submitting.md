@@ -71,7 +71,7 @@ The second broke a cycle: settling one task made its worker register the next ta
 settled too. **What remains:** refs to large puts or to tasks' results, when they arrive inside a result, are still asked
 after, and their readers still give up their slots meanwhile.
 
-The refs inside a result are now held 2,048 at a time (`owner/contents.rs`). With a million in one value
+The refs inside a result are now held 2,048 at a time (`owner/nested.rs`). With a million in one value
 (`flood.py --waiters 1 --nodes 4`, one run each), the slowest small get went from 379 ms to 163.
 
 ## Refs dropped in no order

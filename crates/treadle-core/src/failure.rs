@@ -1,5 +1,6 @@
 //! Why there is no value.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,11 @@ impl Failure {
     pub fn is_loss(&self) -> bool {
         matches!(self, Self::Lost { .. })
     }
+
+    /// The object is still being made again, so this loss may pass.
+    pub(crate) fn is_slow_rerun(&self) -> bool {
+        matches!(self, Self::Lost { cause: Loss::RerunTooSlow, .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,4 +74,8 @@ pub enum Loss {
     Unreachable,
     /// Its owner knew of no holder, and let it go.
     Freed,
+}
+
+pub(crate) fn lost(object: ObjectId, cause: Loss) -> Arc<Failure> {
+    Arc::new(Failure::Lost { object, cause })
 }

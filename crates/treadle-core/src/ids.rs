@@ -194,6 +194,13 @@ pub struct Version {
     pub attempt: Attempt,
 }
 
+impl Version {
+    /// The attempt that makes this version, which differs from it only for a stream's item.
+    pub fn task(self) -> Version {
+        Self { record: self.record.task(), ..self }
+    }
+}
+
 /// A function, class or method. Chosen at random where it is defined, and kept wherever it travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FunctionId(pub [u8; 16]);

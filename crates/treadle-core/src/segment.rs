@@ -24,11 +24,11 @@ enum Ends {
     Several(Arc<[u64]>),
 }
 
-impl FromIterator<u64> for Ends {
-    fn from_iter<I: IntoIterator<Item = u64>>(ends: I) -> Self {
-        match ends.into_iter().collect::<SmallVec<[u64; 1]>>()[..] {
+impl From<&[u64]> for Ends {
+    fn from(ends: &[u64]) -> Self {
+        match *ends {
             [only] => Self::One(only),
-            ref several => Self::Several(several.into()),
+            _ => Self::Several(ends.into()),
         }
     }
 }
@@ -60,7 +60,7 @@ impl Contents {
             (index, end)
         };
         let (indices, ends): (Vec<u32>, Vec<u64>) = pieces.into_iter().map(add).unzip();
-        let ends = ends.into_iter().collect();
+        let ends = ends[..].into();
         match indices[..] {
             [first, .., last] if (last - first) as usize >= indices.len() => {
                 Self { indices: Indices::Listed(indices.into()), ends }
@@ -143,7 +143,8 @@ impl TryFrom<(Contents, Blob)> for Segment {
 impl Segment {
     /// Pieces numbered from zero, that end at `ends`.
     pub fn new(ends: impl IntoIterator<Item = u64>, data: Bytes) -> Self {
-        let contents = Contents { indices: Indices::From(0), ends: ends.into_iter().collect() };
+        let ends: SmallVec<[u64; 1]> = ends.into_iter().collect();
+        let contents = Contents { indices: Indices::From(0), ends: ends[..].into() };
         Self::try_from((contents, Blob(data))).expect("the caller measured what it wrote")
     }
 

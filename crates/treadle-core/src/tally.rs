@@ -45,6 +45,10 @@ impl Tally {
         self.ending_from(indices.start + 1).next().is_some_and(|run| run.start < indices.end)
     }
 
+    pub fn contains(&self, index: u32) -> bool {
+        self.overlaps(index..index + 1)
+    }
+
     /// Whether every one of these has a count.
     pub fn covers(&self, indices: Range<u32>) -> bool {
         let mut reached = indices.start;

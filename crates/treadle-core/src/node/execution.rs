@@ -83,7 +83,7 @@ impl Node {
     }
 
     pub(super) fn on_worker_report(&mut self, id: OwnerId, mut ended: Ended) {
-        let version = Version { record: ended.version.record.task(), ..ended.version };
+        let version = ended.version.task();
         let Some(task) = self.tasks.get(&version).filter(|task| task.stage == Stage::Sent(id)) else { return };
         let (batch, job) = (task.batch.clone(), task.job);
         let template = &batch.template;

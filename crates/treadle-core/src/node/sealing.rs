@@ -47,10 +47,6 @@ impl Sealing {
     }
 }
 
-fn task_of(version: Version) -> Version {
-    Version { record: version.record.task(), ..version }
-}
-
 impl Node {
     pub(super) fn on_put(&mut self, version: Version, segment: Segment, second_copy: bool) {
         let product = Product { body: Body::Inline(segment), digest: 0, nested: None };
@@ -66,7 +62,7 @@ impl Node {
             && !self.post.is_dead(ended.version.record.owner.into())
         {
             let (version, segment) = (ended.version, segment.clone());
-            self.sealing.lines.entry(task_of(version)).or_default().push_back(ended);
+            self.sealing.lines.entry(version.task()).or_default().push_back(ended);
             self.start_sealing(version, segment, storage);
         } else {
             self.report_ended(ended);
@@ -74,7 +70,7 @@ impl Node {
     }
 
     pub(super) fn report_ended(&mut self, ended: Ended) {
-        match self.sealing.lines.get_mut(&task_of(ended.version)) {
+        match self.sealing.lines.get_mut(&ended.version.task()) {
             Some(line) => line.push_back(ended),
             None => self.tell_owner(ended.version.record.owner, NodeToOwner::Ended(ended)),
         }
@@ -156,7 +152,7 @@ impl Node {
     fn finish_sealing(&mut self, version: Version) {
         let Unsealed { seal, no_room, job, .. } = self.sealing.unsealed.remove(&version).expect("it was just counted");
         self.count_unsealed(job, -(seal.bytes as i64));
-        let mut line = self.sealing.lines.remove(&task_of(version)).expect("what is unsealed stands in a line");
+        let mut line = self.sealing.lines.remove(&version.task()).expect("what is unsealed stands in a line");
         let ended = line.iter_mut().find(|ended| ended.version == version).expect("what is unsealed stands in a line");
         let Fate::Made(product) = &mut ended.fate else { unreachable!("only products are sealed") };
         if no_room {
@@ -175,7 +171,7 @@ impl Node {
             self.tell_owner(version.record.owner, NodeToOwner::Ended(ended));
         }
         if !line.is_empty() {
-            self.sealing.lines.insert(task_of(version), line);
+            self.sealing.lines.insert(version.task(), line);
         }
     }
 

@@ -61,6 +61,12 @@ pub enum Target {
     Actor(RecordId),
 }
 
+impl Target {
+    pub fn actor(&self) -> Option<RecordId> {
+        if let Self::Actor(actor) = self { Some(*actor) } else { None }
+    }
+}
+
 /// The backlog is full. Nothing was submitted; the ticket is woken when there is room.
 #[derive(Debug)]
 pub struct Backpressure(pub Ticket);

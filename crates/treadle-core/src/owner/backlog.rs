@@ -38,6 +38,7 @@ pub(super) struct Key {
     pub strategy: Strategy,
 }
 
+/// The backlog of one [`Key`].
 #[derive(Debug, Default)]
 pub(super) struct Shape {
     pub seats: IndexMap<NodeId, Seat, FxBuildHasher>,
@@ -47,12 +48,14 @@ pub(super) struct Shape {
     pub nearby: usize,
     /// The seat that is tried first. It moves only to spread, so a light job keeps to its warm workers.
     pub first_seat: usize,
+    /// Something has changed that may let a task be placed.
     pub stirred: bool,
     pub used_at: Time,
     pub stuck_since: Option<Time>,
     pub warned: bool,
 }
 
+/// One node's room for one shape's tasks.
 #[derive(Debug, Default)]
 pub(super) struct Seat {
     /// How many of these tasks the node can run at once; zero if it is not to be given any.
@@ -73,6 +76,7 @@ pub(super) struct Seat {
     pub bound_until: Option<Time>,
     /// The node has said that our tasks wait there, and has not yet said otherwise.
     pub full: bool,
+    /// Some of those that wait there may be worth recalling.
     pub has_waiting: bool,
     /// The slots that a recall under way is meant to fill.
     pub recalling: u32,
@@ -96,6 +100,10 @@ impl Shapes {
 
     pub fn of(&self, template: &Template) -> Option<&Shape> {
         self.all.get(&Key::of(template))
+    }
+
+    pub fn stir(&mut self, index: usize) {
+        (self.all[index].stirred, self.stirred) = (true, true);
     }
 
     pub fn has_other_seat(&self, template: &Template, than: NodeId) -> bool {
@@ -144,6 +152,15 @@ impl Seat {
 
     pub fn set_full(&mut self, full: bool) {
         (self.full, self.has_waiting) = (full, full);
+    }
+
+    pub fn occupy(&mut self, work: Duration) {
+        (self.placed, self.placed_work) = (self.placed + 1, self.placed_work + work);
+        self.has_waiting |= self.full;
+    }
+
+    pub fn vacate(&mut self, work: Duration) {
+        (self.placed, self.placed_work) = (self.placed - 1, self.placed_work - work);
     }
 
     pub fn recalled(&mut self, more: bool) {

@@ -4,23 +4,13 @@ use std::sync::Arc;
 
 use super::{CannotForce, Owner};
 use crate::failure::Failure;
-use crate::ids::{RecordId, Version};
+use crate::ids::RecordId;
 use crate::message::{Children, OwnerToNode, OwnerToOwner};
-use crate::task::{Kind, Returns};
+use crate::task::Kind;
 
 impl Owner {
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
         self.stop(record, force, if recursive { Children::Cancelled } else { Children::Spared })
-    }
-
-    /// The latest first, since stopping a task lets go of its inputs.
-    pub(super) fn stop_if_unwanted(&mut self, tasks: &[RecordId]) {
-        for &id in tasks.iter().rev() {
-            let unheld = self.records.get(&id).is_some_and(|record| record.refs.is_empty());
-            if unheld && self.task(id).is_some_and(|task| task.template.returns != Returns::Stream) {
-                _ = self.stop(id, false, Children::Unwanted);
-            }
-        }
     }
 
     pub(super) fn stop(&mut self, record: RecordId, force: bool, children: Children) -> Result<(), CannotForce> {
@@ -34,13 +24,12 @@ impl Owner {
             return Err(CannotForce);
         }
         self.task_mut(id).cancelled = true;
-        let Some(flights) = self.launches.flights.get(&id.serial).cloned() else {
+        if !self.flights.has_any(id.serial) {
             self.fail(id, Arc::new(Failure::Cancelled { task: id }));
             return Ok(());
-        };
-        for flight in flights {
-            let version = Version { record: id, attempt: flight.attempt };
-            self.tell_node(flight.node, OwnerToNode::Cancel { version, force, children });
+        }
+        for flight in self.flights.of(id.serial).to_vec() {
+            self.tell_node(flight.node, OwnerToNode::Cancel { version: flight.version(id), force, children });
         }
         self.review(id);
         Ok(())

@@ -85,7 +85,7 @@ impl Owner {
             let cut_off = !keepers.is_empty() && nodes.iter().all(|&node| keepers.iter().all(|&it| stands(node, it)));
             cut_off && !nodes.is_empty() && !self.has_suspect_keeper(*input)
         };
-        let input = (0..self.input_count(task)).map(|position| self.input(task, position)).find(is_beyond)?;
+        let input = self.inputs(task).find(is_beyond)?;
         if !self.owns(input.record) && self.cuts.asked_after.insert(input.record) {
             self.doubt(input);
         }

@@ -63,8 +63,7 @@ impl Owner {
             let is_beyond = |input: &ObjectId| {
                 self.outcome_of(input.record).keepers(*input).iter().all(|&it| self.cuts.lies_between(node, it))
             };
-            let inputs = (0..self.input_count(task)).map(|position| self.input(task, position));
-            for input in inputs.filter(is_new).filter(is_beyond).collect::<Vec<_>>() {
+            for input in self.inputs(task).filter(is_new).filter(is_beyond).collect::<Vec<_>>() {
                 self.copy_across(input);
             }
         }

@@ -30,7 +30,7 @@ impl Owner {
 
     /// `Answer::History`: the last of this job's first `before` attempts to end on `node`.
     pub fn history(&mut self, node: NodeId, before: u64) -> Step {
-        let job = self.job.as_ref().expect("a worker runs nothing before it has a job").id;
+        let job = self.own_job().id;
         let ticket = self.tickets.issue(Question::Inquiry);
         self.tell_node(node, OwnerToNode::AskHistory { ticket, job, before });
         Step::Pending(ticket)
@@ -51,8 +51,8 @@ impl Owner {
         let Some(task) = self.task(id).filter(|task| !matches!(task.stage, Stage::Lineage | Stage::Living)) else {
             return Finding::of(if self.status(record) == Status::Pending { Cause::InTransit } else { Cause::Ready });
         };
-        if let Some(flight) = self.launches.flights.get(&id.serial).and_then(|flights| flights.last()) {
-            let lead = Lead::Node(flight.node, Version { record: id, attempt: flight.attempt });
+        if let Some(flight) = self.flights.of(id.serial).last() {
+            let lead = Lead::Node(flight.node, flight.version(id));
             return Finding::of(Cause::HandedOn).see(Some(lead));
         }
         let loose = task.loose.iter().map(|input| input.record).find(|&input| self.status(input) == Status::Pending);

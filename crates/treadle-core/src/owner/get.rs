@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 
-use super::lifetime::lost;
 use super::readiness::Readability;
 use super::record::Watcher;
 use super::tickets::Question;
 use super::{Answer, Misses, Owner, Step};
-use crate::failure::Loss;
+use crate::failure::{Loss, lost};
 use crate::ids::{ObjectId, Span, Ticket};
 use crate::message::{OwnerToNode, Picks, RequestId, Sources};
 use crate::time::Time;

@@ -101,7 +101,7 @@ impl Owner {
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
         let Holds { unconfirmed, lenders, .. } = &mut self.holds;
         unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.post.is_dead((*owner).into()));
-        self.bury_dead_holders();
+        self.bury_dead_borrowers();
     }
 
     pub(super) fn register_holds(&mut self) {

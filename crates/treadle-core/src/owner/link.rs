@@ -165,13 +165,13 @@ impl Owner {
 
     fn pulse(&mut self) {
         let mut watching: Set<Party> = Set::default();
-        watching.extend(self.launches.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
+        watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
         watching.extend(self.holds.lenders().map(Party::Owner).chain(self.loans.borrowers()));
         watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
-            watching.extend(self.lifetimes.holders().map(Party::Owner).chain(self.post.undelivered()));
+            watching.extend(self.borrowers.iter().map(Party::Owner).chain(self.post.undelivered()));
         }
         watching.retain(|&party| party != self.id.into() && !self.post.is_dead(party));
 

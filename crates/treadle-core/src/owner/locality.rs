@@ -94,7 +94,7 @@ impl Owner {
         let gap = Some(self.now - shape.used_at).filter(|&gap| gap >= BURST)?;
         let function = self.task(id)?.template.function;
         let (&node, seat) = shape.seats.get_index(shape.first_seat)?;
-        let follows = seat.latest == Some(function) && self.launches.short_time(function)? < gap;
+        let follows = seat.latest == Some(function) && self.estimates.if_short(function)? < gap;
         (follows && !seat.is_hungry() && seat.backlog() < TRICKLE_BACKLOG).then_some(Preference::Warm(node))
     }
 }

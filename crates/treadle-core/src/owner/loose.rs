@@ -5,9 +5,9 @@
 use std::mem;
 
 use super::Owner;
+use super::gates::Gate;
 use super::readiness::Readability;
 use super::record::Watcher;
-use super::tables::Gate;
 use super::task::Needs;
 use crate::ids::{ObjectId, RecordId};
 

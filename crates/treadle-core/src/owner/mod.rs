@@ -8,18 +8,26 @@ mod actors;
 mod api;
 mod attempts;
 mod backlog;
+mod backups;
+mod borrowers;
+mod callers;
 mod calls;
 mod cancel;
 mod columns;
-mod contents;
 mod cuts;
 mod detours;
 mod drops;
+mod ending;
+mod estimates;
 mod explain;
+mod flights;
+mod freeing;
+mod gates;
 mod get;
 mod grace;
 mod holds;
 mod inbox;
+mod interrupts;
 mod launch;
 mod lifetime;
 mod link;
@@ -28,9 +36,11 @@ mod locality;
 mod loose;
 mod misses;
 mod names;
+mod nested;
 mod permit;
 mod pins;
 mod placement;
+mod poll;
 mod printing;
 mod puts;
 mod readiness;
@@ -38,11 +48,16 @@ mod record;
 mod records;
 mod recovery;
 mod repair;
+mod reports;
+mod retirement;
+mod retries;
 mod review;
 mod score;
+mod seating;
 mod stalls;
 mod streams;
 mod submit;
+mod subscriptions;
 mod tables;
 mod task;
 mod tickets;
@@ -57,15 +72,14 @@ use std::sync::Arc;
 pub use self::api::*;
 pub use self::misses::Misses;
 pub use self::permit::Permit;
-use crate::frame::Frame;
+use crate::Map;
 use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::member::Member;
 use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
 use crate::post::Post;
 use crate::task::Job;
-use crate::time::{RunningClock, TICK, Time};
+use crate::time::{RunningClock, Time};
 use crate::wire::Blob;
-use crate::{BUDGET, Map};
 
 #[derive(Debug)]
 pub struct Owner {
@@ -90,12 +104,14 @@ pub struct Owner {
     records: records::Records,
     lifetimes: lifetime::Lifetimes,
     pins: pins::Pins,
-    contents: contents::Contents,
+    nested: nested::Nested,
     holds: holds::Holds,
+    borrowers: borrowers::Borrowers,
     loans: loans::Loans,
     grace: grace::Grace,
     puts: puts::Puts,
     readiness: readiness::Readiness,
+    subscriptions: subscriptions::Subscriptions,
     tickets: tickets::Tickets,
     recovery: recovery::Recovery,
     stalls: stalls::Stalls,
@@ -109,11 +125,14 @@ pub struct Owner {
     loose: loose::Loose,
     shapes: backlog::Shapes,
     launches: launch::Launches,
+    flights: flights::Flights,
+    estimates: estimates::Estimates,
     streams: Map<u64, streams::Stream>,
     actors: actors::Actors,
-    callers: calls::Callers,
+    callers: callers::Callers,
     names: names::Names,
     work: work::Work,
+    retirement: retirement::Retirement,
     printing: printing::Printing,
     scoring: score::Scoring,
 }
@@ -145,12 +164,14 @@ impl Owner {
             records: Default::default(),
             lifetimes: Default::default(),
             pins: Default::default(),
-            contents: Default::default(),
+            nested: Default::default(),
             holds: Default::default(),
+            borrowers: Default::default(),
             loans: Default::default(),
             grace: Default::default(),
             puts: Default::default(),
             readiness: Default::default(),
+            subscriptions: Default::default(),
             tickets: Default::default(),
             recovery: Default::default(),
             stalls: Default::default(),
@@ -163,11 +184,14 @@ impl Owner {
             loose: Default::default(),
             shapes: Default::default(),
             launches: Default::default(),
+            flights: Default::default(),
+            estimates: Default::default(),
             streams: Map::default(),
             actors: Default::default(),
             callers: Default::default(),
             names: Default::default(),
             work: Default::default(),
+            retirement: Default::default(),
             printing: Default::default(),
             scoring: Default::default(),
         }
@@ -190,113 +214,6 @@ impl Owner {
         self.launches.knows_job.clear();
     }
 
-    /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
-    /// `None` if only a frame or a call can give it any. Every other method only changes state: nothing is sent and
-    /// nobody is woken until `poll` is called.
-    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Option<Time> {
-        self.now = self.clock.advance(now);
-        self.work_off_tray();
-        self.tray.renew_allowance();
-        if self.now >= self.next_tick {
-            self.next_tick = self.now + TICK;
-            // What a tick decides must not rest on a roster that has arrived and has not been acted on.
-            self.act_on_news();
-            self.tick();
-        }
-        self.act_on_news();
-        let steps = (0..2 * BUDGET).take_while(|_| self.step()).count();
-        self.place_tasks();
-        self.send_calls();
-        self.send_runs();
-        self.hold_more_contents();
-        self.register_holds();
-        self.send_subscriptions();
-        let hand_back_at = self.tend_work();
-        self.send_notifications();
-        effects.append(&mut self.effects);
-        effects.extend(self.post.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
-
-        let wakes = [
-            (steps == 2 * BUDGET || self.has_more_to_do()).then_some(self.now),
-            self.needs_ticks().then_some(self.next_tick),
-            hand_back_at,
-        ];
-        wakes.into_iter().flatten().min().map(|at| self.clock.to_real(at))
-    }
-
-    /// Takes one item from the most urgent worklist that has any.
-    fn step(&mut self) -> bool {
-        if let Some(message) = self.to_self.pop_front() {
-            self.on_owner_message(self.id, message);
-            return true;
-        }
-        self.fire_one()
-            || self.examine_one_table()
-            || self.review_one_task()
-            || self.fail_one_doomed_task()
-            || self.release_one()
-            || self.unpin_one()
-            || self.settle_one()
-            || self.drop_one_records_copies()
-            || self.examine_one_record()
-            || self.sweep_one_record()
-    }
-
-    /// Whether what came after the worklists in this poll has refilled them, or has not finished.
-    fn has_more_to_do(&self) -> bool {
-        !self.to_self.is_empty()
-            || self.tray.has_work()
-            || self.readiness.has_work(&self.post)
-            || self.tables.has_work()
-            || self.loose.has_work()
-            || self.tasks.has_work()
-            || self.lifetimes.has_work()
-            || self.pins.has_work()
-            || self.shapes.has_work()
-            || self.callers.has_work()
-            || self.contents.has_work()
-            || self.holds.has_work()
-    }
-
-    fn tick(&mut self) {
-        self.post.tick(self.now);
-        self.tend_link();
-        self.tend_score();
-        self.tend_grace();
-        self.tend_holds();
-        self.tend_loans();
-        self.cuts.tick(self.now);
-        self.detours.tick(self.now);
-        self.tend_recovery();
-        self.tend_repairs();
-        self.tend_gets();
-        self.tend_streams();
-        self.trim_records();
-        self.drops.tick();
-        self.tend_shapes();
-        self.tend_functions();
-        self.tend_actors();
-        self.callers.stir_all();
-        self.tend_printing();
-        self.interrupt_again();
-        self.tend_retirement();
-    }
-
-    /// An idle worker sleeps until it is spoken to.
-    fn needs_ticks(&self) -> bool {
-        self.id.is_driver()
-            || self.post.needs_ticks()
-            || !self.records.is_empty()
-            || !self.tickets.is_empty()
-            || !self.loans.is_empty()
-            || self.view.needs_ticks()
-            || self.drops.needs_ticks()
-            || self.holds.needs_ticks()
-            || self.printing.needs_ticks()
-            || self.scoring.has_news()
-            || self.work.needs_ticks()
-    }
-
     pub fn census(&self) -> Census {
         let borrowed_records = self.holds.borrowed_records();
         Census {
@@ -309,12 +226,20 @@ impl Owner {
             messages_sent: self.post.messages_sent,
             packets_sent: self.post.packets_sent,
             reruns: self.recovery.reruns,
-            backups: self.launches.backups,
+            backups: self.flights.backups,
         }
     }
 
     fn owns(&self, record: RecordId) -> bool {
         record.owner == self.id
+    }
+
+    fn own_job(&self) -> &Arc<Job> {
+        self.job.as_ref().expect("a worker runs nothing before it has a job")
+    }
+
+    fn driver_id(&self) -> OwnerId {
+        self.own_job().id.driver
     }
 
     fn own_record(&self, serial: u64) -> RecordId {

@@ -1,10 +1,9 @@
 //! Actors' names. They live with the job's driver, which lives as long as anything that could ask for one.
 
-use super::lifetime::lost;
 use super::tickets::Question;
 use super::{Answer, NamedActor, Owner, Step};
 use crate::Map;
-use crate::failure::Loss;
+use crate::failure::{Loss, lost};
 use crate::ids::{OwnerId, RecordId, Ticket};
 use crate::member::Health;
 use crate::message::OwnerToOwner;
@@ -27,10 +26,6 @@ impl Names {
 }
 
 impl Owner {
-    pub(super) fn driver_id(&self) -> OwnerId {
-        self.job.as_ref().expect("a worker runs nothing before it has a job").id.driver
-    }
-
     /// Looks a name up at the job's driver and, if it is free and there is a `claim`, takes it.
     /// `Answer::Name`, or `Answer::Failed` if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {

@@ -1,8 +1,6 @@
 //! Whether a record is ready, and telling whoever waits when it becomes so.
 //!
-//! Resolving a record costs the same however many wait: its list of watchers is queued whole, and fired under the
-//! budget. A subscribed node is owed only a list of ids, turned into a batch when its channel has credit, so a slow
-//! subscriber delays nobody and misses nothing.
+//! Resolving a record costs the same however many wait: its list of watchers is queued whole, and fired under the budget.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -10,25 +8,16 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::lifetime::lost;
 use super::record::{Record, State, Watcher};
 use super::{Owner, Status};
-use crate::failure::{Failure, Loss};
-use crate::ids::{NodeId, ObjectId, Party, RecordId};
+use crate::failure::{Failure, Loss, lost};
+use crate::ids::{ObjectId, RecordId};
 use crate::member::Health;
-use crate::message::{LIST_LIMIT, OwnerToNode, Sources};
 use crate::outcome::Outcome;
-use crate::post::Post;
-use crate::{BUDGET, Map};
-
-/// Outcomes may carry values, so a batch of them is kept shorter than other lists.
-const OUTCOMES_A_BATCH: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Readiness {
     fired: VecDeque<(RecordId, SmallVec<[Watcher; 1]>)>,
-    owed: Map<NodeId, VecDeque<RecordId>>,
-    to_watch: Vec<RecordId>,
 }
 
 /// What a reader may do with an object just now.
@@ -42,16 +31,8 @@ pub(super) enum Readability {
 }
 
 impl Readiness {
-    pub fn has_work(&self, post: &Post) -> bool {
+    pub fn has_work(&self) -> bool {
         !self.fired.is_empty()
-            || !self.to_watch.is_empty()
-            || self.owed.keys().any(|&node| post.has_credit(node.into()))
-    }
-
-    pub fn forget_subscriber(&mut self, party: Party) {
-        if let Party::Node(node) = party {
-            self.owed.remove(&node);
-        }
     }
 }
 
@@ -103,7 +84,7 @@ impl Owner {
         let Record { state, watchers, .. } = &mut self.records[&id];
         if matches!(state, State::Pending) && id.owner != self.id {
             *state = State::Watched;
-            self.readiness.to_watch.push(id);
+            self.subscriptions.subscribe_to(id);
         }
         // Waits that timed out leave their watchers behind. Sweeping before the list grows keeps that cheap and bounded.
         if watchers.len() == watchers.capacity() {
@@ -183,51 +164,13 @@ impl Owner {
             Watcher::Task(serial) => self.on_loose_input_changed(self.own_record(serial), id),
             Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
             Watcher::Feed { feed, token } => self.feed(feed, token),
-            Watcher::Subscriber(node) => self.readiness.owed.entry(node).or_default().push_back(id),
+            Watcher::Subscriber(node) => self.subscriptions.owe(node, id),
         }
         true
-    }
-
-    pub(super) fn on_subscribe(&mut self, node: NodeId, records: Vec<RecordId>) {
-        for id in records {
-            if self.records.get(&id).is_some_and(Record::is_pending) {
-                self.watch(id, Watcher::Subscriber(node));
-            } else {
-                // What is ready does not wait behind what has only just become so.
-                self.readiness.owed.entry(node).or_default().push_front(id);
-            }
-        }
     }
 
     pub(super) fn outcome_of(&self, id: RecordId) -> Outcome {
         let known = self.records.get(&id).and_then(Record::outcome);
         known.unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))
-    }
-
-    pub(super) fn send_notifications(&mut self) {
-        let mut budget = 2 * BUDGET;
-        for (node, mut owed) in mem::take(&mut self.readiness.owed) {
-            while !owed.is_empty() && budget > 0 && self.post.has_credit(node.into()) {
-                let batch = owed.drain(..owed.len().min(OUTCOMES_A_BATCH));
-                let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_of(id))).collect();
-                budget = budget.saturating_sub(outcomes.len());
-                self.tell_node(node, OwnerToNode::Outcomes(Sources(outcomes)));
-            }
-            if !owed.is_empty() {
-                self.readiness.owed.insert(node, owed);
-            }
-        }
-    }
-
-    pub(super) fn send_subscriptions(&mut self) {
-        for records in mem::take(&mut self.readiness.to_watch).chunks(LIST_LIMIT) {
-            self.tell_own_node(OwnerToNode::Watch(records.to_vec()));
-        }
-    }
-
-    /// After a move: the subscriptions were the old node's.
-    pub(super) fn watch_again(&mut self) {
-        let watched = self.records.iter().filter(|(_, record)| matches!(record.state, State::Watched));
-        self.readiness.to_watch = watched.map(|(id, _)| *id).collect();
     }
 }

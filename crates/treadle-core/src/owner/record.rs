@@ -15,7 +15,7 @@ use crate::tally::Tally;
 
 #[derive(Debug, Default)]
 pub(super) struct Record {
-    /// Refs in this process and, if it is ours, in its holders.
+    /// Refs in this process and, if it is ours, in its borrowers.
     pub refs: Tally,
     /// One for each table in use, loose input and long list of refs that names it. While there are any, no ref is
     /// taken off.

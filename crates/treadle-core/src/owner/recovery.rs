@@ -6,10 +6,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use super::Owner;
-use super::lifetime::lost;
 use super::record::{Record, State};
 use super::tickets::Question;
-use crate::failure::Loss;
+use crate::failure::{Loss, lost};
 use crate::ids::{ObjectId, OwnerId, RecordId};
 use crate::member::Health;
 use crate::message::OwnerToOwner;
@@ -93,7 +92,7 @@ impl Owner {
     /// A rerun wants this input again. Its own rerun is queued, not started, so a long lineage does not recurse.
     pub(super) fn doubt_if_freed(&mut self, object: ObjectId) {
         let record = &self.records[&object.record];
-        let trimmed = record.rare.as_ref().is_some_and(|rare| rare.trimmed.covers(object.span().indices()));
+        let trimmed = record.rare.as_ref().is_some_and(|rare| rare.trimmed.contains(object.index));
         if matches!(record.state, State::Freed) || trimmed {
             self.recovery.trouble(self.now, object.record);
             self.recovery.examine_soon(object.record);
@@ -168,7 +167,7 @@ impl Owner {
     fn declare_lost(&mut self, id: RecordId, cause: Loss) {
         let trouble = self.recovery.trouble(self.now, id);
         trouble.loss = Some(cause);
-        trouble.concerned.extend(self.lifetimes.holders_of(id));
+        trouble.concerned.extend(self.borrowers.of(id));
         for borrower in trouble.concerned.clone() {
             self.tell_owner(borrower, OwnerToOwner::Lost { record: id, cause });
         }
@@ -178,7 +177,7 @@ impl Owner {
 
     fn end_trouble(&mut self, id: RecordId) {
         if let Some(mut trouble) = self.recovery.troubles.remove(&id) {
-            trouble.concerned.extend(self.lifetimes.holders_of(id));
+            trouble.concerned.extend(self.borrowers.of(id));
             for borrower in trouble.concerned {
                 self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
             }
@@ -221,7 +220,7 @@ impl Owner {
                 self.recovery.missed_inputs.insert(id, input);
             } else if self.recovery.is_troubled(input.record)
                 && !self.has_suspect_keeper(input)
-                && !self.launches.has_attempts(id.serial)
+                && !self.flights.has_any(id.serial)
             {
                 self.fail(id, lost(input, Loss::RerunTooSlow));
             }

@@ -180,7 +180,7 @@ impl Owner {
         let repairing: Set<Version> = self.repairs.running.values().map(|repair| repair.version).collect();
         versions.retain(|&version| {
             let counts = self.seal_of(version).is_some_and(|seal| seal.is_held_by(node));
-            !counts && !repairing.contains(&version) && !self.puts.is_storing(version) && !self.launches.is_out(version)
+            !counts && !repairing.contains(&version) && !self.puts.is_storing(version) && !self.flights.is_out(version)
         });
         if !versions.is_empty() {
             self.tell_node(node, OwnerToNode::Unwanted { stamp, versions });

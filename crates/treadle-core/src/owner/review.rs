@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use super::Owner;
-use super::lifetime::lost;
-use super::tables::{Gate, may_pass};
+use super::gates::Gate;
 use super::task::{Stage, Task};
-use crate::failure::{Failure, Loss};
-use crate::ids::{ObjectId, RecordId, Version};
+use crate::failure::{Failure, Loss, lost};
+use crate::ids::{ObjectId, RecordId};
 use crate::message::OwnerToNode;
 use crate::task::Kind;
 
@@ -19,7 +18,7 @@ impl Owner {
     /// Moves a task on if its inputs allow, or fails it if they never will.
     pub(super) fn review(&mut self, id: RecordId) {
         let Some(task) = self.task(id) else { return };
-        let is_out = self.launches.has_attempts(id.serial);
+        let is_out = self.flights.has_any(id.serial);
         match task.stage {
             Stage::Waiting => {}
             Stage::Queued if !is_out => {}
@@ -41,16 +40,8 @@ impl Owner {
                 }
             }
             Gate::Closed => {}
-            Gate::Failed(_, failure) if may_pass(failure) && !self.records[&id].is_pending() => {}
-            Gate::Failed(record, failure) => {
-                let failure = match **failure {
-                    Failure::Lost { object, cause } if object.record == record => {
-                        lost(self.input_from(task, record), cause)
-                    }
-                    _ => failure.clone(),
-                };
-                self.fail(id, failure);
-            }
+            Gate::Failed(_, failure) if failure.is_slow_rerun() && !self.records[&id].is_pending() => {}
+            Gate::Failed(record, failure) => self.fail(id, self.failure_of_input(task, record, failure)),
         }
     }
 
@@ -65,8 +56,8 @@ impl Owner {
         };
         if is_hopeless {
             self.send_runs();
-            for flight in self.launches.flights.get(&id.serial).cloned().unwrap_or_default() {
-                self.tell_node(flight.node, OwnerToNode::Reclaim(Version { record: id, attempt: flight.attempt }));
+            for flight in self.flights.of(id.serial).to_vec() {
+                self.tell_node(flight.node, OwnerToNode::Reclaim(flight.version(id)));
             }
         }
     }
@@ -101,8 +92,17 @@ impl Owner {
         }
     }
 
-    fn input_from(&self, task: &Task, record: RecordId) -> ObjectId {
-        let mut inputs = (0..self.input_count(task)).map(|position| self.input(task, position));
-        inputs.find(|input| input.record == record).expect("the record is in the table")
+    pub(super) fn inputs(&self, task: &Task) -> impl Iterator<Item = ObjectId> {
+        (0..self.input_count(task)).map(|position| self.input(task, position))
+    }
+
+    /// A table knows only which record failed. A loss is to name the object of it that this task wanted.
+    fn failure_of_input(&self, task: &Task, record: RecordId, failure: &Arc<Failure>) -> Arc<Failure> {
+        match **failure {
+            Failure::Lost { object, cause } if object.record == record => {
+                lost(self.inputs(task).find(|input| input.record == record).expect("it is in the table"), cause)
+            }
+            _ => failure.clone(),
+        }
     }
 }

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use super::Owner;
-use super::lifetime::lost;
 use super::record::State;
-use crate::failure::{Failure, Loss};
+use crate::failure::{Failure, Loss, lost};
 use crate::ids::{ObjectId, RecordId, Version};
 use crate::message::Fate;
 
@@ -50,7 +49,7 @@ impl Owner {
     pub(super) fn on_item(&mut self, version: Version, fate: Fate) {
         let id = version.record;
         // A retry yields again what an earlier attempt already has.
-        let next = |stream: &&mut Stream| id.item == stream.arrived + 1 && self.launches.is_out(version);
+        let next = |stream: &&mut Stream| id.item == stream.arrived + 1 && self.flights.is_out(version);
         let Some(stream) = self.streams.get_mut(&id.serial).filter(next) else { return self.discard(version, fate) };
         stream.arrived = id.item;
         if id.item > stream.taken && !stream.closed {

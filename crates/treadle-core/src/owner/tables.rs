@@ -6,9 +6,8 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Owner;
-use super::readiness::Readability;
+use super::gates::{Gate, Progress};
 use super::record::Watcher;
-use crate::failure::{Failure, Loss};
 use crate::ids::{NodeId, ObjectId, RecordId, TableId};
 use crate::message::{OwnerToNode, Picks, Sources};
 use crate::wire::{self, Blob};
@@ -16,9 +15,9 @@ use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct Tables {
-    all: Map<TableId, Table>,
+    pub all: Map<TableId, Table>,
     by_records: Map<Arc<[RecordId]>, TableId>,
-    to_examine: VecDeque<TableId>,
+    pub to_examine: VecDeque<TableId>,
     last_id: u64,
     /// The table that was last mentioned, which the next task most likely shares.
     latest: Option<TableId>,
@@ -26,33 +25,20 @@ pub(super) struct Tables {
 }
 
 #[derive(Debug, Default)]
-struct Table {
-    records: Arc<[RecordId]>,
+pub(super) struct Table {
+    pub records: Arc<[RecordId]>,
     /// Unfinished tasks, and loans. While there are any, the records are pinned.
-    users: usize,
+    pub users: usize,
     /// Every task that names it, finished or not.
     mentions: usize,
     /// Its unfinished tasks, and some that have finished.
-    tasks: Vec<u64>,
-    /// The records before this one were readable when last seen.
-    readable: usize,
-    /// Whether a watcher is known to be on the record at `readable`.
-    watching: bool,
-    /// Whether its tasks have been told that all are readable.
-    released: bool,
-    /// The first record found to have failed, and how.
-    failure: Option<(RecordId, Arc<Failure>)>,
-    examination_due: bool,
+    pub tasks: Vec<u64>,
+    pub progress: Progress,
+    pub examination_due: bool,
     /// As last sent, and the nodes that have that, and those that have an older one.
     encoded: Option<Blob>,
     current_on: Set<NodeId>,
     stale_on: Set<NodeId>,
-}
-
-pub(super) enum Gate<'a> {
-    Open,
-    Closed,
-    Failed(RecordId, &'a Arc<Failure>),
 }
 
 fn weight(records: &[RecordId]) -> usize {
@@ -80,32 +66,14 @@ impl Tables {
         self.all.get(&id).is_some_and(|table| table.users > 0)
     }
 
-    pub fn gate(&self, id: TableId) -> Gate<'_> {
-        match &self.all[&id] {
-            Table { failure: Some((record, failure)), .. } => Gate::Failed(*record, failure),
-            Table { released: true, .. } => Gate::Open,
-            _ => Gate::Closed,
-        }
-    }
-
-    pub fn first_unreadable(&self, id: TableId) -> Option<RecordId> {
-        self.all[&id].records.get(self.all[&id].readable).copied()
-    }
-
-    fn table(&mut self, id: TableId) -> &mut Table {
+    pub fn table(&mut self, id: TableId) -> &mut Table {
         self.all.get_mut(&id).expect("a table lasts as long as any mention of it")
-    }
-
-    fn examine_soon(&mut self, id: TableId) {
-        if !mem::replace(&mut self.table(id).examination_due, true) {
-            self.to_examine.push_back(id);
-        }
     }
 
     /// Closes the table until its records have been looked at again, and has their places sent afresh.
     pub fn reconsider(&mut self, id: TableId) {
         let table = self.table(id);
-        (table.readable, table.watching, table.released, table.failure, table.encoded) = (0, false, false, None, None);
+        (table.progress, table.encoded) = Default::default();
         table.stale_on.extend(mem::take(&mut table.current_on));
         self.examine_soon(id);
     }
@@ -173,7 +141,7 @@ impl Owner {
                 self.watch(record, Watcher::Table(id));
             }
         }
-        self.tables.table(id).watching = self.records[&records[0]].is_pending();
+        self.tables.table(id).progress.watching = self.records[&records[0]].is_pending();
     }
 
     pub(super) fn stop_using_table(&mut self, id: TableId) {
@@ -205,67 +173,6 @@ impl Owner {
         self.tables.table(id).tasks = tasks;
     }
 
-    pub(super) fn on_input_changed(&mut self, id: TableId, record: RecordId) {
-        if !self.tables.is_in_use(id) {
-            return;
-        }
-        if let Readability::Failed(failure) = self.readability_as_input(record.object(0)) {
-            self.fail_table(id, record, failure);
-        }
-        if self.tables.first_unreadable(id) == Some(record) {
-            self.tables.table(id).watching = false;
-            self.tables.examine_soon(id);
-        }
-    }
-
-    fn fail_table(&mut self, id: TableId, record: RecordId, failure: Arc<Failure>) {
-        let table = self.tables.table(id);
-        // A rerun outlasts a slow rerun of its input, but no other failure, so any other takes that one's place.
-        if table.failure.as_ref().is_none_or(|(_, known)| may_pass(known) && !may_pass(&failure)) {
-            table.failure = Some((record, failure));
-            self.tasks.review_all(&table.tasks);
-        }
-    }
-
-    pub(super) fn examine_one_table(&mut self) -> bool {
-        self.tables.to_examine.pop_front().map(|id| self.examine_table(id)).is_some()
-    }
-
-    pub(super) fn examine_table(&mut self, id: TableId) {
-        let Some(table) = self.tables.all.get_mut(&id) else { return };
-        table.examination_due = false;
-        if table.users == 0 || table.released {
-            return;
-        }
-        let (records, from, watching) = (table.records.clone(), table.readable, table.watching);
-        let mut first_unreadable = None;
-        for (position, &record) in records.iter().enumerate().skip(from) {
-            match self.readability_as_input(record.object(0)) {
-                Readability::Readable => continue,
-                Readability::Failed(failure) => self.fail_table(id, record, failure),
-                Readability::Pending | Readability::Doubted => {}
-            }
-            first_unreadable.get_or_insert(position);
-            // From the start, every record is looked at for failures. Later, watchers report those.
-            if from > 0 {
-                break;
-            }
-        }
-        let table = self.tables.table(id);
-        table.readable = first_unreadable.unwrap_or(records.len());
-        match first_unreadable {
-            Some(position) if position == from && watching => {}
-            Some(position) => {
-                table.watching = true;
-                self.watch(records[position], Watcher::Table(id));
-            }
-            None => {
-                (table.released, table.failure) = (true, None);
-                self.tasks.review_all(&self.tables.all[&id].tasks);
-            }
-        }
-    }
-
     /// Makes sure that the node has the table, which is open.
     pub(super) fn send_table(&mut self, id: TableId, node: NodeId) {
         if !self.tables.table(id).current_on.insert(node) {
@@ -278,9 +185,4 @@ impl Owner {
         self.tables.table(id).encoded = Some(sources.clone());
         self.tell_node(node, OwnerToNode::Table { id, sources });
     }
-}
-
-/// Whether the input is still being made again.
-pub(super) fn may_pass(failure: &Failure) -> bool {
-    matches!(failure, Failure::Lost { cause: Loss::RerunTooSlow, .. })
 }

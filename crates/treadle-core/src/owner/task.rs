@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use super::Misses;
-use super::Target;
-use crate::ids::{ObjectId, Span, TableId};
-use crate::message::Picks;
+use bytes::Bytes;
+
+use super::{Misses, Target};
+use crate::ids::{Attempt, ObjectId, Span, TableId};
+use crate::message::{Order, Picks};
 use crate::task::Template;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
@@ -26,6 +27,7 @@ pub(super) struct Task {
     pub depth: u16,
     pub stage: Stage,
     pub cancelled: bool,
+    /// How often a node has handed it back unstarted.
     pub bounces: u8,
 }
 
@@ -40,7 +42,9 @@ pub(super) struct Needs {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
+    /// For its inputs.
     Waiting,
+    /// For room on a node, or for its turn with its actor.
     Queued,
     Placed,
     /// A constructor whose actor is running.
@@ -56,6 +60,24 @@ impl Needs {
 }
 
 impl Task {
+    /// With no inputs and no other needs.
+    pub fn new(template: Arc<Template>, target: Target, arguments: Bytes, depth: u16) -> Self {
+        Self {
+            retries_left: template.retries,
+            template,
+            target,
+            arguments: Vec::from(arguments).into(),
+            needs: None,
+            loose: Box::default(),
+            digest: 0,
+            attempts: 0,
+            depth,
+            stage: Stage::Waiting,
+            cancelled: false,
+            bounces: 0,
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.stage != Stage::Lineage
     }
@@ -71,6 +93,15 @@ impl Task {
         may
     }
 
+    /// Begins a new attempt.
+    pub fn next_order(&mut self, serial: u64, may_bounce: bool) -> Order {
+        let attempt = Attempt(self.attempts);
+        (self.attempts, self.stage) = (self.attempts + 1, Stage::Placed);
+        let inputs = self.needs.as_ref().and_then(|needs| needs.inputs.clone());
+        Order { serial, attempt, depth: self.depth, may_bounce, arguments: self.arguments.clone().into(), inputs }
+    }
+
+    /// The bytes that it counts for in the backlog, or in the lineage.
     pub fn weight(&self) -> usize {
         let needs = self.needs.as_ref().map_or(0, |needs| {
             let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };

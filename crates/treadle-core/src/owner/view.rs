@@ -157,7 +157,7 @@ impl Owner {
             self.note_change_in(party);
             self.view.owners_changed |= matches!(party, Party::Node(_));
             self.names.remove_those_of(|owner| self.post.is_dead(owner.into()));
-            self.readiness.forget_subscriber(party);
+            self.subscriptions.forget_subscriber(party);
             self.launches.forget_node(party);
             if let Party::Node(node) = party {
                 self.forget_stall(node);

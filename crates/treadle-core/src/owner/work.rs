@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::lifetime::lost;
 use super::tickets::Question;
 use super::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
 use crate::Map;
-use crate::failure::{Failure, Loss};
+use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
-use crate::message::{Batch, Body, Children, Ended, Execution, Fate, Miss, OwnerToNode, Product};
+use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Product};
 use crate::task::{Function, Kind};
 use crate::time::{GIVE_UP_ON_DISK_AFTER, Time};
 use crate::wire::Blobs;
@@ -23,37 +22,44 @@ const LINGER_FROM_CALLS: usize = 8;
 #[derive(Debug, Default)]
 pub(super) struct Work {
     functions: Map<FunctionId, Arc<Function>>,
-    queue: VecDeque<(Arc<Batch>, Target, Execution)>,
-    running: Map<RecordId, Running>,
+    pub queue: VecDeque<(Arc<Batch>, Target, Execution)>,
+    pub running: Map<RecordId, Running>,
     /// Functions that run on though they were cancelled, and for how many ticks they have.
-    interrupted: Map<RecordId, u64>,
+    pub interrupted: Map<RecordId, u64>,
     last_started_at: Time,
     /// By the clock that counts pauses.
     lease_until: Time,
-    retirement: Retirement,
 }
 
 #[derive(Debug)]
-struct Running {
-    kind: Kind,
-    attempt: Attempt,
+pub(super) struct Running {
+    pub kind: Kind,
+    pub attempt: Attempt,
     /// By the clock that counts pauses: the other stands still while nothing wakes this owner.
     started_at: Time,
-    depth: u16,
-    children: Vec<RecordId>,
+    pub depth: u16,
+    pub children: Vec<RecordId>,
     /// Its owner has no more use for this attempt.
-    abandoned: bool,
+    pub abandoned: bool,
     items: u32,
     unreadable: Option<ObjectId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Retirement {
-    #[default]
-    No,
-    WhenUnneeded,
-    WhenIdle,
-    Exiting,
+impl Running {
+    fn new(kind: Kind, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+        Self { kind, attempt, started_at, depth, children: Vec::new(), abandoned: false, items: 0, unreadable: None }
+    }
+
+    /// It was not run, because an input failed its checksum and no better copy came.
+    fn fate_if_unreadable(&self, took: Duration) -> Fate {
+        let Some(object) = self.unreadable else {
+            let reason = "an input kept failing its checksum".to_owned();
+            return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
+        };
+        // Before we were given the damaged copy, our node may have waited for a stalled disk.
+        let sought_for = took + GIVE_UP_ON_DISK_AFTER;
+        Fate::InputMissing(Miss { object, sought_for, may_pass: false, isolated: false, cut_off: false })
+    }
 }
 
 impl Work {
@@ -63,14 +69,6 @@ impl Work {
 
     pub fn forget_functions(&mut self) {
         self.functions.clear();
-    }
-
-    pub fn needs_ticks(&self) -> bool {
-        self.is_retiring() || !self.interrupted.is_empty()
-    }
-
-    fn is_retiring(&self) -> bool {
-        matches!(self.retirement, Retirement::WhenUnneeded | Retirement::WhenIdle)
     }
 
     pub fn started_at(&self, task: RecordId) -> Option<Time> {
@@ -83,6 +81,10 @@ impl Work {
 
     pub fn runs_one_task(&self) -> bool {
         self.running.len() == 1
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.queue.is_empty()
     }
 
     pub fn is_queued(&self, version: Version) -> bool {
@@ -102,7 +104,7 @@ impl Owner {
         };
         self.work.queue.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
         self.effects.push(Effect::TaskArrived);
-        if self.work.retirement >= Retirement::WhenIdle {
+        if self.retirement.refuses_tasks() {
             self.return_queue(Fate::ActorGone { may_have_run: false });
         }
     }
@@ -119,19 +121,7 @@ impl Owner {
             (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
         })?;
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
-        running.insert(
-            task,
-            Running {
-                kind: batch.template.kind,
-                attempt,
-                started_at: now,
-                depth,
-                children: Vec::new(),
-                abandoned: false,
-                items: 0,
-                unreadable: None,
-            },
-        );
+        running.insert(task, Running::new(batch.template.kind, attempt, now, depth));
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -142,17 +132,6 @@ impl Owner {
     pub fn next_task_is_brief(&self) -> bool {
         let Some((batch, ..)) = self.work.queue.front() else { return false };
         batch.is_brief() && (batch.call.is_none() || self.work.queue.len() >= LINGER_FROM_CALLS)
-    }
-
-    /// Notes a child of a running task, and returns its depth.
-    pub(super) fn adopt(&mut self, parent: RecordId, child: RecordId) -> u16 {
-        let Some(Running { children, depth, .. }) = self.work.running.get_mut(&parent) else { return 1 };
-        if children.len() == children.capacity() {
-            children.retain(|child| self.records.get(child).is_some_and(|record| record.is_pending()));
-            children.reserve(children.len());
-        }
-        children.extend((!self.actors.is_alive(child)).then_some(child));
-        depth.saturating_add(1)
     }
 
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
@@ -182,20 +161,7 @@ impl Owner {
             Ending::Raised { error, retryable } => Fate::Failed { failure: Failure::Raised(error), retryable },
             Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
-            Ending::Unreadable => match running.unreadable {
-                // Before we were given the damaged copy, our node may have waited for a stalled disk.
-                Some(object) => Fate::InputMissing(Miss {
-                    object,
-                    sought_for: took + GIVE_UP_ON_DISK_AFTER,
-                    may_pass: false,
-                    isolated: false,
-                    cut_off: false,
-                }),
-                None => {
-                    let reason = "an input kept failing its checksum".to_owned();
-                    Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true }
-                }
-            },
+            Ending::Unreadable => running.fate_if_unreadable(took),
         };
         if running.abandoned {
             self.stop_if_unwanted(&running.children);
@@ -238,42 +204,14 @@ impl Owner {
         self.tell_own_node(OwnerToNode::Blocked(blocked));
     }
 
-    fn return_queue(&mut self, fate: Fate) {
+    pub(super) fn return_queue(&mut self, fate: Fate) {
         while let Some((.., execution)) = self.work.queue.pop_front() {
             self.tell_own_node(OwnerToNode::Ended(Ended::new(execution.version, fate.clone())));
         }
     }
 
-    pub(super) fn on_interrupt(&mut self, version: Version, children: Children) {
-        let task = version.record;
-        if let Some(position) = self.work.queue.iter().position(|(.., queued)| queued.version == version) {
-            self.work.queue.remove(position);
-            self.tell_own_node(OwnerToNode::Ended(Ended::new(version, Fate::failed(Failure::Cancelled { task }))));
-        } else if let Some(running) = self.work.running.get_mut(&task).filter(|it| it.attempt == version.attempt) {
-            self.effects.push(Effect::Interrupt(task));
-            if running.kind == Kind::Function {
-                self.work.interrupted.insert(task, 0);
-            }
-            running.abandoned |= children == Children::Unwanted;
-            for child in if children == Children::Cancelled { running.children.clone() } else { Vec::new() } {
-                _ = self.stop(child, false, children);
-            }
-        }
-    }
-
-    /// A signal that lands just before a sleep begins does not end it. So it is repeated, ever more rarely.
-    pub(super) fn interrupt_again(&mut self) {
-        for (&task, ticks) in &mut self.work.interrupted {
-            *ticks += 1;
-            self.effects.extend(ticks.is_power_of_two().then_some(Effect::Interrupt(task)));
-        }
-    }
-
-    /// Returns when to look again.
-    pub(super) fn tend_work(&mut self) -> Option<Time> {
-        if self.work.retirement == Retirement::WhenIdle {
-            self.tend_retirement();
-        }
+    /// Hands back the tasks that wait behind one that is taking long. Returns when to look again.
+    pub(super) fn hand_back_if_overdue(&mut self) -> Option<Time> {
         if !self.work.has_queued_functions() || self.work.queue.len() + self.work.running.len() < 2 {
             return None;
         }
@@ -285,27 +223,5 @@ impl Owner {
         }
         self.return_queue(Fate::Unstarted);
         None
-    }
-
-    pub(super) fn on_retire(&mut self, now: bool) {
-        let asked = if now { Retirement::WhenIdle } else { Retirement::WhenUnneeded };
-        self.work.retirement = self.work.retirement.max(asked);
-        if now {
-            self.return_queue(Fate::ActorGone { may_have_run: false });
-        }
-        self.tend_retirement();
-    }
-
-    pub(super) fn tend_retirement(&mut self) {
-        let idle = self.work.running.is_empty() && self.work.queue.is_empty();
-        if self.work.is_retiring() && idle && (self.work.retirement == Retirement::WhenIdle || !self.is_needed()) {
-            self.work.retirement = Retirement::Exiting;
-            self.effects.push(Effect::Exit);
-        }
-    }
-
-    /// Whether another process would lose anything if this one ended.
-    pub(super) fn is_needed(&self) -> bool {
-        self.tasks.active > 0 || !self.loans.is_empty() || self.lifetimes.holders().next().is_some()
     }
 }

@@ -69,7 +69,7 @@ impl Script {
         target: Target,
         inputs: Vec<ObjectId>,
     ) -> RecordId {
-        let actor = if let Target::Actor(actor) = target { Some(actor) } else { None };
+        let actor = target.actor();
         let refs = self.draw_refs(cx);
         let submission = self.draw_submission(cx, template, target, inputs.clone(), refs.clone());
         cx.owner.renew(cx.permit).expect("no program here can fill a backlog");

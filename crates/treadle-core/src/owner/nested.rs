@@ -9,7 +9,7 @@ use crate::ids::{OwnerId, Span, Version};
 use crate::message::OwnerToOwner;
 
 #[derive(Debug, Default)]
-pub(super) struct Contents {
+pub(super) struct Nested {
     unheld: VecDeque<Unheld>,
 }
 
@@ -22,7 +22,7 @@ struct Unheld {
     held: usize,
 }
 
-impl Contents {
+impl Nested {
     pub fn has_work(&self) -> bool {
         !self.unheld.is_empty()
     }
@@ -30,12 +30,12 @@ impl Contents {
 
 impl Owner {
     /// The first part is held at once, so that the record is known to have refs inside.
-    pub(super) fn take_contents(&mut self, version: Version, worker: OwnerId, by_piece: Vec<(u32, Vec<Span>)>) {
+    pub(super) fn take_nested(&mut self, version: Version, worker: OwnerId, by_piece: Vec<(u32, Vec<Span>)>) {
         self.hold_part_of(Unheld { version, worker, by_piece, held: 0 });
     }
 
-    pub(super) fn hold_more_contents(&mut self) {
-        if let Some(unheld) = self.contents.unheld.pop_front() {
+    pub(super) fn hold_more_nested(&mut self) {
+        if let Some(unheld) = self.nested.unheld.pop_front() {
             // Some or all of the record may have been let go since the last part.
             self.lifetimes.unsettle(unheld.version.record);
             self.hold_part_of(unheld);
@@ -46,7 +46,7 @@ impl Owner {
         let (id, mut budget) = (unheld.version.record, BUDGET);
         while let Some((index, spans)) = unheld.by_piece.last().filter(|_| self.records.contains_key(&id)) {
             if budget == 0 {
-                return self.contents.unheld.push_back(unheld);
+                return self.nested.unheld.push_back(unheld);
             }
             let part = &spans[unheld.held..spans.len().min(unheld.held + budget)];
             self.hold(part);
