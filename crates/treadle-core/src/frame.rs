@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{OwnerId, Party};
+use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::Health;
 use crate::message::Message;
 
@@ -25,6 +25,43 @@ pub enum Frame {
     Receiving,
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
+    /// From one node to another, which is to pass it on to `node`.
+    Via { node: NodeId, parcel: Parcel },
+    /// The answer, if that node seems to be out of reach.
+    NoWay(NodeId),
+    /// From one node to another: no third can reach you for me, so answer on this link.
+    Stranded,
+}
+
+/// The frames that cross the cluster, and not just one link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Parcel {
+    Packet(Packet),
+    Gone { owner: OwnerId, to: Party },
+}
+
+impl From<Parcel> for Frame {
+    fn from(parcel: Parcel) -> Self {
+        match parcel {
+            Parcel::Packet(packet) => Self::Packet(packet),
+            Parcel::Gone { owner, to } => Self::Gone { owner, to },
+        }
+    }
+}
+
+impl Parcel {
+    pub(crate) fn addressee(&self) -> Party {
+        match self {
+            Self::Packet(Packet { to, .. }) | Self::Gone { to, .. } => *to,
+        }
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Self::Packet(Packet { messages: Some(messages), .. }) => messages.iter().map(Message::weight).sum(),
+            _ => 0,
+        }
+    }
 }
 
 pub type Verdicts = Vec<(Party, Health)>;
@@ -32,7 +69,7 @@ pub type Verdicts = Vec<(Party, Health)>;
 impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Packet(packet) => packet.lane,
+            Self::Packet(packet) | Self::Via { parcel: Parcel::Packet(packet), .. } => packet.lane,
             _ => Lane::Main,
         }
     }

@@ -1,11 +1,15 @@
 //! What a seed decides before anything runs. Each seed leaves out about half of all features and kinds of fault,
 //! so that those which remain meet each other often.
 
+use treadle_core::node::ONE_ROW_UP_TO;
+
 use crate::chance::Chance;
 
 /// From here on, every seed passes refs from hand to hand, and kills their holders while others are out of touch.
 /// Ordinary seeds meet that too seldom.
 const DYING_LENDERS_FROM: u64 = 1_000_000_000;
+/// From here on, every seed has enough nodes for a small grid, and sends through its crossings as a large cluster does.
+const CROSSINGS_FROM: u64 = 2_000_000_000;
 
 /// How much goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -25,7 +29,7 @@ pub enum Weather {
 impl Weather {
     pub fn of(seed: u64) -> Self {
         use Weather::*;
-        if seed >= DYING_LENDERS_FROM {
+        if (DYING_LENDERS_FROM..CROSSINGS_FROM).contains(&seed) {
             return Storm;
         }
         [Calm, Gentle, Single, Single, Spaced, Storm, Storm][(seed % 7) as usize]
@@ -99,6 +103,8 @@ pub struct Plan {
     pub weather: Weather,
     pub nodes: u32,
     pub machines: u32,
+    /// A cluster of more nodes than this sends through crossings.
+    pub crossings_above: usize,
     pub most_cpus: u32,
     pub store_bytes: u64,
     /// On loopback, a refused connection proves a death.
@@ -117,7 +123,19 @@ pub struct Plan {
 impl Plan {
     pub fn draw(seed: u64, chance: &mut Chance) -> Self {
         let plan = Self::ordinary(Weather::of(seed), chance);
-        if seed >= DYING_LENDERS_FROM { plan.with_dying_lenders(chance) } else { plan }
+        match seed {
+            ..DYING_LENDERS_FROM => plan,
+            DYING_LENDERS_FROM..CROSSINGS_FROM => plan.with_dying_lenders(chance),
+            CROSSINGS_FROM.. => plan.with_crossings(chance),
+        }
+    }
+
+    fn with_crossings(mut self, chance: &mut Chance) -> Self {
+        if self.weather == Weather::Storm {
+            self.faults.extend(vec![Fault::CutPair; chance.of([0, 1, 2])]);
+        }
+        let nodes = chance.of([4, 5, 6, 9, 9, 11, 16]);
+        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, crossings_above: 3, ..self }
     }
 
     fn with_dying_lenders(self, chance: &mut Chance) -> Self {
@@ -137,6 +155,7 @@ impl Plan {
             weather,
             nodes,
             machines,
+            crossings_above: ONE_ROW_UP_TO,
             most_cpus: chance.within(1..4),
             store_bytes: chance.of([200 << 10, 1 << 20, 1 << 30]),
             loopback: machines == 1 && chance.one_in(2),

@@ -14,6 +14,11 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_crossings_keep_every_promise() {
+    assert_all_pass(2_000_000_000..2_000_000_200_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

@@ -211,7 +211,8 @@ impl Node {
             self.gossip.update_cursor(node);
             self.tell_node(node, NodeToNode::Unfriend);
         }
-        for &node in self.gossip.chosen.iter().chain(&self.gossip.chosen_by) {
+        for node in self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied().collect::<Vec<_>>() {
+            self.keep_direct(node);
             self.liveness.watch(self.now, node.into());
         }
     }

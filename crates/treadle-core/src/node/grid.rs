@@ -1,18 +1,18 @@
 //! Which nodes take this node's second copies.
 //!
-//! Every node lays the roster out in the same grid and stripes its results along its own row. So stripe `s` of every
+//! Every node stripes its results along its own row of the grid (`layout`). So stripe `s` of every
 //! task lands in column `s`, and a reader of that stripe needs only that column: 2 sqrt(N) peers a node, not N. A small
 //! cluster is one row, where each stripe lands whole on the node that will read it.
 
 use std::time::Duration;
 
 use super::Node;
+use super::layout::{Layout, ONE_ROW_UP_TO};
 use crate::ids::NodeId;
 use crate::member::Standing;
 use crate::seal::Row;
 use crate::time::Time;
 
-const ONE_ROW_UP_TO: usize = 64;
 /// Fewer pieces than this are not worth spreading.
 const STRIPE_FROM_PIECES: u32 = 4;
 /// A grid that changed in mid-job would scatter stripes that belong together, so it waits for a lull, within reason.
@@ -33,46 +33,14 @@ impl Grid {
     }
 }
 
-/// Ids sort by machine and fill the grid column by column, so a row crosses machines. A silent node keeps its place:
-/// without it everyone after it would move up, and have a new row and column to dial.
-#[derive(Debug, Default)]
-struct Layout {
-    nodes: Vec<NodeId>,
-    rows: usize,
-    my_place: usize,
-}
-
-impl Layout {
-    fn new(me: NodeId, mut nodes: Vec<NodeId>) -> Self {
-        nodes.sort_unstable();
-        let rows = if nodes.len() <= ONE_ROW_UP_TO { 1 } else { nodes.len().isqrt() };
-        Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }
-    }
-
-    fn row(&self, is_well: impl Fn(NodeId) -> bool) -> Row {
-        let pick = |column: &[NodeId]| {
-            let ours = column[self.my_place % self.rows % column.len()];
-            if is_well(ours) { Some(ours) } else { self.stand_in(ours, &is_well) }
-        };
-        self.nodes.chunks(self.rows).filter_map(pick).collect()
-    }
-
-    /// Another of its column, to which the stripe's readers have links already. Each of a row picks a different one.
-    fn stand_in(&self, node: NodeId, is_well: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let place = self.nodes.binary_search(&node).ok()?;
-        let column = self.nodes.chunks(self.rows).nth(place / self.rows)?;
-        let able: Vec<NodeId> = column.iter().copied().filter(|&other| is_well(other)).collect();
-        Some(able[(self.my_place / self.rows).checked_rem(able.len())?])
-    }
-}
-
 impl Node {
     /// Empty if there is no other node.
     pub(super) fn row_for(&mut self, pieces: u32) -> Row {
         let Grid { row, stale_since, used_at, .. } = &self.grid;
         let may_change = |since| row.len() < 2 || self.now - *used_at > LULL || self.now - since > STALE_AT_MOST;
         if stale_since.is_some_and(may_change) {
-            self.grid.layout = Layout::new(self.me.id, self.roster.others().chain([self.me.id]).collect());
+            self.grid.layout =
+                Layout::new(self.me.id, self.roster.others().chain([self.me.id]).collect(), ONE_ROW_UP_TO);
             self.grid.row =
                 self.grid.layout.row(|node| node == self.me.id || self.roster.standing(node) == Standing::Alive);
             self.grid.stale_since = None;
@@ -116,36 +84,5 @@ impl Node {
             candidates = self.roster.others().filter(|node| near(node) && eligible(node)).collect();
         }
         self.rng.choice(candidates)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Set;
-
-    #[test]
-    fn each_stripe_lands_on_few_nodes_and_every_node_takes_one() {
-        for count in [2, 64, 65, 400, 1000] {
-            let nodes: Vec<NodeId> = (0..count).map(NodeId::from_bits).collect();
-            let rows: Vec<Row> = nodes.iter().map(|&node| Layout::new(node, nodes.clone()).row(|_| true)).collect();
-            let column = |stripe: usize| rows.iter().map(|row| row[stripe]).collect::<Set<_>>().len();
-            assert!((0..rows[0].len()).all(|stripe| column(stripe) <= nodes.len().isqrt()));
-            assert_eq!((0..rows[0].len()).map(column).sum::<usize>(), nodes.len());
-        }
-    }
-
-    #[test]
-    fn a_silent_node_changes_one_place_in_one_row_and_its_column_shares_the_load() {
-        let nodes: Vec<NodeId> = (0..400).map(NodeId::from_bits).collect();
-        let (silent, column) = (nodes[47], &nodes[40..60]);
-        let mut stand_ins = Vec::new();
-        for layout in nodes.iter().map(|&node| Layout::new(node, nodes.clone())) {
-            let (before, after) = (layout.row(|_| true), layout.row(|node| node != silent));
-            assert_eq!(before.len(), after.len());
-            stand_ins.extend(before.iter().zip(after.iter()).filter(|(old, new)| old != new).map(|(_, new)| *new));
-        }
-        assert!(stand_ins.len() == 20 && stand_ins.iter().all(|node| column.contains(node)));
-        assert_eq!(stand_ins.iter().collect::<Set<_>>().len(), 19);
     }
 }

@@ -13,6 +13,10 @@ use crate::time::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
 const INTEREST: Duration = Duration::from_secs(3);
 /// Heartbeats vouch for a node whose channel is silent, but only for this long: the channel is what we need.
 const HEARTBEATS_VOUCH_FOR: Duration = Duration::from_secs(6);
+/// A crossing knows only that a party's node is there, so its word counts for less.
+const CROSSINGS_VOUCH_FOR: Duration = Duration::from_secs(4);
+/// Silence that is not yet suspect, but is more than the gap between two heartbeats.
+const LATE_AFTER: Duration = Duration::from_secs(1);
 /// When a third of our peers, and at least this many, are late together, the trouble is likelier ours or the network's.
 /// Turning to others would then only add to it, so they are given twice as long.
 const MANY_LATE: usize = 8;
@@ -31,11 +35,21 @@ struct Peer {
     health: Health,
     wanted_at: Time,
     answered_at: Time,
+    /// When its heartbeat, or that of a crossing that vouches for it, was last answered.
     beat_at: Option<Time>,
+    /// It is reached through a crossing, and so is sent no heartbeats.
+    is_far: bool,
     probed_at: Time,
     refused: bool,
     has_answered: bool,
     unwell_at: Option<Time>,
+}
+
+/// The node through which a party is reached. It watches that party's node, and says when that is late.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Crossing {
+    pub node: NodeId,
+    pub vouches: bool,
 }
 
 /// What the nodes that we watch suggest about those that we do not.
@@ -62,7 +76,7 @@ impl Peer {
     }
 
     fn is_late(&self, now: Time) -> bool {
-        self.silence(now) > 2 * BEAT
+        self.silence(now) > LATE_AFTER
     }
 
     fn judge(&mut self, now: Time, lenient: bool) -> Option<Health> {
@@ -79,8 +93,13 @@ impl Peer {
         (mem::replace(&mut self.health, health) != health).then_some(health)
     }
 
+    /// A crossing vouches for it, but it has yet to answer for itself.
+    fn is_only_hearsay(&self) -> bool {
+        self.is_far && !self.has_answered
+    }
+
     fn needs_probe(&self, now: Time) -> bool {
-        let beating = self.beat_at.is_some_and(|at| now - at < 2 * BEAT);
+        let beating = self.beat_at.is_some_and(|at| now - at < LATE_AFTER) && !self.is_only_hearsay();
         now - self.probed_at >= BEAT && now - self.answered_at >= if beating { HEARTBEATS_VOUCH_FOR / 2 } else { BEAT }
     }
 }
@@ -95,6 +114,7 @@ impl Liveness {
                 wanted_at: now,
                 answered_at,
                 beat_at: None,
+                is_far: false,
                 probed_at: now,
                 refused: false,
                 has_answered: false,
@@ -111,6 +131,31 @@ impl Liveness {
             _ => None,
         };
         home.filter(|home| home.health != Health::Fine).map_or(now, |home| now.earlier_by(home.silence(now)))
+    }
+
+    /// Call this before each tick, for everyone who is watched.
+    pub fn reach_through(&mut self, now: Time, party: Party, crossing: Option<Crossing>) {
+        let word = crossing.filter(|it| it.vouches).map(|it| {
+            self.watch(now, it.node.into());
+            now.earlier_by(self.peers[&it.node.into()].silence(now))
+        });
+        let Some(peer) = self.peers.get_mut(&party) else { return };
+        if crossing.is_some_and(|it| !it.vouches) {
+            // It had been late for that long by the time that we were told.
+            peer.beat_at = peer.beat_at.min(Some(now.earlier_by(LATE_AFTER)));
+        } else if now - peer.answered_at < CROSSINGS_VOUCH_FOR {
+            peer.beat_at = peer.beat_at.max(word);
+        }
+        let was_far = mem::replace(&mut peer.is_far, crossing.is_some());
+        self.nodes_changed |= was_far != peer.is_far && matches!(party, Party::Node(_));
+    }
+
+    pub fn is_late(&self, now: Time, party: Party) -> bool {
+        self.peers.get(&party).is_some_and(|peer| peer.health != Health::Fine || peer.is_late(now))
+    }
+
+    pub fn many_are_late(&self) -> bool {
+        self.many_are_late
     }
 
     pub fn health(&self, party: Party) -> Health {
@@ -165,7 +210,8 @@ impl Liveness {
         self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
-            let is_well = peer.health == Health::Fine && !(self.many_are_late && peer.is_late(now));
+            let is_in_doubt = peer.is_only_hearsay() || (self.many_are_late && peer.is_late(now));
+            let is_well = peer.health == Health::Fine && !is_in_doubt;
             if is_dead(party) || (is_well && now - peer.wanted_at > INTEREST) {
                 self.nodes_changed |= matches!(party, Party::Node(_));
                 return false;
@@ -185,14 +231,19 @@ impl Liveness {
     }
 
     /// The nodes to send heartbeats to, if they are not the ones last returned.
-    pub fn take_watched_nodes(&mut self) -> Option<Vec<NodeId>> {
-        mem::take(&mut self.nodes_changed).then(|| self.watched_nodes().collect())
+    pub fn take_nodes_to_beat(&mut self) -> Option<Vec<NodeId>> {
+        let changed = mem::take(&mut self.nodes_changed);
+        changed.then(|| self.nodes().filter(|(_, peer)| !peer.is_far).map(|(node, _)| node).collect())
     }
 
     /// Whether a quarter of the watched nodes are silent, and more than the holders of one object.
     pub fn misses_many(&self) -> bool {
         let silent = self.nodes().filter(|(_, peer)| peer.health != Health::Fine).count();
         silent > 2 && 4 * silent >= self.nodes().count()
+    }
+
+    pub fn watched(&self) -> impl Iterator<Item = Party> {
+        self.peers.keys().copied()
     }
 
     pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {

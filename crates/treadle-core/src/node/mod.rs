@@ -16,6 +16,7 @@ mod handfuls;
 mod history;
 mod inbox;
 mod incidents;
+mod layout;
 mod liveness;
 mod queues;
 mod replicate;
@@ -31,8 +32,10 @@ mod stall;
 mod store;
 mod subscriptions;
 mod tasks;
+mod transit;
 mod upkeep;
 mod verdicts;
+mod ways;
 mod workers;
 
 use std::sync::Arc;
@@ -40,6 +43,7 @@ use std::time::Duration;
 
 pub use self::event::*;
 pub use self::incidents::Incident;
+pub use self::layout::ONE_ROW_UP_TO;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::{Listing, Member};
@@ -70,6 +74,8 @@ pub struct Node {
 
     post: Post,
     links: routing::Links,
+    ways: ways::Ways,
+    transit: transit::Transit,
     roster: roster::Roster,
     gossip: gossip::Gossip,
     liveness: liveness::Liveness,
@@ -111,6 +117,8 @@ impl Node {
             incidents: Vec::new(),
             post: Post::new(me.id.into()),
             links: Default::default(),
+            ways: Default::default(),
+            transit: Default::default(),
             roster: roster::Roster::new(me.clone()),
             gossip: Default::default(),
             liveness: Default::default(),
@@ -167,7 +175,8 @@ impl Node {
         }
         self.act_on_verdicts();
         self.make_room();
-        let wakes = [self.run_what_can_run(), self.send_rumours(), self.tend_subscriptions()];
+        let wakes =
+            [self.run_what_can_run(), self.send_rumours(), self.tend_subscriptions(), self.release_held_parcels()];
         self.send_errands();
         self.send_packets();
         self.finish_leaving();
@@ -185,6 +194,8 @@ impl Node {
         self.ticks += 1;
         self.post.tick(self.now);
         self.tend_links();
+        self.tend_ways();
+        self.tend_transit();
         self.tend_neighbours();
         self.tend_pushes();
         self.tend_errands();

@@ -154,8 +154,7 @@ impl Node {
 
     /// A node that can reach few others is sure of one: that of the owner who has just asked it for a copy.
     fn way_out(&self, push: &Push) -> Option<NodeId> {
-        let owner = push.version.record.owner;
-        let node = self.roster.driver(owner).unwrap_or(owner.home);
+        let node = self.roster.node_of(push.version.record.owner);
         let is_needed = matches!(push.reason, Reason::Repair(_)) && self.liveness.misses_many();
         let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
         (is_needed && will_do).then_some(node)

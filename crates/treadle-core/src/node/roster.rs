@@ -113,6 +113,11 @@ impl Roster {
         }
     }
 
+    /// The node through which a process is reached.
+    pub fn node_of(&self, owner: OwnerId) -> NodeId {
+        self.driver(owner).unwrap_or(owner.home)
+    }
+
     pub fn was_stopped(&self, driver: OwnerId) -> bool {
         self.entries
             .get(&driver.into())

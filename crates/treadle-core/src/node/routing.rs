@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{Effect, Node};
-use crate::frame::{Frame, Packet};
-use crate::ids::{OwnerId, Party};
+use crate::frame::{Frame, Packet, Parcel};
+use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::Rumour;
 use crate::time::{SUSPECT_AFTER, Time};
 use crate::{Map, Set};
@@ -94,6 +94,9 @@ impl Node {
                 self.send_gone(owner, to);
                 self.on_death(owner.into());
             }
+            (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
+            (Frame::NoWay(node), Party::Node(crossing)) => self.on_no_way(crossing, node),
+            (Frame::Stranded, Party::Node(node)) => self.keep_direct(node),
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
             (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
             (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
@@ -104,12 +107,15 @@ impl Node {
     pub(super) fn on_mid_frame(&mut self, owner: OwnerId) {
         if self.links.is_attached(owner) {
             self.links.note_transfer(self.now, owner);
-            self.send_towards(owner.into(), Frame::Receiving);
+            self.send_to_guest(owner, Frame::Receiving);
         }
     }
 
     fn on_packet(&mut self, packet: Packet) {
         let from = packet.from;
+        if let (Party::Node(node), Some(_)) = (from, &packet.messages) {
+            self.keep_direct(node);
+        }
         let delivery = self.post.receive(self.now, packet);
         if delivery.round_trip {
             self.liveness.answered(self.now, from);
@@ -121,6 +127,9 @@ impl Node {
 
     pub(super) fn send_packets(&mut self) {
         for packet in self.post.flush(self.now) {
+            if let (Party::Node(node), Some(_)) = (packet.to, &packet.messages) {
+                self.keep_direct(node);
+            }
             self.relay(packet);
         }
     }
@@ -137,7 +146,7 @@ impl Node {
         if packet.signals.probe && self.links.is_transferring(self.now, packet.to) {
             self.answer_for_guest(&packet);
         }
-        self.send_towards(packet.to, Frame::Packet(packet));
+        self.send_parcel(Parcel::Packet(packet));
     }
 
     /// The guest's own answer may be long in coming, but we can see that it is alive.
@@ -145,7 +154,7 @@ impl Node {
         if probe.from == self.me.id.into() {
             self.liveness.answered(self.now, probe.to);
         } else {
-            self.send_towards(probe.from, Frame::Packet(probe.answer_by_proxy()));
+            self.send_parcel(Parcel::Packet(probe.answer_by_proxy()));
         }
     }
 
@@ -161,7 +170,7 @@ impl Node {
         {
             guest.contacts.remove(&owner.into());
         }
-        self.send_towards(to, Frame::Gone { owner, to });
+        self.send_parcel(Parcel::Gone { owner, to });
     }
 
     /// Tells an owner that it has been taken for dead, on the link that it spoke on: no route leads to the dead.
@@ -169,17 +178,42 @@ impl Node {
         self.effects.push(Effect::Send { link, frame: Frame::Gone { owner, to: owner.into() } });
     }
 
-    /// Drops the frame if there is no way to `to` just now.
-    pub(super) fn send_towards(&mut self, to: Party, frame: Frame) {
-        let node = match to {
-            Party::Owner(owner) if self.links.is_attached(owner) => {
-                return self.effects.push(Effect::Send { link: to, frame });
-            }
-            Party::Owner(owner) => self.roster.driver(owner).unwrap_or(owner.home),
-            Party::Node(node) => node,
+    pub(super) fn send_to_guest(&mut self, owner: OwnerId, frame: Frame) {
+        if self.links.is_attached(owner) {
+            self.effects.push(Effect::Send { link: owner.into(), frame });
+        }
+    }
+
+    /// Drops the parcel if there is no way to its addressee just now.
+    fn send_parcel(&mut self, parcel: Parcel) {
+        let node = match parcel.addressee() {
+            Party::Owner(owner) if self.links.is_attached(owner) => return self.send_to_guest(owner, parcel.into()),
+            party => self.node_of(party),
         };
-        if node != self.me.id && self.member(node).is_some() && !self.post.is_dead(node.into()) {
+        match self.crossing_to(node) {
+            Some(crossing) if self.is_addressable(node) => {
+                self.ways.add_load(self.now, node, parcel.weight());
+                self.liveness.watch(self.now, crossing.into());
+                self.send_directly(crossing, Frame::Via { node, parcel });
+            }
+            _ => self.send_directly(node, parcel.into()),
+        }
+    }
+
+    pub(super) fn send_directly(&mut self, node: NodeId, frame: Frame) {
+        if self.is_addressable(node) {
             self.effects.push(Effect::Send { link: node.into(), frame });
+        }
+    }
+
+    pub(super) fn is_addressable(&self, node: NodeId) -> bool {
+        node != self.me.id && self.member(node).is_some() && !self.post.is_dead(node.into())
+    }
+
+    pub(super) fn node_of(&self, party: Party) -> NodeId {
+        match party {
+            Party::Owner(owner) => self.roster.node_of(owner),
+            Party::Node(node) => node,
         }
     }
 

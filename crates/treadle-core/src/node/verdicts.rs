@@ -1,5 +1,6 @@
 //! What a node does about silence and death, and how its processes learn of them.
 
+use super::liveness::Crossing;
 use super::{Effect, Incident, Node};
 use crate::Set;
 use crate::frame::{Frame, Verdicts};
@@ -29,16 +30,21 @@ impl Node {
 
     fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
         self.links.set_worried(owner, !verdicts.is_empty());
-        if self.links.is_attached(owner) {
-            self.send_towards(owner.into(), frame(verdicts));
-        }
+        self.send_to_guest(owner, frame(verdicts));
     }
 
     pub(super) fn tend_liveness(&mut self) {
+        for party in self.liveness.watched().collect::<Vec<_>>() {
+            let node = self.node_of(party);
+            let crossing = self
+                .crossing_to(node)
+                .map(|node_between| Crossing { node: node_between, vouches: !self.ways.is_in_doubt(node) });
+            self.liveness.reach_through(self.now, party, crossing);
+        }
         for party in self.liveness.tick(self.now, |party| self.post.is_dead(party)) {
             self.post.probe(party);
         }
-        if let Some(nodes) = self.liveness.take_watched_nodes() {
+        if let Some(nodes) = self.liveness.take_nodes_to_beat() {
             let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
             self.effects.push(Effect::Watch(members));
         }

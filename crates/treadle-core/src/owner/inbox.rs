@@ -25,7 +25,9 @@ impl Owner {
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
-            Frame::Pulse { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),
+            Frame::Pulse { .. } | Frame::Via { .. } | Frame::NoWay(_) | Frame::Stranded => {
+                debug_assert!(false, "a node sent an owner {frame:?}")
+            }
         }
         self.on_sign_of_life(answer);
     }

@@ -1,6 +1,8 @@
 //! Hundreds or thousands of the real [`Node`]s in lockstep, so that they can be stepped on several cores. The seeded
 //! world checks promises on a few nodes; this counts what it costs to be one of very many.
 
+#[cfg(test)]
+mod borrowing;
 mod growth;
 mod host;
 mod shuffle;
@@ -37,6 +39,8 @@ struct Crowd {
     held_up: Vec<(usize, NodeId, Frame)>,
     /// These hear and reach only the first few machines, among which is the driver's.
     estranged: Vec<usize>,
+    /// Says which two cannot reach each other, in either order. What they send each other is lost.
+    cut: Option<fn(usize, usize) -> bool>,
     now: Time,
     steps: usize,
     /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
@@ -93,11 +97,12 @@ impl Crowd {
     fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let away: Vec<bool> = self.hosts.iter().map(|host| self.now < host.away_until).collect();
-        let estranged = self.estranged.clone();
+        let (estranged, cut) = (self.estranged.clone(), self.cut);
         let is_lost_to = |one: usize, other: usize| away[one] || (other >= FRIENDS && estranged.contains(&one));
+        let is_cut = |one: usize, other: usize| cut.is_some_and(|cut| cut(one, other) || cut(other, one));
         let connects = |from: usize, to: NodeId| {
             let to = to.machine() as usize;
-            !is_lost_to(from, to) && !is_lost_to(to, from)
+            !is_lost_to(from, to) && !is_lost_to(to, from) && !is_cut(from, to)
         };
         self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
             if (self.steps + nth).is_multiple_of(STEPS_A_BEAT) {
@@ -112,6 +117,7 @@ impl Crowd {
             host.linked.extend(host.outbox.iter().map(|(to, _)| *to));
             under_way.extend(host.outbox.drain(..).map(|(to, frame)| (from, to, frame)));
         }
+        under_way.retain(|(from, to, _)| !is_cut(*from, to.machine() as usize));
         for (from, to, frame) in under_way {
             if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }
         }

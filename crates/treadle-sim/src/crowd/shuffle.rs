@@ -24,8 +24,10 @@ pub struct Shuffled {
     pub owner_messages: u64,
     pub backups: u64,
     pub peers: f64,
-    /// Of any node but the driver's, which talks to all that it uses.
+    /// Of any node but the first, which keeps the links of all that joined through it.
     pub most_peers: usize,
+    /// How many nodes the driver's was sending heartbeats to, at the most.
+    pub drivers_heartbeats: usize,
 }
 
 pub fn shuffle(nodes: usize, size: u32) -> Shuffled {
@@ -91,11 +93,13 @@ impl Crowd {
         let (started, driver) = (self.now, self.hosts[0].driver(self.now));
         let maps = submit(driver, size, (0..size).map(|_| Vec::new()));
         let reducers = submit(driver, 1, (0..size).map(|index| maps.iter().map(|map| map.object(index)).collect()));
+        let mut drivers_heartbeats = 0;
         for (index, reducer) in (0..).zip(reducers) {
             while self.hosts[0].driver(self.now).status(reducer) == Status::Pending {
                 assert!(self.now - started < PATIENCE, "the job has not ended");
                 meddle(self);
                 self.step();
+                drivers_heartbeats = drivers_heartbeats.max(self.hosts[0].watched.len());
             }
             match self.hosts[0].driver(self.now).get(&[reducer.object(0).span()], None) {
                 Step::Done(Answer::Pieces(sums, _)) => assert_eq!(number_in(&sums[0]), index * u64::from(size)),
@@ -111,6 +115,7 @@ impl Crowd {
             backups: census.backups,
             peers: self.mean(|host| host.linked.len()),
             most_peers: self.hosts[1..].iter().map(|host| host.linked.len()).max().unwrap_or(0),
+            drivers_heartbeats,
         }
     }
 }

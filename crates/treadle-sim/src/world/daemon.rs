@@ -62,7 +62,8 @@ impl World {
         let id = member.id;
         self.note(format_args!("{id:?} starts at {site:?} with {}", member.resources));
         let daemon = Daemon {
-            node: Node::new(member.clone(), self.chance.bits(), now + self.geography.uptime(site)),
+            node: Node::new(member.clone(), self.chance.bits(), now + self.geography.uptime(site))
+                .with_crossings_above(self.plan.crossings_above),
             member: Arc::new(member),
             site,
             disk: Disk::default(),

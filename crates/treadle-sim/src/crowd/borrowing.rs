@@ -1,0 +1,119 @@
+//! Every machine reads a value from an owner on every other, as when a shuffle's maps `put` their pieces.
+
+use std::time::Duration;
+
+use treadle_core::ids::Span;
+use treadle_core::owner::{Answer, Hints, Step};
+use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
+
+use super::{Crowd, PATIENCE, STEP};
+
+const SIDE: usize = 10;
+const NODES: usize = SIDE * SIDE;
+/// A row and a column, and about six neighbours. The first node also keeps the links of those that joined through it.
+const GRID_PEERS: f64 = (2 * (SIDE - 1) + 6 + 2) as f64;
+
+impl Crowd {
+    /// Each host's driver puts its own number.
+    fn with_a_value_on_each() -> (Self, Vec<Span>) {
+        let mut crowd = Self::gather(NODES);
+        let put = |nth: usize| crowd.hosts[nth].driver(crowd.now).put(vec![nth as u8].into(), Vec::new(), true).span();
+        let values = (0..NODES).map(put).collect();
+        crowd.run_for(10 * STEP);
+        (crowd, values)
+    }
+
+    /// Each reader gets the values of the owners that `reads` allows it. Returns how long that took, and how many failed.
+    fn borrow(&mut self, values: &[Span], reads: impl Fn(usize, usize) -> bool) -> (Duration, usize) {
+        let (started, mut open, mut failed) = (self.now, Vec::new(), 0);
+        for reader in 0..NODES {
+            let owners: Vec<usize> = (0..NODES).filter(|&owner| owner != reader && reads(reader, owner)).collect();
+            let spans: Vec<Span> = owners.iter().map(|&owner| values[owner]).collect();
+            let driver = self.hosts[reader].driver(self.now);
+            driver.acquire(&spans, Hints::default());
+            if let Step::Pending(ticket) = driver.get(&spans, None) {
+                open.push((reader, ticket, owners));
+            }
+        }
+        while !open.is_empty() {
+            assert!(self.now - started < PATIENCE, "a reader has had no answer");
+            self.step();
+            open.retain(|(reader, ticket, owners)| {
+                match self.hosts[*reader].driver(self.now).take_answer(*ticket) {
+                    None => return true,
+                    Some(Answer::Pieces(got, _)) => assert!(got.iter().map(|it| usize::from(it[0])).eq(owners.clone())),
+                    Some(_) => failed += 1,
+                }
+                false
+            });
+        }
+        (self.now - started, failed)
+    }
+
+    fn peers_given_up(&self) -> u64 {
+        self.hosts.iter().map(|host| host.node.report().counters.peers_given_up).sum()
+    }
+
+    fn assert_links_are_the_grids(&self) {
+        assert!(self.mean(|host| host.linked.len()) <= GRID_PEERS, "{}", self.mean(|host| host.linked.len()));
+    }
+}
+
+#[test]
+fn borrowing_from_everyone_needs_only_the_grids_links_and_heartbeats() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    let (took, failed) = crowd.borrow(&values, |_, _| true);
+    assert!(took < 20 * STEP && failed == 0, "{took:?} {failed}");
+    crowd.run_for(2 * GIVE_UP_AFTER);
+    crowd.assert_links_are_the_grids();
+    assert!(crowd.mean(|host| host.watched.len()) <= GRID_PEERS);
+    assert!(crowd.hosts.iter().all(|host| host.node.report().counters.peers_suspected == 0));
+}
+
+#[test]
+fn a_silent_crossing_is_replaced_by_the_other() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.cut = Some(|one, _| one == 45);
+    let (took, failed) = crowd.borrow(&values, |reader, owner| reader != 45 && owner != 45);
+    assert!(took < 2 * SUSPECT_AFTER && failed == 0, "{took:?} {failed}");
+    crowd.assert_links_are_the_grids();
+}
+
+#[test]
+fn an_owner_that_neither_crossing_can_reach_is_dialled_and_never_given_up_on() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    // In the grid's terms, the reader is at (2, 2) and the owner at (5, 5).
+    crowd.cut = Some(|one, other| one == 55 && [25, 52].contains(&other));
+    for _ in 0..20 {
+        let (took, failed) = crowd.borrow(&values, |reader, owner| (reader, owner) == (22, 55));
+        assert!(took < GIVE_UP_AFTER / 2 && failed == 0, "{took:?} {failed}");
+        crowd.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(crowd.hosts[22].node.report().counters.peers_given_up, 0);
+}
+
+#[test]
+fn when_half_are_cut_from_the_rest_each_side_reads_its_own_and_is_told_of_the_other() {
+    const IS_BLACK: fn(usize) -> bool = |host| (host / SIDE + host % SIDE).is_multiple_of(2);
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.borrow(&values, |_, _| true);
+    crowd.cut = Some(|one, other| IS_BLACK(one) != IS_BLACK(other));
+    let (own_side, failed) = crowd.borrow(&values, |reader, owner| IS_BLACK(reader) == IS_BLACK(owner));
+    assert!(own_side < GIVE_UP_AFTER && failed == 0, "{own_side:?} {failed}");
+    let (other_side, failed) = crowd.borrow(&values, |_, _| true);
+    assert!(own_side + other_side < GIVE_UP_AFTER + 2 * SUSPECT_AFTER && failed == NODES, "{other_side:?} {failed}");
+
+    crowd.cut = None;
+    crowd.run_for(Duration::from_secs(5));
+    assert_eq!(crowd.borrow(&values, |_, _| true).1, 0);
+}
+
+#[test]
+fn a_node_that_is_away_for_ten_seconds_is_not_given_up_on() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.borrow(&values, |_, _| true);
+    crowd.run_for(Duration::from_millis(2900));
+    crowd.hosts[45].away_until = crowd.now + Duration::from_secs(10);
+    assert_eq!(crowd.borrow(&values, |_, _| true).1, 0);
+    assert_eq!(crowd.peers_given_up(), 0);
+}
