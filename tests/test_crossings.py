@@ -1,0 +1,65 @@
+"""A cluster large enough for a grid, on real processes, in which everyone borrows from everyone."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+import treadle
+from support import ON_RAY
+
+if ON_RAY:
+    pytest.skip("treadle_only: the grid is Treadle's own", allow_module_level=True)
+
+from drills import losses
+from drills.waiters import pinned
+from faultkit import Fleet, can_make_networks
+from treadle.exceptions import OwnerDiedError
+
+NODES = 72
+ESTABLISHED = "01"
+
+
+@treadle.remote
+class Lender:
+    def lend(self, value):
+        return [treadle.put(value)]
+
+    def read(self, refs):
+        return treadle.get(refs)
+
+
+def peers_of(node):
+    sockets = [line.split() for line in Path(f"/proc/{node.pid}/net/tcp").read_text().splitlines()[1:]]
+    return {remote.partition(":")[0] for _, _, remote, state, *_ in sockets if state == ESTABLISHED}
+
+
+@pytest.mark.skipif(not can_make_networks(), reason="network namespaces cannot be made here")
+def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
+    with Fleet(networked=True, object_store_memory="64MiB") as fleet:
+        nodes = fleet.start(NODES)
+        treadle.init(address=nodes[0].address)
+        try:
+            lenders = [pinned(Lender, node).remote() for node in nodes]
+            refs = [ref for [ref] in treadle.get([it.lend.remote(number) for number, it in enumerate(lenders)])]
+
+            def read_among(count):
+                answers = treadle.get([it.read.remote(refs[:count]) for it in lenders[:count]], timeout=30)
+                assert answers == [list(range(count))] * count
+
+            read_among(NODES)
+            assert sum(len(peers_of(node)) for node in nodes) < NODES * NODES / 2
+
+            fleet.cut_off(nodes[-1])
+            doomed = [it.read.remote(refs[-1:]) for it in lenders[:8]]
+            assert treadle.wait(doomed, num_returns=len(doomed), timeout=30)[1] == []
+            for ref in doomed:
+                with pytest.raises(OwnerDiedError):
+                    treadle.get(ref)
+            read_among(NODES - 1)
+
+            fleet.heal()
+            time.sleep(losses.HEALS_IN_S)
+            read_among(NODES)
+        finally:
+            treadle.shutdown()
