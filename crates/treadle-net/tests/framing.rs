@@ -1,5 +1,7 @@
 //! The frame reader and writer, with no socket between them.
 
+#![expect(clippy::disallowed_types, reason = "garbage is decoded as the type that a daemon expects")]
+
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;

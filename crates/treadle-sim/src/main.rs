@@ -1,5 +1,7 @@
 //! Runs seeds on every core, or replays one.
 
+#![expect(clippy::disallowed_types, reason = "a search is timed from outside its runs")]
+
 use std::collections::BTreeMap;
 use std::io::Write as _;
 use std::ops::Range;
