@@ -40,7 +40,7 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
         for worker, runs in sorted(by_worker.items()):
             for lane in _lanes(runs):
                 track += 1
-                events.append(_title("thread_name", f"worker {worker // 2}", pid=process, tid=track))
+                events.append(_title("thread_name", f"worker {worker}", pid=process, tid=track))
                 events += [_slice(run, pid=process, tid=track) for run in lane]
     if filename is None:
         return events

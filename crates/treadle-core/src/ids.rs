@@ -72,6 +72,11 @@ impl OwnerId {
         Self { home, number: nth << 1 }
     }
 
+    /// Among its home's drivers, or among its workers.
+    pub fn nth(self) -> u32 {
+        self.number >> 1
+    }
+
     pub fn is_driver(self) -> bool {
         self.number & 1 == 1
     }
@@ -245,7 +250,7 @@ impl fmt::Debug for NodeId {
 
 impl fmt::Debug for OwnerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}/{}{}", self.home, if self.is_driver() { 'd' } else { 'w' }, self.number >> 1)
+        write!(f, "{:?}/{}{}", self.home, if self.is_driver() { 'd' } else { 'w' }, self.nth())
     }
 }
 

@@ -49,6 +49,23 @@ pub enum Standing {
     Dead,
 }
 
+impl Standing {
+    /// Whether it should answer if it is asked.
+    pub fn is_running(self) -> bool {
+        self <= Self::Draining
+    }
+
+    /// As users see it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Alive => "alive",
+            Self::Draining => "draining",
+            Self::Silent => "silent",
+            Self::Dead => "dead",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub member: Arc<Member>,

@@ -10,7 +10,7 @@ use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::piece::{BLOCK_BYTES, block_sum};
 use treadle_core::wire::Blob;
-use treadle_net::memory::Buffer;
+use treadle_net::memory::{Buffer, fill_blocks};
 use treadle_net::{ClusterKey, Endpoint, Hello, Result, Welcome};
 
 const GIB: usize = 1 << 30;
@@ -55,7 +55,7 @@ fn put() -> Result<()> {
     for _ in 0..5 {
         let start = Instant::now();
         let mut buffer = Buffer::shared(source.len())?;
-        black_box(Buffer::fill_blocks(&mut buffer, BLOCK_BYTES, |offset, block| {
+        black_box(fill_blocks(&mut buffer, BLOCK_BYTES, |offset, block| {
             block.copy_from_slice(&source[offset..][..block.len()]);
             block_sum(block)
         }));

@@ -5,25 +5,21 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{Errno, retry_on_intr};
-use rustix::net::SendFlags;
+use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::discovery::{DiscoveryError, Home};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received};
-use crate::handshake::{self, Hello, UNBOUND, Welcome};
+use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
 use crate::memory::Hatch;
-use crate::{bridge, socket};
+use crate::{blocking, bridge, socket};
 
 #[derive(Debug)]
 pub struct Connection {
@@ -68,11 +64,8 @@ pub fn connect_unix(path: &Path, key: &ClusterKey, hello: Hello, timeout: Durati
     let stream = UnixStream::connect(path).map_err(unreachable)?;
     socket::prepare_unix(&stream)?;
     stream.set_read_timeout(Some(timeout))?;
-    let mut blocking = Blocking(&stream);
-    let call =
-        pin!(handshake::call(&mut blocking, key, &UNBOUND, &hello)).poll(&mut Context::from_waker(Waker::noop()));
-    let Poll::Ready(welcome) = call else { unreachable!("a blocking stream is always ready") };
-    let (welcome, writer) = (welcome?, FrameWriter::open_on(stream.as_fd()));
+    let welcome = blocking::call(&stream, key, &hello)?;
+    let writer = FrameWriter::open_on(stream.as_fd());
     Connection::new(stream, welcome, writer)
 }
 
@@ -189,30 +182,5 @@ fn wait(socket: BorrowedFd<'_>, until: PollFlags, deadline: Instant) -> Result<(
         Ok(0) => Err(Error::TimedOut),
         Ok(_) | Err(Errno::INTR) => Ok(()),
         Err(errno) => Err(errno.into()),
-    }
-}
-
-/// Lets a blocking socket go through the same handshake as the daemon's.
-struct Blocking<'a>(&'a UnixStream);
-
-impl AsyncRead for Blocking<'_> {
-    fn poll_read(self: Pin<&mut Self>, _: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let count = retry_on_intr(|| rustix::io::read(self.0, buffer.initialize_unfilled()))?;
-        buffer.advance(count);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Blocking<'_> {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Poll::Ready(Ok(retry_on_intr(|| rustix::net::send(self.0, bytes, SendFlags::NOSIGNAL))?))
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(self.0.shutdown(Shutdown::Write))
     }
 }

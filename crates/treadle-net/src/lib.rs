@@ -4,6 +4,7 @@
 //! A daemon holds [`Link`]s, which run on tokio. Everyone else calls [`connect`] and gets a [`Connection`], which needs
 //! no runtime.
 
+mod blocking;
 mod bridge;
 mod client;
 pub mod discovery;
@@ -16,6 +17,7 @@ mod link;
 pub mod memory;
 mod socket;
 mod spin;
+mod system;
 mod tls;
 pub mod token;
 
@@ -26,21 +28,4 @@ pub use key::ClusterKey;
 pub use link::{Arrival, Endpoint, Link};
 pub use socket::listen;
 pub use spin::Spin;
-
-use rustix::time::{ClockId, clock_gettime};
-use treadle_core::time::Time;
-
-/// The time to give the state machines.
-pub fn now() -> Time {
-    let now = clock_gettime(ClockId::Boottime);
-    Time(now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1000)
-}
-
-/// Bytes from the kernel's generator, so they differ between forked processes too.
-pub fn random<const N: usize>() -> [u8; N] {
-    const { assert!(N <= 256, "a longer read may be cut short") };
-    let mut bytes = [0; N];
-    rustix::io::retry_on_intr(|| rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty()))
-        .expect("Linux has had getrandom since 3.17");
-    bytes
-}
+pub use system::{cores, host_name, now, pid_namespace, random, unix_seconds};

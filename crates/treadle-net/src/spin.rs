@@ -1,10 +1,9 @@
 //! Staying awake for a reply that is about to come. Waking a sleeping core costs more than a small task does, and a
 //! round trip has four such wakes or more. `journal/latency.md` has the measurements.
 
-use std::num::NonZero;
+use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
-use std::{fs, thread};
 
 use treadle_core::time::Time;
 
@@ -43,7 +42,7 @@ impl Spin {
 
 /// Whether at most half as many threads can run, on the whole machine, as there are cores that we may use.
 fn cores_are_idle() -> bool {
-    static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
+    static CORES: LazyLock<usize> = LazyLock::new(crate::cores);
     let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
     runnable_threads(&load).is_some_and(|runnable| runnable <= *CORES / 2)
 }

@@ -17,7 +17,7 @@ use treadle_core::PROTOCOL_VERSION;
 use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::wire::{Blobs, SHARE_FROM_BYTES};
-use treadle_net::memory::{self, Buffer};
+use treadle_net::memory::{self, Buffer, fill_blocks};
 use treadle_net::{
     Arrival, ClusterKey, Connection, Endpoint, Error, Hello, Result, Welcome, connect_tls, connect_unix,
 };
@@ -86,7 +86,7 @@ async fn echo(arrival: Arrival) -> Result<()> {
 }
 
 fn patterned(mut buffer: Buffer) -> Bytes {
-    Buffer::fill_blocks(&mut buffer, 4099, |offset, block| block.fill(offset as u8));
+    fill_blocks(&mut buffer, 4099, |offset, block| block.fill(offset as u8));
     buffer.freeze()
 }
 

@@ -2,5 +2,5 @@
 
 pub mod daemon;
 pub mod logs;
-pub mod memory;
+pub mod memory_limits;
 pub mod overview;

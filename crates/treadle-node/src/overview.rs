@@ -2,13 +2,12 @@
 //! wants one asks them all. This is also the JSON that the commands print and the dashboard draws.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use serde::Serialize;
 use treadle_core::Map;
 use treadle_core::ids::{JobId, NodeId};
 use treadle_core::job::{Origin, Score};
-use treadle_core::member::{Listing, Standing};
+use treadle_core::member::Listing;
 use treadle_core::node::{Counters, Incident};
 use treadle_core::resources::{Resources, UNIT};
 
@@ -93,13 +92,8 @@ fn node(Listing { member, standing, .. }: &Listing, account: Option<&Account>) -
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
-        alive: *standing <= Standing::Draining,
-        state: match standing {
-            Standing::Alive => "alive",
-            Standing::Draining => "draining",
-            Standing::Silent => "silent",
-            Standing::Dead => "dead",
-        },
+        alive: standing.is_running(),
+        state: standing.name(),
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),
@@ -125,7 +119,7 @@ fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
 
 fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
     let all_cpu: u64 = accounts.values().map(|account| account.report.listing.member.resources.cpu).sum();
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let now = treadle_net::unix_seconds();
     let mut shares = Map::<JobId, Vec<_>>::default();
     for share in accounts.values().flat_map(|account| &account.shares) {
         shares.entry(share.job).or_default().push(share);

@@ -1,5 +1,7 @@
 //! Real node processes carrying frames between drivers that are no more than links.
 
+#![expect(clippy::disallowed_types, reason = "these drivers have no owner to write their packets")]
+
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -17,7 +19,7 @@ use treadle_core::message::{Message, NodeToNode, RequestId};
 use treadle_core::wire::Blobs;
 use treadle_net::discovery::Home;
 use treadle_net::framing::Received;
-use treadle_net::memory::Buffer;
+use treadle_net::memory::{Buffer, fill_blocks};
 use treadle_net::{ClusterKey, Connection, Hello, connect_tls, connect_unix};
 use treadle_node::daemon::admin::{Reply, Request};
 
@@ -133,7 +135,7 @@ fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
     }
     let payloads = [10, 9000, 125_000, 3 << 20].map(|len| {
         let mut buffer = Buffer::shared(len).unwrap();
-        Buffer::fill_blocks(&mut buffer, 251, |offset, block| block.fill(offset as u8));
+        fill_blocks(&mut buffer, 251, |offset, block| block.fill(offset as u8));
         buffer.freeze()
     });
     let (to_local, to_remote) = (party(&local), party(&remote));

@@ -6,6 +6,7 @@
 
 mod calls;
 mod clock;
+mod convert;
 mod hooks;
 mod refs;
 mod session;

@@ -19,7 +19,7 @@ impl Mapping {
     }
 
     pub fn of_file(file: BorrowedFd<'_>, offset: u64, len: usize, access: ProtFlags) -> io::Result<Self> {
-        // SAFETY: as above.
+        // SAFETY: the kernel chooses the address, so nothing that exists is replaced.
         Ok(Self::at(unsafe { mm::mmap(ptr::null_mut(), len, access, MapFlags::SHARED, file, offset)? }.cast(), len))
     }
 
@@ -46,6 +46,6 @@ pub(super) fn pointer(address: usize) -> *mut u8 {
 ///
 /// The range must be mapped and, if the advice discards its contents, lent to nobody.
 pub(super) unsafe fn advise(addresses: &Range<usize>, advice: Advice) {
-    // SAFETY: the caller's promise.
+    // SAFETY: the caller promises that the range is mapped, and that nobody needs what the advice discards.
     let _ = unsafe { mm::madvise(pointer(addresses.start).cast(), addresses.len(), advice) };
 }

@@ -1,6 +1,7 @@
 //! Memory for payloads: shared files for large values, a pool of private pages for the rest, and hatches through which
 //! the rest cross a Unix link. `journal/store-memory.md` and `journal/hatch.md` have the measurements behind them.
 
+mod blocks;
 mod forks;
 mod hatch;
 mod mapping;
@@ -10,16 +11,16 @@ mod shared;
 mod spares;
 mod sweeper;
 
-use std::num::NonZero;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{io, slice, thread};
+use std::{io, slice};
 
 use bytes::Bytes;
 use rustix::mm::Advice;
 use rustix::param::page_size;
 use treadle_core::wire::SHARE_FROM_BYTES;
 
+pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub(crate) use hatch::FarHatch;
 pub use hatch::{Hatch, to_keep};
@@ -28,10 +29,6 @@ pub(crate) use shared::{Place, locate, map};
 
 /// Below this, rounding up to whole pages would waste too much.
 const POOL_FROM_BYTES: usize = 32 << 10;
-/// More threads than this only contend for the file's page table.
-const MOST_FILLING_THREADS: usize = 8;
-/// Less work than this does not pay for starting a thread.
-const LEAST_BYTES_A_THREAD: usize = 4 << 20;
 /// Pages that the kernel has just cleared are still in the cache when this much is copied over them.
 const COPY_STEP_BYTES: usize = 256 << 10;
 
@@ -127,29 +124,6 @@ impl Buffer {
             _ => Bytes::from_owner(self),
         }
     }
-
-    /// Runs `fill` on each block of `bytes`, with the block's offset, on several threads if there are many blocks.
-    /// Returns the results in order.
-    pub fn fill_blocks<T: Send>(
-        bytes: &mut [u8],
-        block_bytes: usize,
-        fill: impl Fn(usize, &mut [u8]) -> T + Sync,
-    ) -> Vec<T> {
-        let fill_run = |start: usize, run: &mut [u8]| -> Vec<T> {
-            run.chunks_mut(block_bytes).enumerate().map(|(nth, block)| fill(start + nth * block_bytes, block)).collect()
-        };
-        let wanted = (bytes.len() / LEAST_BYTES_A_THREAD).min(MOST_FILLING_THREADS);
-        if wanted < 2 {
-            return fill_run(0, bytes);
-        }
-        let threads = wanted.min(thread::available_parallelism().map_or(1, NonZero::get));
-        let run_bytes = bytes.len().div_ceil(threads).next_multiple_of(block_bytes);
-        thread::scope(|scope| {
-            let start = |(nth, run)| scope.spawn(move || fill_run(nth * run_bytes, run));
-            let runs: Vec<_> = bytes.chunks_mut(run_bytes).enumerate().map(start).collect();
-            runs.into_iter().flat_map(|run| run.join().expect("filling a block panicked")).collect()
-        })
-    }
 }
 
 impl Deref for Buffer {
@@ -175,7 +149,7 @@ impl DerefMut for Buffer {
             Backing::Shared(draft) => draft.start(),
             Backing::Hatch(block) => block.start(),
         };
-        // SAFETY: as in `deref`, and all are writable.
+        // SAFETY: each backing holds at least `len` initialised and writable bytes, which nobody else can reach.
         unsafe { slice::from_raw_parts_mut(start, self.len) }
     }
 }

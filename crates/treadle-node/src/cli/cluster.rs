@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use treadle_core::ids::JobId;
-use treadle_core::member::{Listing, Member, Standing};
+use treadle_core::member::{Listing, Member};
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{Account, Reply, Request};
@@ -47,13 +47,13 @@ impl ClusterOptions {
     /// Asks each node that `first` lists as alive.
     pub fn survey(&self, first: &mut Admin) -> Result<Overview, Error> {
         let (roster, directory) = (first.roster()?, self.directory()?);
-        let ask = |Listing { member, standing, .. }: &Listing| {
-            let node = (*standing <= Standing::Draining)
-                .then(|| directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH));
+        let ask = |member: &&Member| {
+            let node = directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH).ok();
             // Another node may have started at its address since.
-            Some((member.id, node?.ok().filter(|node| node.member().id == member.id)?.account().ok()?))
+            Some((member.id, node.filter(|node| node.member().id == member.id)?.account().ok()?))
         };
-        let accounts = in_parallel(&roster, ask).into_iter().flatten().collect();
+        let running: Vec<_> = roster.iter().filter(|it| it.standing.is_running()).map(|it| &*it.member).collect();
+        let accounts = in_parallel(&running, ask).into_iter().flatten().collect();
         Ok(Overview::new(roster, &accounts))
     }
 }

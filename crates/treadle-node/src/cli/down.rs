@@ -55,15 +55,20 @@ pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<Path
 }
 
 /// Kills what the nodes of these folders had started, then removes their files. Spares a folder that is in use again.
-fn clear(home: &Home, mut paths: Vec<PathBuf>) -> Result<(), Error> {
-    let mut claimed = Vec::new();
-    paths.retain(|path| match Folder::claim(home, path) {
-        Ok(folder) => folder.map(|folder| claimed.push(folder)).is_some(),
-        Err(_) => true, // The node has removed it, but its workers may still be ending.
-    });
-    let marks: HashSet<_> = paths.iter().map(PathBuf::as_path).collect();
-    let rounds = if marks.is_empty() { 0 } else { ROUNDS };
-    let stragglers = (0..rounds).map(|_| Process::marked(folder::MARK, &marks));
+fn clear(home: &Home, paths: Vec<PathBuf>) -> Result<(), Error> {
+    let (mut removed_when_dropped, mut marks) = (Vec::new(), HashSet::new());
+    for path in &paths {
+        match Folder::claim(home, path) {
+            Ok(None) => continue,
+            Ok(Some(folder)) => removed_when_dropped.push(folder),
+            Err(_) => {} // The node has removed it, but its workers may still be ending.
+        }
+        marks.insert(path.as_path());
+    }
+    if marks.is_empty() {
+        return Ok(());
+    }
+    let stragglers = (0..ROUNDS).map(|_| Process::marked(folder::MARK, &marks));
     stragglers.take_while(|found| !found.is_empty()).try_for_each(kill)
 }
 

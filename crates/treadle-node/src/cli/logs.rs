@@ -1,7 +1,7 @@
 //! `treadle logs`: the end of one node's log, or of them all in order of time.
 
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -45,9 +45,25 @@ pub struct Logs {
 struct Source {
     node_id: String,
     address: String,
-    /// Of a node that was killed on this machine.
-    remains: Option<PathBuf>,
+    place: Place,
     reader: Mutex<Reader>,
+}
+
+#[derive(Debug)]
+enum Place {
+    Running(Arc<Directory>),
+    /// The folder of a node that was killed on this machine.
+    Remains(PathBuf),
+}
+
+impl Source {
+    fn new(node_id: String, address: String, place: Place) -> Self {
+        Self { node_id, address, place, reader: Mutex::default() }
+    }
+
+    fn is_called(&self, name: &str) -> bool {
+        self.node_id == name || self.address == name
+    }
 }
 
 #[derive(Debug, Default)]
@@ -59,10 +75,13 @@ struct Reader {
 
 impl Logs {
     pub fn run(self) -> Result<(), Error> {
-        let (sources, directory) = self.sources()?;
+        let sources = match self.killed_node()? {
+            Some(source) => vec![source],
+            None => self.running_nodes()?,
+        };
         let mut most = self.lines;
         loop {
-            let read = in_parallel(&sources, |source| self.read(source, directory.as_ref(), most));
+            let read = in_parallel(&sources, |source| self.read(source, most));
             let mut lines = Vec::new();
             for result in read {
                 match result {
@@ -81,30 +100,34 @@ impl Logs {
         }
     }
 
-    fn sources(&self) -> Result<(Vec<Source>, Option<Directory>), Error> {
-        let source = |node_id, address, remains| Source { node_id, address, remains, reader: Mutex::default() };
-        let is_named =
-            |source: &Source| self.node.iter().any(|name| [&source.node_id, &source.address].contains(&name));
-        let ask_cluster = || {
-            let mut roster = self.cluster.connect(&self.cluster.address)?.roster()?;
-            roster.retain(|listing| listing.standing != Standing::Dead);
-            let all = roster.iter().map(|it| source(it.member.id.to_string(), it.member.address(), None));
-            let chosen: Vec<_> = all.filter(|source| self.node.is_none() || is_named(source)).collect();
-            match &self.node {
-                Some(name) if chosen.is_empty() => Err(Error::NoSuchNode(name.clone())),
-                _ => Ok((chosen, Some(self.cluster.directory()?))),
-            }
-        };
-        let home = Home::open()?;
-        let restarted = home.live()?.iter().any(|entry| self.node.as_ref() == Some(&entry.address));
-        let mut killed = home.stale()?.into_iter().map(|it| source(it.node_id, it.address, Some(it.folder)));
-        killed.find(|source| is_named(source) && !restarted).map_or_else(ask_cluster, |source| Ok((vec![source], None)))
+    /// The node that was named, if it was killed here and no other has taken its address.
+    fn killed_node(&self) -> Result<Option<Source>, Error> {
+        let (home, Some(name)) = (Home::open()?, &self.node) else { return Ok(None) };
+        if home.live()?.iter().any(|entry| entry.address == *name) {
+            return Ok(None);
+        }
+        let mut killed =
+            home.stale()?.into_iter().map(|it| Source::new(it.node_id, it.address, Place::Remains(it.folder)));
+        Ok(killed.find(|source| source.is_called(name)))
+    }
+
+    fn running_nodes(&self) -> Result<Vec<Source>, Error> {
+        let roster = self.cluster.connect(&self.cluster.address)?.roster()?;
+        let directory = Arc::new(self.cluster.directory()?);
+        let members = roster.iter().filter(|listing| listing.standing != Standing::Dead).map(|listing| &listing.member);
+        let all = members.map(|it| Source::new(it.id.to_string(), it.address(), Place::Running(directory.clone())));
+        let chosen: Vec<_> =
+            all.filter(|source| self.node.as_ref().is_none_or(|name| source.is_called(name))).collect();
+        match &self.node {
+            Some(name) if chosen.is_empty() => Err(Error::NoSuchNode(name.clone())),
+            _ => Ok(chosen),
+        }
     }
 
     /// The last `most` of the new lines. Of several failures in a row, only the first is reported.
-    fn read(&self, source: &Source, directory: Option<&Directory>, most: usize) -> Result<Vec<Line>, Error> {
+    fn read(&self, source: &Source, most: usize) -> Result<Vec<Line>, Error> {
         let mut reader = source.reader.lock().expect("reading a log does not panic");
-        let tail = self.fetch(source, directory, &mut reader);
+        let tail = self.fetch(source, &mut reader);
         let was_failing = std::mem::replace(&mut reader.failing, tail.is_err());
         let Tail { text, mark } = tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
         reader.mark = mark.or(reader.mark);
@@ -121,13 +144,14 @@ impl Logs {
         Ok(lines)
     }
 
-    fn fetch(&self, source: &Source, directory: Option<&Directory>, reader: &mut Reader) -> Result<Tail, Error> {
+    fn fetch(&self, source: &Source, reader: &mut Reader) -> Result<Tail, Error> {
         let log = if self.output { Log::Output } else { Log::Events };
-        let mut link = match (&source.remains, reader.link.take(), directory) {
-            (Some(folder), ..) => return Tail::read(log, folder, reader.mark).map_err(Error::file(folder)),
-            (_, Some(link), _) => link,
-            (.., Some(directory)) => directory.connect(&source.node_id, &source.address, PATIENCE_FOR_EACH)?,
-            (.., None) => unreachable!("a node that runs was found through its cluster"),
+        let mut link = match (&source.place, reader.link.take()) {
+            (Place::Remains(folder), _) => return Tail::read(log, folder, reader.mark).map_err(Error::file(folder)),
+            (Place::Running(_), Some(link)) => link,
+            (Place::Running(directory), None) => {
+                directory.connect(&source.node_id, &source.address, PATIENCE_FOR_EACH)?
+            }
         };
         let tail = link.log(log, reader.mark)?;
         reader.link = self.follow.then_some(link);

@@ -6,7 +6,6 @@ mod drain;
 mod error;
 mod folder;
 mod jobs;
-mod links;
 mod logging;
 mod logs;
 mod machine;
@@ -17,6 +16,7 @@ mod status;
 mod tether;
 mod text;
 mod up;
+mod viewers;
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -66,9 +66,9 @@ pub enum Command {
     /// Print the nodes' logs
     Logs(logs::Logs),
     /// Print a link to a live page of the cluster, which any node serves
-    Dashboard(links::Dashboard),
+    Dashboard(viewers::Dashboard),
     /// Print the configuration with which Prometheus finds and scrapes every node
-    Prometheus(links::Prometheus),
+    Prometheus(viewers::Prometheus),
     /// Have a node take no more work, move its objects to others, and leave
     Drain(drain::Drain),
     /// Stop your nodes on this machine, and remove their files

@@ -82,7 +82,7 @@ impl Node {
         let entry = Entry {
             node_id: daemon.member().id.to_string(),
             pid: std::process::id(),
-            pid_namespace: discovery::pid_namespace(),
+            pid_namespace: treadle_net::pid_namespace(),
             address: daemon.member().address(),
             listen: config.listen.ip(),
             folder: folder.path().to_owned(),

@@ -6,8 +6,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use treadle_core::resources::{CPU, GPU, Resources};
-use treadle_net::discovery;
-use treadle_node::memory;
+use treadle_node::memory_limits;
 
 use super::machine;
 
@@ -87,7 +86,7 @@ impl NodeOptions {
     pub fn advertise(&self) -> String {
         match (&self.advertise, self.listen()) {
             (Some(name), _) => name.clone(),
-            (None, listen) if listen.is_unspecified() => discovery::host_name(),
+            (None, listen) if listen.is_unspecified() => treadle_net::host_name(),
             (None, listen) => listen.to_string(),
         }
     }
@@ -115,7 +114,7 @@ impl NodeOptions {
 }
 
 fn default_store(nodes: u16) -> u64 {
-    (memory::limit_bytes() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
+    (memory_limits::tightest() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
 }
 
 fn amount(text: &str) -> Result<f64, String> {
@@ -138,7 +137,9 @@ fn amounts(text: &str) -> Result<Amounts, String> {
 
 fn store_bytes(text: &str) -> Result<u64, String> {
     let bytes = match text.strip_suffix('%') {
-        Some(percent) => amount(percent).ok().map(|percent| (memory::limit_bytes() as f64 * percent / 100.0) as u64),
+        Some(percent) => {
+            amount(percent).ok().map(|percent| (memory_limits::tightest() as f64 * percent / 100.0) as u64)
+        }
         None => text.parse().ok().map(|size: ByteSize| size.as_u64()),
     };
     let bytes = bytes.filter(|&bytes| bytes >= SMALLEST_STORE.as_u64());
@@ -169,7 +170,7 @@ mod tests {
     fn a_store_is_a_size_or_a_share() {
         assert_eq!(store_bytes("2GiB"), Ok(2 << 30));
         assert_eq!(store_bytes("78643200"), Ok(75 << 20));
-        assert_eq!(store_bytes("100%"), Ok(memory::limit_bytes()));
+        assert_eq!(store_bytes("100%"), Ok(memory_limits::tightest()));
         assert!(store_bytes("12").is_err() && store_bytes("plenty").is_err());
     }
 }

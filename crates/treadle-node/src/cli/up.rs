@@ -32,11 +32,8 @@ impl Up {
     pub fn run(self) -> Result<(), Error> {
         let home = Home::open()?;
         let options = self.options.shared_among(self.nodes);
-        if let Some(first) = [options.port, options.http_port]
-            .into_iter()
-            .flatten()
-            .find(|first| first.checked_add(self.nodes - 1).is_none())
-        {
+        let mut first_ports = options.port.into_iter().chain(options.http_port);
+        if let Some(first) = first_ports.find(|first| first.checked_add(self.nodes - 1).is_none()) {
             return Err(Error::TooFewPorts { first, nodes: self.nodes });
         }
         let mut launched = Vec::new();
@@ -68,8 +65,11 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
             ..options.clone()
         })?);
     }
-    let others = launched[1..].iter().map(Launched::await_start);
-    await_rosters(&[Ok(first.clone())].into_iter().chain(others).collect::<Result<Vec<_>, _>>()?)?;
+    let mut entries = vec![first.clone()];
+    for node in &launched[1..] {
+        entries.push(node.await_start()?);
+    }
+    await_rosters(&entries)?;
     launched.iter().try_for_each(|node| node.tether.release()).map_err(|_| Error::NodeSilent)?;
     Ok(first)
 }

@@ -20,7 +20,7 @@ use super::{Context, admin};
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const MOST_HANDSHAKES: usize = 2048;
 /// Accepting fails when descriptors or memory have run out, and would fail again at once.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Or else a stranger could push everything else out of the log.
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
@@ -29,9 +29,8 @@ pub async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Re
 }
 
 pub fn start(tcp: TcpListener, unix: UnixListener, context: Arc<Context>) {
-    tokio::spawn(
-        Arc::new(Door { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) }).run(tcp, unix),
-    );
+    let door = Arc::new(Door { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) });
+    tokio::spawn(door.run(tcp, unix));
 }
 
 struct Door {

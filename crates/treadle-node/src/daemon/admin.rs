@@ -23,8 +23,6 @@ pub enum Request {
     StopJob(JobId),
     /// Move the copies away, and then leave. Also what SIGTERM does, the first time.
     Drain,
-    /// Leave now. Also what SIGINT does.
-    Shutdown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

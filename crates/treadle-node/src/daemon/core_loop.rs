@@ -1,27 +1,26 @@
 //! The one task that owns the node: a batch of inputs, one poll, and then the effects.
 
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use treadle_core::ids::Party;
 use treadle_core::node::{Effect, Event, Node};
-use treadle_core::time::{TICK, Time};
+use treadle_core::time::Time;
 use treadle_net::heartbeat::Slowest;
-use treadle_net::{Spin, now, random};
+use treadle_net::{now, random};
 
 use super::admin::{Account, Reply, Request};
 use super::chores::Chores;
-use super::history::{self, History};
 use super::housekeeping::Housekeeping;
-use super::inbox::{self, Input};
+use super::inbox::Input;
+use super::incidents::{self, Incidents};
 use super::owners::Owners;
 use super::peers::Peers;
+use super::rest::Rest;
 use super::watch::Watch;
 use super::zygote::Zygote;
 use super::{Config, Context, Error};
@@ -39,7 +38,7 @@ pub struct CoreLoop {
     chores: Chores,
     watch: Watch,
     housekeeping: Housekeeping,
-    history: History,
+    incidents: Incidents,
     slowest_heartbeat: Slowest,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
@@ -58,7 +57,7 @@ impl CoreLoop {
             zygote: Zygote::start(config, context.member.id, context.inbox.clone()),
             watch,
             housekeeping: Housekeeping::default(),
-            history: History::default(),
+            incidents: Incidents::default(),
             slowest_heartbeat: context.heartbeats.slowest.clone(),
             logs: config.logs.clone(),
             joined: Some(joined),
@@ -67,38 +66,16 @@ impl CoreLoop {
         Ok((core_loop, has_joined))
     }
 
-    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
-        let (mut batch, mut effects) = (Vec::new(), Vec::new());
-        let mut alarm = pin!(sleep(Duration::ZERO));
-        // With several threads, another is asleep on the sockets, and must be woken whatever this one does.
-        let mut spin = (Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread).then(Spin::default);
+    pub async fn run(mut self, inputs: mpsc::Receiver<Input>) {
+        let (mut rest, mut batch, mut effects) = (Rest::new(inputs), Vec::new(), Vec::new());
         loop {
-            let rest = self.turn(&mut batch, &mut effects);
+            let longest = self.turn(&mut batch, &mut effects);
             if self.left {
                 break;
             }
-            if rest.is_zero() {
-                yield_now().await;
-                batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(inbox::CAPACITY));
-                continue;
-            }
-            // Setting a timer can cost a system call, and a turn that comes early costs less, unless the node is idle.
-            let wake = Instant::now() + rest;
-            if alarm.is_elapsed() || wake < alarm.deadline() || rest > TICK {
-                alarm.as_mut().reset(wake);
-            }
-            let awake_until = spin.as_mut().map_or(Time(0), |spin| spin.begin(now()));
-            while inputs.is_empty() && now() < awake_until {
-                yield_now().await; // The runtime looks at its sockets meanwhile.
-            }
-            tokio::select! {
-                biased;
-                _ = inputs.recv_many(&mut batch, inbox::CAPACITY) => {}
-                () = &mut alarm => {}
-            }
-            spin.iter_mut().for_each(|spin| spin.end(now()));
+            rest.until_inputs(longest, &mut batch).await;
         }
-        drop(inputs);
+        drop(rest); // Or whoever waits for room in the inbox would never finish.
         // Those who do not get their goodbye in time will find out from the silence.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
         let _ = tokio::join!(goodbyes, self.zygote.stop());
@@ -115,7 +92,7 @@ impl CoreLoop {
         batch.drain(..).for_each(|input| self.take(now, input));
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
-        self.history.turn(now, &mut self.node);
+        self.incidents.turn(now, &mut self.node);
         (wake - now).min(LONGEST_REST)
     }
 
@@ -135,7 +112,7 @@ impl CoreLoop {
             Input::Admin(request, reply) => self.answer(now, request, reply),
         };
         if let Some(event) = event {
-            history::log(&event);
+            incidents::log(&event);
             if let Event::Exited { owner, .. } = &event {
                 self.owners.forget(*owner);
             }
@@ -155,7 +132,6 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain => (Reply::Accepted, Some(Event::Drain)),
-            Request::Shutdown => (Reply::Accepted, Some(Event::Leave)),
         };
         let _ = to.send(reply);
         event
@@ -165,7 +141,7 @@ impl CoreLoop {
         Account {
             report: self.node.report(),
             shares: self.node.shares(),
-            incidents: self.history.recent(now),
+            incidents: self.incidents.recent(now),
             slowest_heartbeat: self.slowest_heartbeat.get(now),
         }
     }

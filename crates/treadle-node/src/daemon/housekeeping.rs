@@ -5,7 +5,7 @@ use std::time::Duration;
 use treadle_core::node::Event;
 use treadle_core::time::Time;
 
-use crate::memory;
+use crate::memory_limits;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// A period with fewer inputs is a quiet one.
@@ -31,6 +31,6 @@ impl Housekeeping {
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
             mimalloc::collect(true); // It keeps free pages until it is next busy, or is asked for them.
         }
-        (has_workers && memory::is_short()).then_some(Event::MemoryPressure)
+        (has_workers && memory_limits::any_is_near()).then_some(Event::MemoryPressure)
     }
 }

@@ -10,15 +10,16 @@ mod chores;
 mod config;
 mod core_loop;
 mod disk;
-mod history;
 mod housekeeping;
 mod http;
 mod inbox;
+mod incidents;
 mod join;
 mod line;
 mod owners;
 mod peers;
 mod pump;
+mod rest;
 mod sockets;
 mod threads;
 mod watch;
@@ -36,7 +37,7 @@ use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::node::Event;
 use treadle_core::resources::UNIT;
-use treadle_net::{ClusterKey, Endpoint, discovery, heartbeat, memory, random};
+use treadle_net::{ClusterKey, Endpoint, heartbeat, host_name, memory, random};
 
 pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
@@ -115,7 +116,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
 fn new_id(advertised: &str) -> NodeId {
     let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let mut machine = DefaultHasher::new();
-    (discovery::host_name(), boot, advertised).hash(&mut machine);
+    (host_name(), boot, advertised).hash(&mut machine);
     NodeId::new(machine.finish() as u32, u64::from_le_bytes(random()))
 }
 

@@ -39,6 +39,14 @@ impl Outbox {
     }
 }
 
+/// What is left in an outbox.
+#[derive(PartialEq, Eq)]
+enum Supply {
+    MayHaveMore,
+    Empty,
+    Ended,
+}
+
 #[derive(Debug)]
 pub struct Pump {
     link: Link,
@@ -110,15 +118,7 @@ impl Pump {
         if self.send_failure.is_some() {
             return false;
         }
-        let mut next = Poll::Pending;
-        let mut held_back = true;
-        while held_back && self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
-            next = outgoing.poll_recv(cx);
-            match &next {
-                Poll::Ready(Some(frame)) => self.link.queue(frame),
-                _ => held_back = false,
-            }
-        }
+        let supply = self.encode_ahead(cx, outgoing);
         if !self.link.is_flushed() {
             match self.link.poll_send(cx) {
                 Poll::Pending => return false,
@@ -130,10 +130,21 @@ impl Pump {
                 }
             }
         }
-        if self.link.is_flushed() && matches!(next, Poll::Ready(None)) {
+        if self.link.is_flushed() && supply == Supply::Ended {
             self.ending = Some(Ok(()));
         }
-        held_back || !self.link.is_flushed()
+        supply == Supply::MayHaveMore || !self.link.is_flushed()
+    }
+
+    fn encode_ahead(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> Supply {
+        while self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
+            match outgoing.poll_recv(cx) {
+                Poll::Ready(Some(frame)) => self.link.queue(&frame),
+                Poll::Ready(None) => return Supply::Ended,
+                Poll::Pending => return Supply::Empty,
+            }
+        }
+        Supply::MayHaveMore
     }
 
     /// Says whether it could do more at once.

@@ -1,10 +1,9 @@
 //! The daemon's threads. Encrypting and copying between nodes is nearly all of its work, and none of that is urgent,
 //! so it has threads of its own. The core loop and the small messages then never wait behind it, here or in the kernel.
 
-use std::num::NonZero;
+use std::io;
 use std::sync::OnceLock;
 use std::time::Duration;
-use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use treadle_core::frame::Lane;
@@ -24,7 +23,7 @@ pub struct Threads {
 impl Threads {
     /// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get) as u64;
+        let cores = treadle_net::cores() as u64;
         let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
         if count > 1 {
             treadle_net::memory::expect_many_threads();

@@ -1,16 +1,13 @@
 //! Looking at the cluster, and at this owner.
 
-use std::collections::BTreeMap;
-
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use treadle_core::ids::NodeId;
-use treadle_core::member::{Listing, Standing};
+use treadle_core::member::Listing;
 use treadle_core::node::{Counters, Report};
 use treadle_core::owner::{Answer, Owner};
-use treadle_core::resources::Resources;
 
+use super::failure::Failure;
+use crate::convert::amounts;
 use crate::session;
 
 /// Copies fields of a struct into a dict, under their own names.
@@ -18,21 +15,11 @@ macro_rules! fill {
     ($dict:expr, $from:expr, $($field:ident),+) => {{ $($dict.set_item(stringify!($field), &$from.$field)?;)+ }};
 }
 
-pub fn parse_node_id(hex: &str) -> PyResult<NodeId> {
-    let bits = u64::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 16);
-    bits.map(NodeId::from_bits)
-        .ok_or_else(|| PyValueError::new_err(format!("{hex:?} is not a node's id. Take a \"NodeID\" from nodes().")))
-}
-
-pub fn amounts(resources: &Resources) -> BTreeMap<&str, f64> {
-    resources.amounts().collect()
-}
-
 #[pyfunction]
 pub fn roster(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
     match session::connect::current(py)?.ask(py, Owner::roster)? {
         Answer::Roster(listings) => listings.iter().map(|listing| describe_listing(py, listing)).collect(),
-        Answer::Failed(object, failure) => Err(super::failure::Failure::new(object, &failure).into_error(py)),
+        Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("the roster came as {answer:?}"),
     }
 }
@@ -41,7 +28,7 @@ pub fn roster(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
 pub fn reports(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
     match session::connect::current(py)?.ask(py, Owner::reports)? {
         Answer::Reports(reports) => reports.iter().map(|report| describe_report(py, report)).collect(),
-        Answer::Failed(object, failure) => Err(super::failure::Failure::new(object, &failure).into_error(py)),
+        Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("reports came as {answer:?}"),
     }
 }
@@ -58,18 +45,12 @@ pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 }
 
 fn describe_listing<'py>(py: Python<'py>, Listing { member, standing, .. }: &Listing) -> PyResult<Bound<'py, PyDict>> {
-    let standing = match standing {
-        Standing::Alive => "alive",
-        Standing::Draining => "draining",
-        Standing::Silent => "silent",
-        Standing::Dead => "dead",
-    };
     let dict = PyDict::new(py);
     fill!(dict, member, host, port, http_port, pid, store_bytes, python);
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;
-    dict.set_item("standing", standing)?;
+    dict.set_item("standing", standing.name())?;
     Ok(dict)
 }
 

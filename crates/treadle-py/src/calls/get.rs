@@ -18,13 +18,11 @@ use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
 use crate::session::{CHUNK, Session};
-use crate::values::decode::Checked;
+use crate::values::decode::{CAREFUL_READS, Checked};
 
 /// However short its timeout, a get of saved objects has this long to fetch them. Otherwise polling with a timeout of
 /// zero would start a fetch and abandon it, for ever.
 const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
-/// Reads after a checksum has failed. Each lets the nodes find and drop a bad copy.
-pub const CAREFUL_READS: usize = 3;
 
 #[pyfunction]
 #[pyo3(signature = (refs, timeout = None))]

@@ -1,7 +1,5 @@
 //! Calls about one object.
 
-use std::{mem, slice};
-
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use treadle_core::Map;
@@ -11,10 +9,9 @@ use super::failure::Failure;
 use super::wait;
 use crate::clock::NEVER;
 use crate::refs::ObjectRef;
+use crate::session;
 use crate::session::waiting::Slot;
-use crate::session::{self, Session};
 use crate::values::encode::Encoded;
-use crate::values::pack;
 
 #[pyfunction]
 #[pyo3(signature = (value, second_copy = true))]
@@ -23,7 +20,7 @@ pub fn put(py: Python<'_>, value: &Bound<'_, PyAny>, second_copy: bool) -> PyRes
         return Err(PyTypeError::new_err("put() was given an ObjectRef. To store the ref itself, wrap it in a list."));
     }
     let session = session::connect::current(py)?;
-    let reference = put_encoded(py, &session, Encoded::with_hints(value, &session)?, second_copy)?;
+    let reference = Encoded::with_hints(value, &session)?.put(py, &session, second_copy)?;
     let object = reference.id()?;
     loop {
         match session.with(|owner| owner.status(object.record))? {
@@ -32,14 +29,6 @@ pub fn put(py: Python<'_>, value: &Bound<'_, PyAny>, second_copy: bool) -> PyRes
             Status::Pending => wait::until_ready(py, &session, &[object.span()], 1, NEVER, Slot::Keep)?,
         };
     }
-}
-
-/// Does not wait for a large value to be stored.
-pub fn put_encoded(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
-    let piece = pack::pieces(py, slice::from_ref(&value))?;
-    let object = session.with(|owner| owner.put(piece, mem::take(&mut value.nested.spans), second_copy))?;
-    session.flush_later();
-    Ok(ObjectRef::adopt(session, object))
 }
 
 #[pyfunction]
@@ -55,7 +44,7 @@ pub fn cancel(r#ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
 #[pyfunction]
 pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
-    session.with(|owner| owner.status(object.record) != Status::Pending)
+    Ok(session.with(|owner| owner.status(object.record) != Status::Pending)?)
 }
 
 #[pyfunction]

@@ -1,8 +1,8 @@
 //! Submitting. All that calls have in common is prepared once, so that a call only encodes its arguments.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, slice};
 
@@ -16,8 +16,8 @@ use treadle_core::resources::Resources;
 use treadle_core::task::{self, Kind, Returns, Strategy};
 
 use super::actors;
-use super::cluster::parse_node_id;
 use super::stream::Stream;
+use crate::convert::parse_node_id;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 use crate::values::arguments::Arguments;
@@ -31,7 +31,7 @@ pub struct Function {
     code: bytes::Bytes,
     captured: Vec<Py<ObjectRef>>,
     /// Shared by every template, since nodes keep the code for as long as this lives. The first template gives the id.
-    shared: std::sync::OnceLock<Arc<task::Function>>,
+    shared: OnceLock<Arc<task::Function>>,
 }
 
 #[pymethods]

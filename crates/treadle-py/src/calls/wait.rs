@@ -147,10 +147,7 @@ fn spans_of<'py>(items: &Bound<'py, PyList>) -> PyResult<(Vec<Span>, Vec<Bound<'
 fn overlap(spans: &[Span]) -> bool {
     let apart = |before: &Span, after: &Span| (before.record, before.end) <= (after.record, after.start);
     // Refs are mostly listed in the order that they were made.
-    if spans.is_sorted_by(apart) {
-        return false;
-    }
-    if all_of_different_records(spans) {
+    if spans.is_sorted_by(apart) || all_of_different_records(spans) {
         return false;
     }
     let mut sorted = spans.to_vec();

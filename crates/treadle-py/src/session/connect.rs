@@ -18,7 +18,7 @@ use super::link::Link;
 use super::reattach::Reattachment;
 use super::turnstile::Turnstile;
 use super::{Session, State, background, origin};
-use crate::calls::cluster::parse_node_id;
+use crate::convert::parse_node_id;
 use crate::hooks::{self, Problem};
 use crate::refs::ledger::Ledger;
 use crate::{clock, lock};
@@ -121,12 +121,9 @@ fn watch_for_forks() {
 }
 
 #[pyfunction]
-pub fn disconnect(py: Python<'_>) -> PyResult<()> {
-    let Some(session) = existing() else { return Ok(()) };
-    if !session.is_stopped() {
-        session.take_in_drops()?;
-        session.with(Owner::leave)?;
-    }
+pub fn disconnect(py: Python<'_>) {
+    let Some(session) = existing() else { return };
+    let _a_stopped_job_has_no_goodbye_to_say = session.take_in_drops().and_then(|()| session.with(Owner::leave));
     session.ledger.close();
     lock(&CURRENT).take();
     py.detach(|| {
@@ -136,7 +133,6 @@ pub fn disconnect(py: Python<'_>) -> PyResult<()> {
         session.ledger.alarm.ring_by(clock::now());
         session.wake_everyone();
     });
-    Ok(())
 }
 
 #[pyfunction]
@@ -163,10 +159,10 @@ pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 
 #[pyfunction]
 pub fn set_job_setup(py: Python<'_>, setup: Vec<u8>) -> PyResult<()> {
-    current(py)?.with(|owner| owner.amend_setup(setup.into()))
+    Ok(current(py)?.with(|owner| owner.amend_setup(setup.into()))?)
 }
 
 #[pyfunction]
 pub fn job_setup(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
-    current(py)?.with(|owner| owner.job().map(|job| job.setup.to_vec()))
+    Ok(current(py)?.with(|owner| owner.job().map(|job| job.setup.to_vec()))?)
 }

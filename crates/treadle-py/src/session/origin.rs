@@ -1,12 +1,11 @@
 //! How this driver's job appears in `treadle jobs` and on the dashboard.
 
 use std::path::Path;
-use std::time::SystemTime;
 use std::{env, process};
 
 use pyo3::prelude::*;
 use treadle_core::job::Origin;
-use treadle_net::discovery::host_name;
+use treadle_net::{host_name, unix_seconds};
 
 const LONGEST_TEXT: usize = 80;
 
@@ -19,7 +18,7 @@ pub fn of_this_process(py: Python<'_>) -> Origin {
         user: shortened(user.unwrap_or_else(|_| "unknown".to_owned())),
         host: host_name(),
         pid: process::id(),
-        started: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        started: unix_seconds(),
     }
 }
 

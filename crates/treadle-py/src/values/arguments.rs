@@ -13,7 +13,6 @@ use treadle_core::piece::{self, Header};
 use super::decode::{Checked, malformed};
 use super::encode::{Encoded, Part};
 use super::{Tag, pack};
-use crate::calls::objects;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
@@ -59,7 +58,7 @@ impl Arguments {
             self.append(encoded);
         } else {
             self.put_bytes += encoded.body_bytes() as u64;
-            let reference = objects::put_encoded(value.py(), session, encoded, true)?;
+            let reference = encoded.put(value.py(), session, true)?;
             self.add_input(&reference)?;
             self.puts.push(reference);
         }

@@ -1,8 +1,6 @@
 //! Pieces to values. Only a piece that has passed its checksum can be decoded.
 
 use std::fmt::Display;
-use std::num::NonZero;
-use std::thread;
 
 use bytes::{Buf, Bytes};
 use pyo3::intern;
@@ -11,6 +9,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
 use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header};
 use treadle_core::wire;
+use treadle_net::memory;
 
 use super::view::View;
 use super::{DETACH_FROM_BYTES, Envelope, Tag, array};
@@ -18,8 +17,8 @@ use crate::hooks::Problem;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
-/// More would only wait for memory.
-const MOST_SUMMING_THREADS: usize = 8;
+/// Reads after a checksum has failed. Each lets the nodes find and drop a bad copy.
+pub const CAREFUL_READS: usize = 3;
 
 /// A piece that is as it was written.
 #[derive(Debug)]
@@ -109,17 +108,10 @@ impl Checked {
 
 /// [`Header::of`], on several threads if the body is long.
 fn header_of(tag: u8, body: &[u8]) -> Header {
-    let blocks = body.len().div_ceil(BLOCK_BYTES);
-    if blocks <= 2 {
+    if body.len() <= 2 * BLOCK_BYTES {
         return Header::of(tag, body);
     }
-    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_SUMMING_THREADS);
-    thread::scope(|scope| {
-        let sum = |run: &[u8]| run.chunks(BLOCK_BYTES).map(piece::block_sum).collect::<Vec<_>>();
-        let runs = body.chunks(blocks.div_ceil(threads) * BLOCK_BYTES);
-        let runs: Vec<_> = runs.map(|run| scope.spawn(move || sum(run))).collect();
-        Header::from_block_sums(tag, body.len(), runs.into_iter().flat_map(|run| run.join().expect("sums cannot fail")))
-    })
+    Header::from_block_sums(tag, body.len(), memory::read_blocks(body, BLOCK_BYTES, piece::block_sum))
 }
 
 fn loads(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {

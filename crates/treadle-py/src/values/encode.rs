@@ -1,6 +1,6 @@
 //! Takes a value apart into slices of memory. Nothing large is copied until [`super::pack`] writes it.
 
-use std::slice;
+use std::{mem, slice};
 
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
@@ -14,7 +14,7 @@ use treadle_core::owner::Hints;
 use treadle_core::piece::ALIGNMENT;
 use treadle_core::wire;
 
-use super::{Envelope, Tag, array};
+use super::{Envelope, Tag, array, pack};
 use crate::hooks;
 use crate::refs::{ObjectRef, pickling};
 use crate::session::Session;
@@ -138,6 +138,14 @@ impl Encoded {
         let envelope = wire::to_bytes(&Envelope { refs: nested.spans.clone(), hints, lengths });
         let head = Part::Owned([&(envelope.len() as u64).to_le_bytes()[..], &envelope].concat());
         Ok(Self { tag, parts: [head].into_iter().chain(parts).collect(), nested })
+    }
+
+    /// Makes it an object. Does not wait for a large one to be stored.
+    pub fn put(mut self, py: Python<'_>, session: &Session, second_copy: bool) -> PyResult<ObjectRef> {
+        let piece = pack::pieces(py, slice::from_ref(&self))?;
+        let object = session.with(|owner| owner.put(piece, mem::take(&mut self.nested.spans), second_copy))?;
+        session.flush_later();
+        Ok(ObjectRef::adopt(session, object))
     }
 
     /// Each part, and where in the body it starts.

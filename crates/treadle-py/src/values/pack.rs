@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header};
 use treadle_core::segment::Segment;
 use treadle_core::wire::SHARE_FROM_BYTES;
-use treadle_net::memory::{Buffer, Hatch};
+use treadle_net::memory::{self, Buffer, Hatch};
 
 use super::DETACH_FROM_BYTES;
 use super::encode::Encoded;
@@ -75,7 +75,7 @@ fn write(value: &Encoded, piece: &mut [u8]) {
         copy_block(value, 0, body);
         Header::of(value.tag as u8, body)
     } else {
-        let sums = Buffer::fill_blocks(body, BLOCK_BYTES, |offset, block| {
+        let sums = memory::fill_blocks(body, BLOCK_BYTES, |offset, block| {
             copy_block(value, offset, block);
             piece::block_sum(block)
         });

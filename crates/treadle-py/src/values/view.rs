@@ -31,6 +31,9 @@ impl View {
 
 #[pymethods]
 impl View {
+    /// # Safety
+    ///
+    /// `view` must be valid for writing, as it is when Python calls this.
     unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
         const READ_ONLY: c_int = 1;
         let bytes = &slf.get().0;

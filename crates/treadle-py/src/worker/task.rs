@@ -15,13 +15,12 @@ use treadle_core::time::Time;
 
 use super::running::{self, Cancellation};
 use super::{ending, functions};
-use crate::calls::cluster::amounts;
-use crate::calls::get::CAREFUL_READS;
+use crate::convert::amounts;
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 use crate::values::arguments::{self, Call};
-use crate::values::decode::Checked;
+use crate::values::decode::{CAREFUL_READS, Checked};
 use crate::{clock, lock};
 
 #[pyclass(frozen, module = "treadle._native")]

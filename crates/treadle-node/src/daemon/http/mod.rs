@@ -8,7 +8,7 @@ mod survey;
 mod targets;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
@@ -23,12 +23,12 @@ use tokio::time::sleep;
 use treadle_net::token::{Refusal, Scope};
 
 use super::Context;
+use super::accept::PAUSE_AFTER_FAILURE;
 use super::line::Line;
 
 const MOST_CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 16 << 10;
 const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub async fn serve(listener: TcpListener, context: Arc<Context>) {
     let routes = Router::new()
@@ -73,6 +73,6 @@ impl IntoResponse for Denial {
 fn admit(context: &Context, scope: Scope, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
     let borne = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let token = borne.or_else(|| uri.query()?.split('&').find_map(|pair| pair.strip_prefix("token=")));
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let now = treadle_net::unix_seconds();
     scope.check(&context.key, token.unwrap_or_default(), now).map_err(|refusal| Denial::Token(scope, refusal))
 }

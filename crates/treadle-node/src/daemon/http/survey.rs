@@ -10,7 +10,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use treadle_core::Map;
 use treadle_core::ids::NodeId;
-use treadle_core::member::{Listing, Member, Standing};
+use treadle_core::member::{Listing, Member};
 use treadle_net::Hello;
 
 use super::Context;
@@ -98,7 +98,7 @@ impl Survey {
 
     /// Asks exactly the nodes that should answer, and returns those that it was not asking before.
     fn follow(&mut self, roster: &[Listing]) -> Vec<NodeId> {
-        let living = roster.iter().filter(|listing| listing.standing <= Standing::Draining);
+        let living = roster.iter().filter(|listing| listing.standing.is_running());
         let living: Map<_, _> = living.map(|listing| (listing.member.id, &listing.member)).collect();
         self.askers.extract_if(|node, _| !living.contains_key(node)).for_each(|(_, asker)| asker.abort());
         self.accounts.retain(|node, _| living.contains_key(node));

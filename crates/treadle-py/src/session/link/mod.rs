@@ -1,21 +1,23 @@
 //! The socket to the node, and who is watching it. That is the background thread, except while a blocked Python thread
-//! has taken the lead: then what it waits for wakes it directly.
+//! has taken the lead.
+
+mod lead;
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{self, EventfdFlags, PollFd, PollFlags};
+use rustix::event::{self, EventfdFlags};
 use treadle_core::frame::Frame;
 use treadle_net::{Receiver, Sender, Spin};
 
 use super::turnstile::Turnstile;
-use crate::clock::{self, Alarm};
+use crate::clock::Alarm;
 use crate::lock;
 
 const SOCKET: EventData = EventData::new_u64(0);
@@ -169,59 +171,7 @@ impl Link {
         events.iter().any(|&epoll::Event { data, flags }| data == SOCKET && flags != EventFlags::OUT)
     }
 
-    /// `None` if another thread has the lead.
-    pub fn take_lead(&self) -> Option<Lead<'_>> {
-        let mut watch = lock(&self.watch);
-        (!watch.led).then(|| {
-            watch.led = true;
-            self.rewatch(&watch);
-            Lead(self)
-        })
-    }
-
     pub fn ring_leader(&self) {
         rustix::io::write(&self.doorbell, &1_u64.to_ne_bytes()).expect("the count is far from full");
-    }
-}
-
-/// While this exists, the background thread does not read.
-#[derive(Debug)]
-pub struct Lead<'l>(&'l Link);
-
-impl Lead<'_> {
-    /// Sleeps, and says whether there may be something to read. `None` if a signal came.
-    pub fn wait(&self, timeout: Duration) -> Option<bool> {
-        let socket = lock(&self.0.watch).socket.clone();
-        let doorbell = self.0.doorbell.as_fd();
-        let mut watched = [doorbell, socket.as_ref().map_or(doorbell, AsFd::as_fd)]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-        self.poll(&mut watched, timeout).ok()?;
-        if !watched[0].revents().is_empty() {
-            let _already_quiet = rustix::io::read(doorbell, &mut [0; 8]);
-        }
-        Some(socket.is_some() && !watched[1].revents().is_empty())
-    }
-
-    fn poll(&self, watched: &mut [PollFd<'_>], timeout: Duration) -> io::Result<()> {
-        let (mut spin, mut now) = (lock(&self.0.spin), clock::now());
-        let (deadline, awake_until) = (now + timeout, spin.begin(now));
-        loop {
-            let sleeps = now >= awake_until.min(deadline);
-            let rest = if sleeps { deadline - now } else { Duration::ZERO };
-            let events = event::poll(watched, Some(&clock::timespec(rest)))?;
-            now = clock::now();
-            if sleeps || events > 0 {
-                spin.end(now);
-                return Ok(());
-            }
-        }
-    }
-}
-
-impl Drop for Lead<'_> {
-    fn drop(&mut self) {
-        let mut watch = lock(&self.0.watch);
-        watch.led = false;
-        self.0.rewatch(&watch);
     }
 }

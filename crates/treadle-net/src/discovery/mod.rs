@@ -3,71 +3,22 @@
 //! A node leaves an [`Entry`] in the state folder and holds a lock on it for as long as it lives. The kernel drops the
 //! lock however the node ends, so a stale entry is never mistaken for a live one, and a paused node is still found.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
-use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+mod entry;
+mod error;
+mod folder;
 
-use serde::{Deserialize, Serialize};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+pub use self::entry::{Entry, split_address};
+pub use self::error::DiscoveryError;
+use self::error::unusable;
+pub use self::folder::private_folder;
+use self::folder::user_id;
 
 /// Stands for the cluster that was started last on this machine.
 pub const AUTO: &str = "auto";
-
-#[derive(Debug, thiserror::Error)]
-pub enum DiscoveryError {
-    #[error("cannot use {}: {source}. Set TREADLE_HOME, or --dir, to a folder that you can write to", path.display())]
-    Unusable { path: PathBuf, source: io::Error },
-    #[error("{} is not a folder of yours. Set TREADLE_HOME, or --dir, to one that is", .0.display())]
-    NotOurs(PathBuf),
-    #[error("anyone can write to {}. Set TREADLE_HOME, or --dir, to a new folder inside it", .0.display())]
-    Shared(PathBuf),
-    #[error("no cluster is running on this machine. Start one with `treadle up`, or give the address of a node")]
-    NoCluster,
-    #[error("{0:?} is not an address. Give HOST:PORT, as `treadle up` prints it, or \"auto\"")]
-    BadAddress(String),
-    #[error(
-        "no node of yours is running at {0} on this machine. Check the address with `treadle status`; \
-         for a cluster elsewhere, set TREADLE_KEY_FILE to a copy of its key"
-    )]
-    NoKey(String),
-}
-
-/// What another process needs in order to reach a node, or to clean up after it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    /// In hexadecimal.
-    pub node_id: String,
-    pub pid: u32,
-    /// `pid` means nothing outside this namespace: see [`pid_namespace`].
-    pub pid_namespace: u64,
-    /// The advertised `HOST:PORT`.
-    pub address: String,
-    pub listen: IpAddr,
-    pub folder: PathBuf,
-    pub socket: PathBuf,
-    pub key_file: PathBuf,
-    /// Belongs to the one driver that started it, so "auto" never picks it.
-    pub embedded: bool,
-    pub started: SystemTime,
-}
-
-impl Entry {
-    /// Whether its process can be signalled from here.
-    pub fn is_visible(&self) -> bool {
-        self.pid_namespace == pid_namespace()
-    }
-
-    fn answers_to(&self, host: &str, port: u16) -> bool {
-        let Ok((advertised, own_port)) = split_address(&self.address) else { return false };
-        let on_loopback = self.listen.is_loopback() || self.listen.is_unspecified();
-        let by_name = host == "localhost" || host.eq_ignore_ascii_case(&host_name());
-        let by_number = |ip: IpAddr| ip == self.listen || ip.is_loopback() && self.listen.is_unspecified();
-        port == own_port
-            && (host.eq_ignore_ascii_case(advertised) || by_name && on_loopback || host.parse().is_ok_and(by_number))
-    }
-}
 
 /// How to reach the node that an address names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -190,61 +141,20 @@ impl Home {
     }
 }
 
-/// Makes the folder if need be, closes it to other users, and returns its absolute path.
-pub fn private_folder(path: &Path) -> Result<PathBuf, DiscoveryError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable(path))?;
-    // Anyone can plant a folder or a link in /tmp, so both the name and what it leads to must be ours.
-    let (name, folder) = (path.symlink_metadata().map_err(unusable(path))?, path.metadata().map_err(unusable(path))?);
-    if name.uid() != user_id() || folder.uid() != user_id() {
-        return Err(DiscoveryError::NotOurs(path.to_owned()));
-    }
-    // Others may have left something in it for us to run, or may need it, as they do /tmp.
-    if folder.mode() & libc::S_IWOTH != 0 {
-        return Err(DiscoveryError::Shared(path.to_owned()));
-    }
-    fs::set_permissions(path, fs::Permissions::from_mode(0o700)).map_err(unusable(path))?;
-    std::path::absolute(path).map_err(unusable(path))
-}
-
-/// Splits `HOST:PORT`, taking the brackets off an IPv6 host.
-pub fn split_address(address: &str) -> Result<(&str, u16), DiscoveryError> {
-    let parts = address.rsplit_once(':').and_then(|(host, port)| {
-        let host = host.trim_start_matches('[').trim_end_matches(']');
-        Some((host, port.parse().ok()?)).filter(|_| !host.is_empty() && !host.contains('/'))
-    });
-    parts.ok_or_else(|| DiscoveryError::BadAddress(address.to_owned()))
-}
-
 pub fn key_file_from_env() -> Option<PathBuf> {
     path_from_env("TREADLE_KEY_FILE")
-}
-
-pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
-/// Names the namespace in which this process counts process ids. Containers may share a state folder.
-pub fn pid_namespace() -> u64 {
-    fs::metadata("/proc/self/ns/pid").map_or(0, |namespace| namespace.ino())
-}
-
-fn user_id() -> u32 {
-    rustix::process::geteuid().as_raw()
 }
 
 fn path_from_env(name: &str) -> Option<PathBuf> {
     std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from)
 }
 
-fn unusable(path: &Path) -> impl Fn(io::Error) -> DiscoveryError + '_ {
-    |source| DiscoveryError::Unusable { path: path.to_owned(), source }
-}
-
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::time::{Duration, SystemTime};
 
     use super::*;
+    use crate::{host_name, pid_namespace};
 
     fn entry(nth: u16, host: &str, listen: &str) -> Entry {
         Entry {

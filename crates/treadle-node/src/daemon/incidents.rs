@@ -13,31 +13,31 @@ const MOST_KEPT: usize = 16;
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
-pub struct History {
+pub struct Incidents {
     /// With its count and its last time, the latest first.
-    incidents: VecDeque<(Incident, u64, Time)>,
+    latest: VecDeque<(Incident, u64, Time)>,
     next_turn: Time,
 }
 
-impl History {
+impl Incidents {
     pub fn turn(&mut self, now: Time, node: &mut Node) {
         if now < self.next_turn {
             return;
         }
-        self.incidents.retain(|(.., at)| now - *at < KEPT_FOR);
+        self.latest.retain(|(.., at)| now - *at < KEPT_FOR);
         for (incident, count) in node.take_incidents() {
             self.next_turn = now + PERIOD;
             tracing::warn!(job = incident.job().map(|job| job.driver.to_string()), count, "{incident}");
-            let place = self.incidents.iter().position(|(known, ..)| *known == incident);
-            let before = place.and_then(|place| self.incidents.remove(place)).map_or(0, |(_, count, _)| count);
-            self.incidents.push_front((incident, before + count, now));
-            self.incidents.truncate(MOST_KEPT);
+            let place = self.latest.iter().position(|(known, ..)| *known == incident);
+            let before = place.and_then(|place| self.latest.remove(place)).map_or(0, |(_, count, _)| count);
+            self.latest.push_front((incident, before + count, now));
+            self.latest.truncate(MOST_KEPT);
         }
     }
 
     pub fn recent(&self, now: Time) -> Vec<Recent> {
         let recent = |(incident, count, at)| Recent { incident, count, age: now - at };
-        self.incidents.iter().cloned().map(recent).collect()
+        self.latest.iter().cloned().map(recent).collect()
     }
 }
 

@@ -1,7 +1,5 @@
 //! `treadle dashboard` and `treadle prometheus`: a way in for those who should see the cluster and not hold its key.
 
-use std::time::SystemTime;
-
 use treadle_core::member::Standing;
 use treadle_net::token::Scope;
 
@@ -23,7 +21,7 @@ pub struct Dashboard {
 impl Dashboard {
     pub fn run(self) -> Result<(), Error> {
         let address = self.cluster.connect(&self.cluster.address)?.member().http_address();
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let now = treadle_net::unix_seconds();
         let token = Scope::Dashboard.issue(&self.cluster.key()?, now + u64::from(self.hours) * 3600);
         say(format_args!("http://{address}/?token={token}"))
     }

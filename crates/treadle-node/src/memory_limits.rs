@@ -29,14 +29,13 @@ const V1: Names = Names {
 };
 const V2: Names = Names { limit: "memory.max", usage: "memory.current", cache: ["active_file", "inactive_file"] };
 
-/// The tightest limit.
-pub fn limit_bytes() -> u64 {
+/// In bytes.
+pub fn tightest() -> u64 {
     let system = rustix::system::sysinfo();
     pools(Path::new("/")).iter().map(|pool| pool.size).fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
-/// Whether any limit is near.
-pub fn is_short() -> bool {
+pub fn any_is_near() -> bool {
     pools(Path::new("/")).iter().any(|pool| pool.available < pool.size / 100 * LEAST_AVAILABLE_PERCENT)
 }
 

@@ -1,0 +1,54 @@
+//! What a node says of itself in the state folder, and which addresses mean that node.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use super::DiscoveryError;
+use crate::{host_name, pid_namespace};
+
+/// What another process needs in order to reach a node, or to clean up after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// In hexadecimal.
+    pub node_id: String,
+    pub pid: u32,
+    /// `pid` means nothing outside this namespace: see [`pid_namespace`].
+    pub pid_namespace: u64,
+    /// The advertised `HOST:PORT`.
+    pub address: String,
+    pub listen: IpAddr,
+    pub folder: PathBuf,
+    pub socket: PathBuf,
+    pub key_file: PathBuf,
+    /// Belongs to the one driver that started it, so "auto" never picks it.
+    pub embedded: bool,
+    pub started: SystemTime,
+}
+
+impl Entry {
+    /// Whether its process can be signalled from here.
+    pub fn is_visible(&self) -> bool {
+        self.pid_namespace == pid_namespace()
+    }
+
+    pub(super) fn answers_to(&self, host: &str, port: u16) -> bool {
+        let Ok((advertised, own_port)) = split_address(&self.address) else { return false };
+        let on_loopback = self.listen.is_loopback() || self.listen.is_unspecified();
+        let by_name = host == "localhost" || host.eq_ignore_ascii_case(&host_name());
+        let by_number = |ip: IpAddr| ip == self.listen || ip.is_loopback() && self.listen.is_unspecified();
+        port == own_port
+            && (host.eq_ignore_ascii_case(advertised) || by_name && on_loopback || host.parse().is_ok_and(by_number))
+    }
+}
+
+/// Splits `HOST:PORT`, taking the brackets off an IPv6 host.
+pub fn split_address(address: &str) -> Result<(&str, u16), DiscoveryError> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| {
+        let host = host.trim_start_matches('[').trim_end_matches(']');
+        Some((host, port.parse().ok()?)).filter(|_| !host.is_empty() && !host.contains('/'))
+    });
+    parts.ok_or_else(|| DiscoveryError::BadAddress(address.to_owned()))
+}
