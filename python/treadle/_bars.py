@@ -9,7 +9,7 @@ from typing import Any
 
 from tqdm import tqdm
 
-from treadle._echo import harmless
+from treadle._terminal import harmless
 
 # Into a file, every redraw stays.
 _SECONDS_BETWEEN_LOGGED = 10.0

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, TypedDict
 from treadle import _native
 
 if TYPE_CHECKING:
-    from treadle._native import NodeListing
+    from treadle._answers import NodeListing
 
 
 class NodeInfo(TypedDict):

@@ -30,10 +30,10 @@ def run(*arguments: str) -> str:
 
 
 def capacity(
-    num_cpus: float | None,
-    num_gpus: float | None,
-    resources: Mapping[str, float] | None,
-    object_store_memory: float | None,
+    num_cpus: float | None = None,
+    num_gpus: float | None = None,
+    resources: Mapping[str, float] | None = None,
+    object_store_memory: float | None = None,
 ) -> dict[str, object]:
     """Checks what a node is to offer, and puts it in the command line's terms. None leaves the choice to the node."""
     if not isinstance(resources, Mapping | None):

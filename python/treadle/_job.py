@@ -13,7 +13,7 @@ from treadle import _native
 from treadle.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
-    from treadle._native import NodeListing
+    from treadle._answers import NodeListing
     from treadle._shelf import Shelf
 
 

@@ -13,19 +13,9 @@ import concurrent.futures
 import pickle
 from collections.abc import Callable, Generator, Iterable, Mapping
 from types import GenericAlias
-from typing import (
-    Any,
-    Generic,
-    Literal,
-    NotRequired,
-    Protocol,
-    TypeAlias,
-    TypedDict,
-    TypeVar,
-    final,
-    overload,
-    type_check_only,
-)
+from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
+
+from treadle._answers import Clue, Identity, NodeListing, NodeReport
 
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
@@ -80,14 +70,6 @@ class Hooks(Protocol):
         """`ObjectRef.as_future`, which `__await__` awaits."""
 
 # ---- The session
-
-@type_check_only
-class Identity(TypedDict):
-    owner_id: str
-    job_id: str | None  # None only in a worker that has not had a task yet.
-    node_id: str
-    address: str  # The node's.
-    is_worker: bool
 
 def connect_driver(address: str, key_file: str | None, setup: bytes) -> None:
     """Starts a job through the node at `address`, or any local one for "auto". Workers get `setup` from `job_setup`.
@@ -373,66 +355,14 @@ class Printout:
 
 # ---- Looking at the cluster
 
-@type_check_only
-class NodeListing(TypedDict):
-    node_id: str
-    host: str
-    port: int
-    http_port: int
-    address: str
-    pid: int
-    resources: dict[str, float]
-    store_bytes: int
-    python: tuple[int, int] | None
-    standing: Literal["alive", "draining", "silent", "dead"]
-
-@type_check_only
-class NodeReport(NodeListing):
-    available: dict[str, float]
-    workers: int
-    tasks_queued: int
-    tasks_running: int
-    jobs: list[str]
-    stored_parts: int
-    memory_bytes: int
-    spilled_bytes: int
-    subscriptions: int
-    counters: dict[str, int]
-
 def roster() -> list[NodeListing]:
     """Every node that this process's node has heard of."""
 
 def reports() -> list[NodeReport]:
     """From each node that is answering."""
 
-@type_check_only
-class Link(TypedDict):
-    """What one party says of one task. The next link is about the same task only after "handed_on"."""
-
-    witness: Literal["owner", "node", "worker"]
-    node_id: str  # The witness's.
-    cause: Literal[
-        "handed_on",
-        "input",  # Of the next task.
-        "actor",  # The next task is its constructor.
-        "earlier_call",  # The next task, unless the witness is a node.
-        "blocked",  # On the next task.
-        "ready",
-        "infeasible",
-        "busy",
-        "fetching",
-        "worker_starting",
-        "running",
-        "in_transit",
-        "silent",  # The witness did not answer.
-        "cycle",  # This task is earlier in the chain too.
-    ]
-    name: NotRequired[str | None]
-    seconds: NotRequired[float | None]
-    demand: NotRequired[dict[str, float] | None]
-
-def explain(ref: ObjectRef[Any]) -> list[Link]:
-    """The chain of causes that keeps `ref` pending, as far as 100,000 links."""
+def explain(ref: ObjectRef[Any]) -> list[Clue]:
+    """The chain of causes that keeps `ref` pending, as far as 100,000 clues."""
 
 def history(node_id: str, before: int) -> tuple[list[tuple[str, int, int, int, bool]], int] | None:
     """The latest of this job's first `before` attempts to end on a node, and how many ended earlier still.

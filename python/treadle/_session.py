@@ -9,13 +9,13 @@ import weakref
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
-from treadle import _native, _options
+from treadle import _checks, _native, _options
 from treadle._job import Setup
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 
 if TYPE_CHECKING:
+    from treadle._daemon import Node
     from treadle._echo import Echo
-    from treadle._embedded import EmbeddedNode
     from treadle._shipping import Packed
 
 # Ray's keywords for how it logs. Treadle has no Python logger.
@@ -44,7 +44,7 @@ class _Driver:
 
     def __init__(self) -> None:
         self.lock = threading.RLock()
-        self.embedded: EmbeddedNode | None = None
+        self.embedded: Node | None = None
         self.echo: Echo | None = None
         self.exiting = False
 
@@ -105,15 +105,14 @@ def init(
     _check_ray_keywords(ray_keywords)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
     _options.checked("actor", {"namespace": namespace})
-    _options.check_runtime_env("runtime_env", runtime_env or {})
+    runtime_env = runtime_env or {}
+    _checks.runtime_env("runtime_env", runtime_env)
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
         if not _native.is_connected():
-            packed = _pack(runtime_env or {})
-            setup = Setup.of_this_process(
-                dict((runtime_env or {}).get("env_vars") or {}), namespace, bool(log_to_driver)
-            )
+            packed = _pack(runtime_env)
+            setup = Setup.of_this_process(dict(runtime_env.get("env_vars") or {}), namespace, bool(log_to_driver))
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup.encode())
             _begin_job(setup, packed)
@@ -156,7 +155,7 @@ def _checked_size(
 ) -> dict[str, Any]:
     size = _options.checked("task", {"num_cpus": cpus, "num_gpus": gpus, "resources": resources})
     if store_bytes is not None:
-        _options.check_amount("object_store_memory", store_bytes)
+        _checks.amount("object_store_memory", store_bytes)
         size["object_store_memory"] = int(store_bytes)
     return _options.merged({}, size)
 
@@ -168,18 +167,23 @@ def _connect(address: str | None, key_file: str | None, size: dict[str, Any], se
         raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
     elif address is not None:
         _native.connect_driver(address, key_file, setup)
-    else:
-        try:
-            return _native.connect_driver("auto", key_file, setup)
-        except ClusterUnreachableError:
-            pass
+    elif not _join_local_cluster(key_file, setup):
         _start_embedded_node(size, setup)
 
 
-def _start_embedded_node(size: dict[str, Any], setup: bytes) -> None:
-    from treadle import _embedded
+def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
+    try:
+        _native.connect_driver("auto", key_file, setup)
+    except ClusterUnreachableError:
+        return False
+    return True
 
-    node = _embedded.start(**size)
+
+def _start_embedded_node(size: dict[str, Any], setup: bytes) -> None:
+    """It goes away, files included, at `shutdown` or when this process ends."""
+    from treadle import _daemon
+
+    node = _daemon.Node("driver", **_daemon.capacity(**size))
     try:
         _native.connect_driver(node.address, None, setup)
     except BaseException:

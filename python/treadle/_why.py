@@ -6,12 +6,12 @@ from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 from treadle import _failures, _native
-from treadle._echo import harmless
 from treadle._generator import ObjectRefGenerator
 from treadle._native import ObjectRef
+from treadle._terminal import harmless
 
 if TYPE_CHECKING:
-    from treadle._native import Link, NodeListing
+    from treadle._answers import Clue, NodeListing
 
 # A longer chain keeps this many tasks at each end.
 _ENDS_SHOWN = 3
@@ -33,7 +33,7 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
     if not chain or chain[0]["cause"] == "ready":
         return "It is ready."
     nodes = {node["node_id"]: node for node in _native.roster()}
-    steps = [(name, _predicate(link, nodes)) for name, link in _last_word_on_each_task(chain)]
+    steps = [(name, _predicate(clue, nodes)) for name, clue in _last_word_on_each_task(chain)]
     clauses = [f"{name}{', which' if position else ''} {predicate}" for position, (name, predicate) in enumerate(steps)]
     if (skipped := len(clauses) - 2 * _ENDS_SHOWN) > 1:
         clauses[_ENDS_SHOWN:-_ENDS_SHOWN] = [f"a chain of {skipped:,} more, and behind those"]
@@ -44,27 +44,27 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
     return harmless(" ".join(clauses) + ".")
 
 
-def _last_word_on_each_task(chain: list[Link]) -> Iterator[tuple[str, Link]]:
+def _last_word_on_each_task(chain: list[Clue]) -> Iterator[tuple[str, Clue]]:
     name = None
-    for link in chain:
-        name = link.get("name") or name
-        if link["cause"] != "handed_on":
-            yield f"{name}()" if name else "a task", link
+    for clue in chain:
+        name = clue.get("name") or name
+        if clue["cause"] != "handed_on":
+            yield f"{name}()" if name else "a task", clue
             name = None
 
 
-def _predicate(link: Link, nodes: Mapping[str, NodeListing]) -> str:
+def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
     """Where the chain goes on, the next task's name completes this."""
-    node = nodes[link["node_id"]]["address"] if link["node_id"] in nodes else link["node_id"]
-    seconds, demand = link.get("seconds"), link.get("demand") or {}
+    node = nodes[clue["node_id"]]["address"] if clue["node_id"] in nodes else clue["node_id"]
+    seconds, demand = clue.get("seconds"), clue.get("demand") or {}
     lasted = "" if seconds is None else f" for {_duration(seconds)}"
     waits = "waits" if seconds is None else f"has waited{lasted}"
-    match link["cause"]:
+    match clue["cause"]:
         case "input":
             return "waits for its input from"
         case "actor":
             return "waits for its actor to be started by"
-        case "earlier_call" if link["witness"] == "node":
+        case "earlier_call" if clue["witness"] == "node":
             return f"{waits} on {node} while an earlier call's inputs are fetched"
         case "earlier_call":
             return "waits its turn behind"
@@ -74,7 +74,7 @@ def _predicate(link: Link, nodes: Mapping[str, NodeListing]) -> str:
             return f"has been running on {node}{lasted}"
         case "infeasible":
             return f"{waits} because {_shortfall(demand, nodes)}"
-        case "busy" if link["witness"] == "node":
+        case "busy" if clue["witness"] == "node":
             return f"{waits} on {node} for {_amounts(demand) or 'a worker'} to come free"
         case "busy":
             return f"waits in line because every node that has {_amounts(demand) or 'room for it'} is busy"
@@ -83,7 +83,7 @@ def _predicate(link: Link, nodes: Mapping[str, NodeListing]) -> str:
         case "worker_starting":
             return f"{waits} on {node} while a worker starts"
         case "silent":
-            whom = "node" if link["witness"] == "node" else f"{link['witness']} on node"
+            whom = "node" if clue["witness"] == "node" else f"{clue['witness']} on node"
             return f"is held up because its {whom} {node} does not answer"
         case "in_transit":
             return "is on its way to a worker, or is having its result saved"

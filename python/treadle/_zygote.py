@@ -14,7 +14,7 @@ import signal
 import sys
 import time
 import traceback
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from treadle import _worker
 from treadle._pipes import Pipes
@@ -27,12 +27,15 @@ _SWEEP_SECONDS = 15.0
 _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "struct", "zlib")
 
 
+class _Child(NamedTuple):
+    number: int
+    pipes: Pipes
+
+
 class Zygote:
     def __init__(self, socket: str, key_file: str, node_id: str) -> None:
         self._node = (socket, key_file, node_id)
-        self._pids: dict[int, int] = {}
-        self._numbers: dict[int, int] = {}
-        self._pipes: dict[int, Pipes] = {}
+        self._children: dict[int, _Child] = {}  # By pid.
         self._shelf = Shelf(os.path.dirname(socket))
         self._child_ended, self._wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
@@ -47,9 +50,9 @@ class Zygote:
         except BrokenPipeError:
             pass  # The node died while a report was on its way.
         finally:
-            for pid in self._numbers:
+            for pid in self._children:
                 os.kill(pid, signal.SIGKILL)
-            for pid in self._numbers:
+            for pid in self._children:
                 os.waitpid(pid, 0)
             self._shelf.clear()
 
@@ -85,22 +88,20 @@ class Zygote:
         if pid == 0:
             self._become_worker(number, pipes)
         pipes.close_writers()
-        self._pipes[number] = pipes
-        self._pids[number] = pid
-        self._numbers[pid] = number
+        self._children[pid] = _Child(number, pipes)
 
     def _kill(self, number: int) -> None:
-        if number in self._pids:
-            os.kill(self._pids[number], signal.SIGKILL)
+        for pid, child in self._children.items():
+            if child.number == number:
+                os.kill(pid, signal.SIGKILL)
 
     def _reap(self) -> None:
-        while self._numbers:
+        while self._children:
             pid, status = os.waitpid(-1, os.WNOHANG)
             if pid == 0:
                 return
-            number = self._numbers.pop(pid)
-            del self._pids[number]
-            _report(number, _describe(pid, status, self._pipes.pop(number).last_words(pid)))
+            if child := self._children.pop(pid, None):  # A script that started this Python may have left it others.
+                _report(child.number, _describe(pid, status, child.pipes.last_words(pid)))
 
     def _become_worker(self, number: int, pipes: Pipes) -> NoReturn:
         """Never returns to the zygote's loop, whose clean-up would kill this worker's siblings."""

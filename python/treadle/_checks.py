@@ -1,0 +1,150 @@
+"""Checks of one option's value. Each is given the option's name too, for its message.
+
+As in Ray, a value of the wrong type is a `TypeError`, and a bad value is a `ValueError`.
+"""
+
+import os
+from collections.abc import Callable, Mapping
+from types import ModuleType
+from typing import Any
+
+from treadle.exceptions import UnsupportedError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+_SMALLEST_AMOUNT = 0.0001
+_LARGEST_COUNT = 2**32 - 2
+_LARGEST_NUMBER = 1e15
+
+Check = Callable[[str, Any], None]
+
+
+def _expect(name: str, value: object, *kinds: type) -> None:
+    if not isinstance(value, kinds):
+        expected = " or ".join(kind.__name__ for kind in kinds)
+        raise TypeError(f"The option '{name}' must be of type {expected}, not {type(value).__name__}.")
+
+
+def of_type(kind: type) -> Check:
+    return lambda name, value: _expect(name, value, kind)
+
+
+def count(least: int, most: int = _LARGEST_COUNT) -> Check:
+    def check(name: str, value: Any) -> None:
+        _expect(name, value, int)
+        if not least <= value <= most:
+            unlimited = " (which means no limit)" if least == -1 else ""
+            raise ValueError(f"The option '{name}' must be from {least}{unlimited} to {most}, not {value}.")
+
+    return check
+
+
+def amount(name: str, value: Any) -> None:
+    _expect(name, value, int, float)
+    if not 0 <= value < _LARGEST_NUMBER:
+        raise ValueError(f"The amount of '{name}' must be finite and not negative, not {value}.")
+    if 0 < value < _SMALLEST_AMOUNT:
+        raise ValueError(f"The amount of '{name}' must be 0 or at least {_SMALLEST_AMOUNT}, not {value}.")
+
+
+def gpus(name: str, value: Any) -> None:
+    amount(name, value)
+    if value > 1 and value != int(value):
+        raise ValueError(f"Above 1, '{name}' must be a whole number, not {value}.")
+
+
+def resources(name: str, value: Any) -> None:
+    _expect(name, value, Mapping)
+    for resource, given in value.items():
+        _expect(f"{name} key", resource, str)
+        if resource in ("CPU", "GPU"):
+            raise ValueError(f"Use 'num_{resource.lower()}s' instead of {resource!r} in '{name}'.")
+        amount(resource, given)
+
+
+def seconds(name: str, value: Any) -> None:
+    _expect(name, value, int, float)
+    if not 0 < value < _LARGEST_NUMBER:
+        raise ValueError(f"The option '{name}' must be a positive number of seconds, not {value}.")
+
+
+def returns(name: str, value: Any) -> None:
+    _expect(name, value, int, str)
+    if value == "dynamic":
+        raise UnsupportedError("Treadle does not support num_returns='dynamic'. Use num_returns='streaming'.")
+    if isinstance(value, int):
+        count(0)(name, value)
+    elif value != "streaming":
+        raise ValueError(f"The option '{name}' must be a number or 'streaming', not {value!r}.")
+
+
+def retry_exceptions(name: str, value: Any) -> None:
+    _expect(name, value, bool, list, tuple)
+    for kind in () if isinstance(value, bool) else value:
+        if not (isinstance(kind, type) and issubclass(kind, BaseException)):
+            raise TypeError(f"The option '{name}' must be a bool or a list of exception classes, but has {kind!r}.")
+
+
+def strategy(name: str, value: Any) -> None:
+    _expect(name, value, str, NodeAffinitySchedulingStrategy)
+    if isinstance(value, str) and value not in ("DEFAULT", "SPREAD"):
+        raise ValueError(f"The option '{name}' must be 'DEFAULT', 'SPREAD' or a node affinity, not {value!r}.")
+
+
+def lifetime(name: str, value: Any) -> None:
+    _expect(name, value, str)
+    if value == "detached":
+        raise UnsupportedError(
+            "Treadle does not support lifetime='detached'. Keep a handle to the actor in a process that stays alive."
+        )
+    if value != "non_detached":
+        raise ValueError(f"The option '{name}' must be None or 'non_detached', not {value!r}.")
+
+
+def not_empty(name: str, value: Any) -> None:
+    _expect(name, value, str)
+    if not value:
+        raise ValueError(f"The option '{name}' must not be an empty string.")
+
+
+def runtime_env(name: str, value: Any) -> None:
+    _expect(name, value, Mapping)
+    for field, setting in value.items():
+        if field not in _RUNTIME_ENV:
+            raise UnsupportedError(
+                f"Treadle does not support {field!r} in a runtime_env, only {', '.join(map(repr, _RUNTIME_ENV))}. "
+                "Install the same packages on every node."
+            )
+        if setting is not None:
+            _RUNTIME_ENV[field](field, setting)
+
+
+def _variables(name: str, value: Any) -> None:
+    _expect(name, value, Mapping)
+    for variable, setting in value.items():
+        _expect(f"{name} key", variable, str)
+        _expect(f"{name}[{variable}]", setting, str)
+        if not variable or "=" in variable or "\0" in variable + setting:
+            raise ValueError(f"The variable {variable!r} in '{name}' is not one that an environment can hold.")
+
+
+def _list_of(*kinds: type) -> Check:
+    def check(name: str, value: Any) -> None:
+        _expect(name, value, list, tuple)
+        for item in value:
+            _expect(f"{name} item", item, *kinds)
+
+    return check
+
+
+def empty_runtime_env(name: str, value: Any) -> None:
+    runtime_env(name, value)
+    if any(value.values()):
+        raise UnsupportedError("Treadle does not support a runtime_env on a task or an actor. Give it to init().")
+
+
+_RUNTIME_ENV: dict[str, Check] = {
+    "working_dir": lambda name, value: _expect(name, value, str, os.PathLike),
+    "py_modules": _list_of(str, os.PathLike, ModuleType),
+    "excludes": _list_of(str),
+    "env_vars": _variables,
+}
