@@ -55,16 +55,20 @@ def _play(name: str, row: Sequence[Callable[[str, Random], None]]) -> None:
 
 def _watch_roster() -> None:
     alive: dict[str, str] = {}
+    attached = None
     while not CURTAIN.is_set():
         time.sleep(0.5)
         try:
-            nodes = treadle.nodes()
+            nodes, own = treadle.nodes(), treadle.get_runtime_context().get_node_id()
         except ConnectionError:
             continue
         for node in nodes:
             if not node["Alive"] and node["NodeID"] in alive:
                 journal.note("given_up", node=alive[node["NodeID"]])
         alive = {node["NodeID"]: client.host_of(node) for node in nodes if node["Alive"]}
+        if own != attached and own in alive:
+            journal.note("attached", node=alive[own])
+            attached = own
 
 
 def _roll_call() -> list[str]:

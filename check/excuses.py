@@ -1,8 +1,10 @@
 """When the documents allow an error. Any other error breaks a promise."""
 
+import math
 from itertools import pairwise
 
 from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
+from check.partings import parted_late
 
 _CRASHES = {"NodeDiedError", "WorkerCrashedError"}
 
@@ -14,25 +16,27 @@ def excuse(history: History, request: Request) -> str | None:
     # An error that names some of the objects has to be excused by those.
     for name in request.answer.get("blamed") or request.ask["names"]:
         for ancestor in sorted(history.lineage(name)):
-            if failures := ways_to_fail(history, ancestor, request.end) & set(request.error):
+            if failures := ways_to_fail(history, ancestor, request) & set(request.error):
                 return f"its task could end with {min(failures)}"
             if reason := _excuse_object(history, request, name, ancestor):
                 return reason
-            if _parted_late(history, request, ancestor):
+            if parted_late(history, request, ancestor):
                 return "the probe found the network still cut"
     return None
 
 
-def ways_to_fail(history: History, name: str, until: float) -> set[str]:
-    """The errors that may by then be the outcome of the task that makes an object."""
-    declared = history.objects[name]
+def ways_to_fail(history: History, name: str, request: Request) -> set[str]:
+    """The errors that may be the outcome of the task that makes an object, by the end of the request."""
+    declared, until = history.objects[name], request.end
     faults = [each for each in history.faults if each.overlaps(declared["time"], until, lingering=HEAL_S)]
-    everywhere = {node for event in history.events["cluster"] for node in event["nodes"]}
+    # Only its owner cancels a task, and notes that first, by its own clock.
+    cancelled = history.cancelled.get(name, math.inf)
     allowed = {
-        "TaskCancelledError": history.cancelled.get(name, until) < until,
+        "TaskCancelledError": cancelled < until + history.proven_lead(declared["host"], request.ask["host"]),
         "TaskTimeoutError": declared.get("timeout"),
         "OutOfDiskError": any(
-            each.kind == "full" and each.nodes == everywhere and each.start < history.saved_at(name) for each in faults
+            each.kind == "full" and len(history.nodes - each.nodes) < 2 and each.start < history.saved_at(name)
+            for each in faults
         ),
     }
     crashed = declared.get("once") and not all(each.harmless or each.of_disks for each in faults)
@@ -48,20 +52,6 @@ def harms_in_life(history: History, name: str, request: Request) -> list[Fault]:
 
 def _during(fault: Fault, request: Request) -> bool:
     return fault.overlaps(request.start, request.end, lingering=HEAL_S)
-
-
-def _parted_late(history: History, request: Request, name: str) -> bool:
-    """Whether the reader, the object's owner and its actor's hosts could not all talk, during the request."""
-    declared = history.objects[name]
-    births = [each for each in history.births[declared.get("actor", "")] if each["time"] <= request.end]
-    # Instances that had been replaced before the call was made have no part in it.
-    replaced = max(0, sum(each["time"] < declared["time"] for each in births) - 1)
-    parties = [request.ask, declared, *births[replaced:]]
-    hosts = {event["host"] for event in parties}
-    return any(
-        late.hosts <= hosts and late.start <= request.end and request.start <= late.end + HEAL_S
-        for late in history.late_heals
-    )
 
 
 def _excuse_object(history: History, request: Request, name: str, ancestor: str) -> str | None:

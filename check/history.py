@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,8 @@ BACKLOG_BYTES, BLOCKED_S = 768 << 20, 10
 SKEW_S = 0.25
 # What a busy machine may add to a timeout.
 SLOW_TO_WAKE_S = 2
+# The documents do not say how small a value is kept with its owner. The load has none between this and 64 KiB.
+_SMALL_BYTES = 1024
 
 Event = dict[str, Any]
 Process = tuple[str, int]
@@ -104,6 +107,9 @@ class History:
         self.events: dict[str, list[Event]] = defaultdict(list)
         for event in sorted(events, key=lambda event: event["time"]):
             self.events[event["event"]].append(event)
+        self.nodes = {node for event in self.events["cluster"] for node in event["nodes"]}
+        # An outage is noted again each time that it grows.
+        self.outages = list({(e["host"], e["peer"], e["start"]): e for e in self.events["outage"]}.values())
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
         self.harms = [fault for fault in self.faults if not fault.harmless]
         self.late_heals = [late for fault in self.faults for late in self._late_heals(fault)]
@@ -131,6 +137,27 @@ class History:
         """When a client was first told that it was saved."""
         return self._saved.get(name, math.inf)
 
+    def began_at(self, name: str) -> float:
+        """When the task with this first result first started, or the object was put."""
+        return min([self._began.get(name, math.inf), *(float(event["time"]) for event in self._made.get(name, []))])
+
+    def makers(self, name: str) -> set[str]:
+        """The nodes on which it was made or put."""
+        made = self._made.get(name, [])
+        return {node for event in made for node in self.nodes_of(process_of(event), event["time"], event["time"])}
+
+    def is_small(self, name: str) -> bool:
+        return any(int(each["digests"][name].partition(":")[0]) < _SMALL_BYTES for each in self._made.get(name, []))
+
+    def first_runs(self, job: str) -> list[Event]:
+        """Of each of its tasks, in the order of their ends. To run a task again is no progress."""
+        firsts = {run["name"]: run for run in reversed(self.events["ran"]) if run["name"].startswith(f"{job}/")}
+        return sorted(firsts.values(), key=lambda run: run["time"])
+
+    def proven_lead(self, host: str, other: str) -> float:
+        """How far one host's clock is ahead of another's at least. It is 0 where hosts share a clock."""
+        return min(self._leads.get((host, other), 0), SKEW_S)
+
     def released_at(self, process: Process) -> float:
         """When the last handle to the actor in that process was dropped, which ends it."""
         actors = {birth["actor"] for birth in self.events["born"] if process_of(birth) == process}
@@ -138,6 +165,12 @@ class History:
 
     def driver_of(self, name: str) -> Process:
         return self.jobs[name.partition("/")[0]]
+
+    def nodes_of(self, process: Process, start: float, end: float) -> set[str]:
+        """Those through which it spoke in that time: its host's, unless it is a driver attached to another."""
+        moves = [event for event in self.events["attached"] if process_of(event) == process and event["time"] <= end]
+        earlier = max(0, sum(event["time"] < start for event in moves) - 1)
+        return {event["node"] for event in moves[earlier:]} or {process[0]}
 
     def is_driver(self, process: Process) -> bool:
         return process in self.jobs.values()
@@ -157,11 +190,33 @@ class History:
         freezes = (each for each in self.faults if each.kind == "freeze" and self.hits(each, process))
         return end - start - sum(max(0, min(end, each.end) - max(start, each.start)) for each in freezes)
 
+    @cached_property
+    def _began(self) -> dict[str, float]:
+        return {event["names"][0]: event["time"] for event in reversed(self.events["started"])}
+
+    @cached_property
+    def _made(self) -> dict[str, list[Event]]:
+        made = defaultdict(list)
+        for event in self.events["made"]:
+            for name in event["digests"]:
+                made[name].append(event)
+        return made
+
+    @cached_property
+    def _leads(self) -> dict[tuple[str, str], float]:
+        """A task cannot start before it is declared. Where one seems to, the difference is between the clocks."""
+        leads: dict[tuple[str, str], float] = defaultdict(float)
+        for started in self.events["started"]:
+            declared = self.objects[started["names"][0]]
+            hosts = declared["host"], started["host"]
+            leads[hosts] = max(leads[hosts], declared["time"] - started["time"])
+        return leads
+
     def _late_heals(self, fault: Fault) -> Iterator[LateHeal]:
         """Each ends at the earlier of the two hosts' last failed tries, so it has no time when one got through."""
         ends = {
             (outage["host"], outage["peer"]): outage["end"]
-            for outage in self.events["outage"]
+            for outage in self.outages
             if fault.kind == "cut" and outage["start"] < fault.end < outage["end"]
         }
         for (host, peer), end in ends.items():
@@ -180,7 +235,8 @@ class History:
 
 def _fault(event: Event) -> Fault:
     processes = frozenset((host, pid) for host, pid in event.get("processes", []))
-    return Fault(event["kind"], event["label"], event["start"], event["time"], frozenset(event["nodes"]), processes)
+    nodes = frozenset(event["nodes"])
+    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes)
 
 
 def _events(path: Path) -> Iterator[Event]:

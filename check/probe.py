@@ -19,7 +19,7 @@ _EVERY_S, _PATIENCE_S = 0.5, 1.0
 
 @dataclass
 class _Outage:
-    """The start of each try in an unbroken row of failures."""
+    """The start of each try in an unbroken row of failures. It is noted as it grows, since a probe can be killed."""
 
     peer: str
     failures: list[float] = field(default_factory=list)
@@ -28,10 +28,10 @@ class _Outage:
         if self.failures and tried - self.failures[-1] > 3 * _EVERY_S:
             self.close()
         self.failures.append(tried)
+        if len(self.failures) > 1:
+            journal.note("outage", peer=self.peer, start=self.failures[0], end=tried)
 
     def close(self) -> None:
-        if len(self.failures) > 1:
-            journal.note("outage", peer=self.peer, start=self.failures[0], end=self.failures[-1])
         self.failures.clear()
 
 
@@ -47,16 +47,13 @@ async def probe(addresses: Mapping[str, str]) -> None:
 async def _watch(peer: str, ip: str) -> None:
     outage = _Outage(peer)
     tries: list[tuple[float, asyncio.Future[tuple[bool, bool]]]] = []
-    try:
-        while True:
-            both = asyncio.gather(_gets_through(ip, socket.SOCK_STREAM), _gets_through(ip, socket.SOCK_DGRAM))
-            tries.append((now(), both))
-            await asyncio.sleep(_EVERY_S)
-            while tries and tries[0][1].done():
-                tried, outcome = tries.pop(0)
-                outage.close() if any(outcome.result()) else outage.extend(tried)
-    finally:
-        outage.close()
+    while True:
+        both = asyncio.gather(_gets_through(ip, socket.SOCK_STREAM), _gets_through(ip, socket.SOCK_DGRAM))
+        tries.append((now(), both))
+        await asyncio.sleep(_EVERY_S)
+        while tries and tries[0][1].done():
+            tried, outcome = tries.pop(0)
+            outage.close() if any(outcome.result()) else outage.extend(tried)
 
 
 async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:

@@ -16,6 +16,7 @@ def spawn(body: Any, name: str, *arguments: Any) -> Named:
 
 @treadle.remote
 def _run(name: str, body: Any, arguments: Sequence[Any]) -> Any:
+    journal.note("started", names=[name])
     body(f"{name}/{journal.unique()}", *arguments)
     return client.make([name], SMALL, "")[0]
 

@@ -56,7 +56,7 @@ def _coverage(history: History) -> Counter[str]:
         f"faults: {fault.label}{', over 30 s' if fault.end - fault.start > BOUND_S else ''}" for fault in history.faults
     )
     counts["faults"] = len(history.faults)
-    counts["outages between two hosts, by the probe"] = len(history.events["outage"])
+    counts["outages between two hosts, by the probe"] = len(history.outages)
     counts["pairs of hosts that a heal reached over 1 s late"] = sum(
         each.end - each.start > 1 for each in history.late_heals
     )

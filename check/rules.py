@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
+from check.deadlines import deadline
 from check.excuses import excuse, ways_to_fail
 from check.history import (
     BACKLOG_BYTES,
@@ -14,10 +15,10 @@ from check.history import (
     SKEW_S,
     SLOW_TO_WAKE_S,
     Event,
+    Fault,
     Findings,
     History,
     Process,
-    Request,
     process_of,
 )
 
@@ -58,7 +59,7 @@ def ready_means_saved(history: History) -> Findings:
             unmade = all(each not in finished or finished[each] > request.end + SKEW_S for each in causes)
             # A dead actor is an outcome, and so is ready. So are the other ways to fail.
             if unmade and not any(
-                "actor" in history.objects[each] or ways_to_fail(history, each, request.end)
+                "actor" in history.objects[each] or ways_to_fail(history, each, request)
                 for each in history.lineage(name)
             ):
                 yield f"{name} was ready before its task had finished: {request}"
@@ -80,22 +81,6 @@ def thirty_seconds(history: History) -> Findings:
     for request in history.requests:
         if request.end - request.start > BOUND_S and (late := request.end - deadline(history, request)) > 0:
             yield f"{late:.1f} s late: {request}"
-
-
-def deadline(history: History, request: Request) -> float:
-    """Each fault that comes in time starts the 30 s anew, and they do not run while the waiter itself is frozen."""
-    actors = {history.objects[name].get("actor") for name in request.ask["names"]}
-    called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
-    due = request.start + BOUND_S
-    for fault in history.faults:
-        if fault.kind != "clock" and fault.overlaps(request.start, due):
-            # Nothing is lost when only the process that runs a call is frozen: the call is merely slow.
-            still = fault.kind == "freeze" and (
-                history.hits(fault, process_of(request.ask)) or called & fault.processes
-            )
-            # And a drain takes nothing away until it ends.
-            due = max(due, (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S)
-    return due
 
 
 def errors_are_typed(history: History) -> Findings:
@@ -127,12 +112,13 @@ def no_needless_error(history: History) -> Findings:
 def healthy_nodes_stay(history: History) -> Findings:
     for event in history.events["given_up"]:
         recent = (each for each in history.harms if each.overlaps(event["time"], event["time"], lingering=BOUND_S))
-        if not any(
-            event["node"] in fault.nodes or (history.hits(fault, process_of(event)) and fault.kind == "cut")
-            for fault in recent
-            if not fault.of_disks
-        ):
+        if not any(_silences(history, fault, event) for fault in recent if not fault.of_disks):
             yield f"{process_of(event)} was told at {event['time']:.2f} that {event['node']} is dead"
+
+
+def _silences(history: History, fault: Fault, report: Event) -> bool:
+    observer = process_of(report)
+    return report["node"] in fault.nodes or (fault.kind == "cut" and history.hits(fault, observer))
 
 
 def refused_never_runs(history: History) -> Findings:
@@ -190,11 +176,10 @@ def one_instance(history: History) -> Findings:
 
 def everything_recovers(history: History) -> Findings:
     byes = {process_of(event): event for event in history.events["bye"]}
-    nodes = {node for event in history.events["cluster"] for node in event["nodes"]}
     for job, driver in history.jobs.items():
         if bye := byes.get(driver):
-            if bye["stuck"] or nodes - set(bye["working"]):
-                yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {nodes - set(bye['working'])}"
+            if (idle := history.nodes - set(bye["working"])) or bye["stuck"]:
+                yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {idle}"
         elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harms):
             yield f"{job} never finished, though it was not killed"
     if not byes:

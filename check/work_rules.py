@@ -41,7 +41,7 @@ def failures_have_a_cause(history: History) -> Findings:
             continue
         if not any(
             "actor" in history.objects[each]
-            or ways_to_fail(history, each, request.end) & set(request.error)
+            or ways_to_fail(history, each, request) & set(request.error)
             or len(harms_in_life(history, each, request)) > _RETRIES
             for name in request.ask["names"]
             for each in history.lineage(name)
@@ -84,7 +84,7 @@ def submissions_return(history: History) -> Findings:
 def cuts_were_real(history: History) -> Findings:
     """A check of the check: a cut that parted nobody would excuse errors, and test nothing."""
     for cut in history.faults if history.events["probing"] else []:
-        seen = (each for each in history.events["outage"] if cut.overlaps(each["start"], each["end"]))
+        seen = (each for each in history.outages if cut.overlaps(each["start"], each["end"]))
         parted = {host for outage in seen for host in (outage["host"], outage["peer"])}
         if cut.kind == "cut" and cut.end - cut.start > _VISIBLE_CUT_S and not cut.nodes <= parted:
             yield f"The probe did not see the cut of {sorted(cut.nodes)} at {cut.start:.2f}"

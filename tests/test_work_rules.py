@@ -136,10 +136,10 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [event("probing", 0), fault("cut", 5, 10, "n1"), *outage(5, 10, "n0", "n1")],
         [fault("cut", 20, 30, "n1")],
     ),
-    "no room, though some disk has some": (
+    "no room, though two disks have some": (
         rules.no_needless_error,
-        [FULL, *request(3, error=NO_ROOM)],
-        [declare("job/y", time=20), fault("full", 20, 30, "n0", "n1"), *request(21, "job/y", error=NO_ROOM)],
+        [fault("full", 2, 10, "n0", "n1"), *request(3, error=NO_ROOM)],
+        [declare("job/y", time=20), fault("full", 20, 30, "n0"), *request(21, "job/y", error=NO_ROOM)],
     ),
     "full disks lose an old object": (
         rules.no_needless_error,

@@ -1,0 +1,63 @@
+"""By when a waiter must have heard: 30 s after it asked, unless a fault or a moving queue gives it longer."""
+
+import math
+from bisect import bisect_left
+from collections.abc import Iterable
+
+from check.history import BOUND_S, Fault, History, Request, process_of
+
+
+def deadline(history: History, request: Request) -> float:
+    """A queue excuses a slow task, but never a late word of a loss: there it only lets a later fault count."""
+    due = request.start + BOUND_S
+    due_after_queue = due + _time_queued(history, request)
+    for fault in history.faults:
+        if fault.overlaps(request.start, max(due, due_after_queue)):
+            due = max(due, _due_after(history, request, fault, due))
+    return due if "ObjectLostError" in request.error else max(due, due_after_queue)
+
+
+def _due_after(history: History, request: Request, fault: Fault, due: float) -> float:
+    """Each fault starts the 30 s anew."""
+    if fault.kind == "clock":
+        return due
+    actors = {history.objects[name].get("actor") for name in request.ask["names"]}
+    called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
+    # The time of a frozen waiter does not count, and a call whose process is frozen is merely slow.
+    still = fault.kind == "freeze" and (history.hits(fault, process_of(request.ask)) or called & fault.processes)
+    # A drain takes nothing away until it ends.
+    return (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S
+
+
+def _time_queued(history: History, request: Request) -> float:
+    """For how long a task that it needed had yet to start, while older tasks of that job ran to their end.
+
+    It is counted only until an owner is hit, since those who wait for it must then be told, queue or no queue.
+    """
+    needed = {
+        history.objects[each]["names"][0]: history.objects[each]
+        for name in request.ask["names"]
+        for each in history.lineage(name)
+    }
+    owners = set(map(process_of, needed.values()))
+    hits = (each for each in history.harms if any(history.hits(each, owner) for owner in owners))
+    until = min([request.end, *(each.start for each in hits if each.end > request.start)])
+    runs = history.first_runs(request.ask["names"][0].partition("/")[0])
+    runs = runs[bisect_left(runs, request.start, key=lambda run: run["time"]) :]
+    longest = 0.0
+    for name, declared in needed.items():
+        began = min(until, history.began_at(name))
+        if "actor" in declared:  # A call queues behind tasks only while its actor does.
+            began = min(began, next((birth["time"] for birth in history.births[declared["actor"]]), math.inf))
+        older = (run for run in runs if history.objects[run["name"]]["time"] < declared["time"])
+        spans = ((max(run["start"], request.start), min(run["time"], began)) for run in older)
+        longest = max(longest, _covered(spans))
+    return longest
+
+
+def _covered(spans: Iterable[tuple[float, float]]) -> float:
+    total, reached = 0.0, -math.inf
+    for start, end in sorted(span for span in spans if span[0] < span[1]):
+        total += max(0, end - max(start, reached))
+        reached = max(reached, end)
+    return total

@@ -1,0 +1,131 @@
+"""The check's excuses have edges. Each case is a history that is excused, and one much like it that is not."""
+
+from typing import Any
+
+import pytest
+
+from check import rules
+from check.history import Event, History
+
+LOST, CANCELLED = ["ObjectLostError", "RayError"], ["TaskCancelledError", "RayError"]
+NODES = ["n0", "n1", "n2", "n3", "n4"]
+X, INPUT = "job/scene/x", "job/scene/input"
+Cases = dict[str, tuple[list[Event], list[Event]]]
+
+
+def event(kind: str, time: float, host: str = "n0", pid: int = 1, /, **fields: Any) -> Event:
+    """By the driver, unless it says otherwise."""
+    return {"event": kind, "time": time, "host": host, "pid": pid} | fields
+
+
+def declare(name: str, time: float = 1, host: str = "n0", **fields: Any) -> Event:
+    return event("declare", time, host, names=[name], **fields)
+
+
+def made(name: str, host: str, size: int = 200_000) -> Event:
+    return event("made", 2, host, 7, digests={name: f"{size}:0"})
+
+
+def get(start: float, end: float, host: str = "n0", **answer: Any) -> list[Event]:
+    return [
+        event("ask", start, host, request=start, verb="get", names=[X]),
+        event("answer", end, host, request=start, message="", **answer),
+    ]
+
+
+def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Event:
+    return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
+
+
+def outages(host: str, *peers: str, until: int = 70) -> list[Event]:
+    """As both ends record them while they grow."""
+    pairs = [pair for peer in peers for pair in ((host, peer), (peer, host))]
+    return [event("outage", end, a, peer=b, start=5, end=end) for a, b in pairs for end in range(6, until)]
+
+
+def queue(start: int, end: int, *, declared: float = 0, job: str = "job", same: bool = False) -> list[Event]:
+    """A task ends in each of those seconds."""
+    names = {second: f"{job}/other/{0 if same else second}" for second in range(start, end)}
+    runs = [event("ran", second + 1, name=name, start=second) for second, name in names.items()]
+    return runs + [declare(name, declared) for name in names.values()]
+
+
+def started(name: str, time: float, host: str = "n1") -> Event:
+    return event("started", time, host, 7, names=[name])
+
+
+def kill_owner(time: float) -> Event:
+    return fault("kill", time, time, processes=[("n1", 1)])
+
+
+def wait_of(seconds: float, *events: Event, **answer: Any) -> list[Event]:
+    return [declare(X, pure=True), *events, *get(5, 5 + seconds, **answer)]
+
+
+def on_a_loan(seconds: float, *events: Event, **answer: Any) -> list[Event]:
+    return [declare(INPUT, 0, "n1"), declare(X, inputs=[INPUT]), *events, *get(5, 5 + seconds, **answer)]
+
+
+def loss(host: str, *events: Event, at: float = 30) -> list[Event]:
+    return [*events, *get(at, at + 1, host, error=LOST)]
+
+
+QUEUED = wait_of(60, *queue(5, 45))
+QUEUES: Cases = {
+    "30 s apply from the end of the queue": (wait_of(69, *queue(5, 45)), wait_of(71, *queue(5, 45))),
+    "and from the start of the task": (QUEUED, [*QUEUED, started(X, 30)]),
+    "a queue that stands still": (QUEUED, wait_of(60, *queue(5, 10), *queue(50, 60))),
+    "a task that younger ones pass": (QUEUED, wait_of(60, *queue(5, 45, declared=2))),
+    "another job's queue": (QUEUED, wait_of(60, *queue(5, 45, job="other"))),
+    "a task that runs over and over": (QUEUED, wait_of(60, *queue(5, 45, same=True))),
+    "a queued task is told late of a loss": (
+        wait_of(60, *queue(5, 60), fault("kill", 40, 41, "n1"), error=LOST),
+        wait_of(60, *queue(5, 60), fault("kill", 30, 31, "n1"), error=LOST),
+    ),
+    "a queued task outwaits the loss of its input's owner": (
+        on_a_loan(60, *queue(5, 60), kill_owner(40)),
+        on_a_loan(60, *queue(5, 60), kill_owner(30)),
+    ),
+}
+
+CANCEL = [declare(X), declare(INPUT), event("cancelled", 5, name=X)]
+AHEAD = [*CANCEL, started(INPUT, 0.98)]
+CLOCKS: Cases = {
+    "clocks that agree": (CANCEL + get(4, 5.001, "n1", error=CANCELLED), CANCEL + get(4, 4.999, "n1", error=CANCELLED)),
+    "clocks that differ by less": (
+        AHEAD + get(4, 4.99, "n1", error=CANCELLED),
+        AHEAD + get(4, 4.97, "n1", error=CANCELLED),
+    ),
+    "another host's clock": (AHEAD + get(4, 4.99, "n1", error=CANCELLED), AHEAD + get(4, 4.99, "n2", error=CANCELLED)),
+}
+
+RESULT = [declare(X, pure=True), made(X, "n1")]
+HEALED = fault("cut", 5, 20, "n1", "n2", "n3")
+BOTH_COPIES = loss("n4", *RESULT, HEALED, *outages("n4", "n1", "n2"))
+LATE_HEALS: Cases = {
+    "one copy was in reach": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n1"))),
+    "it was made on the near side": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n2", "n3"))),
+    "it had not been made": (BOTH_COPIES, loss("n4", RESULT[0], HEALED, *outages("n4", "n1", "n2"))),
+    "it was in its owner's memory": (BOTH_COPIES, [*BOTH_COPIES, made(X, "n1", 200)]),
+    "the probe was killed long before": (
+        BOTH_COPIES,
+        loss("n4", *RESULT, HEALED, *outages("n4", "n1", "n2", until=24)),
+    ),
+}
+
+CASES = {
+    name: (rule, *histories)
+    for rule, cases in [
+        (rules.thirty_seconds, QUEUES),
+        (rules.no_needless_error, CLOCKS | LATE_HEALS),
+    ]
+    for name, histories in cases.items()
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_an_excuse_does_not_cover(case: str) -> None:
+    rule, excused, broken = CASES[case]
+    base = [event("cluster", 0, nodes=NODES), event("hello", 0, job="job")]
+    assert not list(rule(History(base + excused)))
+    assert list(rule(History(base + broken)))
