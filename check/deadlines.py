@@ -4,7 +4,7 @@ import math
 from bisect import bisect_left
 from collections.abc import Iterable
 
-from check.history import BOUND_S, Fault, History, Request, process_of
+from check.history import BOUND_S, Fault, History, Process, Request, process_of
 
 
 def deadline(history: History, request: Request) -> float:
@@ -18,15 +18,34 @@ def deadline(history: History, request: Request) -> float:
 
 
 def _due_after(history: History, request: Request, fault: Fault, due: float) -> float:
-    """Each fault starts the 30 s anew."""
-    if fault.kind == "clock":
+    """A fault that may have taken something from the waiter starts the 30 s anew. Others add their length at most."""
+    if fault.kind == "clock" or not _concerns(history, request, fault):
         return due
     actors = {history.objects[name].get("actor") for name in request.ask["names"]}
     called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
     # The time of a frozen waiter does not count, and a call whose process is frozen is merely slow.
     still = fault.kind == "freeze" and (history.hits(fault, process_of(request.ask)) or called & fault.processes)
     # A drain takes nothing away until it ends.
-    return (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S
+    anew = (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S
+    return min(anew, due + fault.end - max(fault.start, request.start)) if fault.harmless else anew
+
+
+def _concerns(history: History, request: Request, fault: Fault) -> bool:
+    """The history does not say which nodes hold copies or queue tasks, so any may, as long as an owner lives."""
+    reader = process_of(request.ask)
+    if all(_died_before(history, process_of(history.objects[name]), fault) for name in request.ask["names"]):
+        return reader in fault.processes or reader[0] in fault.nodes
+    cast = history.cast_of(request.ask["names"][0])
+    return bool(fault.nodes & history.nodes) or any(history.hits(fault, process) for process in cast)
+
+
+def _died_before(history: History, process: Process, fault: Fault) -> bool:
+    return any(each.destroys and each.start < fault.start and _ends(history, each, process) for each in history.harms)
+
+
+def _ends(history: History, fault: Fault, process: Process) -> bool:
+    """A host's later processes are not those that died with its node."""
+    return history.hits(fault, process) and history.first_seen(process) < fault.start
 
 
 def _time_queued(history: History, request: Request) -> float:

@@ -154,6 +154,14 @@ class History:
         firsts = {run["name"]: run for run in reversed(self.events["ran"]) if run["name"].startswith(f"{job}/")}
         return sorted(firsts.values(), key=lambda run: run["time"])
 
+    def cast_of(self, name: str) -> set[Process]:
+        """Every process that took part in the same run of a scene."""
+        return self._casts[_scene(name)]
+
+    def first_seen(self, process: Process) -> float:
+        """As an owner."""
+        return next(float(event["time"]) for event in self.events["declare"] if process_of(event) == process)
+
     def proven_lead(self, host: str, other: str) -> float:
         """How far one host's clock is ahead of another's at least. It is 0 where hosts share a clock."""
         return min(self._leads.get((host, other), 0), SKEW_S)
@@ -203,6 +211,13 @@ class History:
         return made
 
     @cached_property
+    def _casts(self) -> dict[str, set[Process]]:
+        casts = defaultdict(set)
+        for event in self.events["declare"] + self.events["started"] + self.events["ask"] + self.events["born"]:
+            casts[_scene(event["names"][0] if "names" in event else event["actor"])].add(process_of(event))
+        return casts
+
+    @cached_property
     def _leads(self) -> dict[tuple[str, str], float]:
         """A task cannot start before it is declared. Where one seems to, the difference is between the clocks."""
         leads: dict[tuple[str, str], float] = defaultdict(float)
@@ -237,6 +252,10 @@ def _fault(event: Event) -> Fault:
     processes = frozenset((host, pid) for host, pid in event.get("processes", []))
     nodes = frozenset(event["nodes"])
     return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes)
+
+
+def _scene(name: str) -> str:
+    return "/".join(name.split("/")[:2])
 
 
 def _events(path: Path) -> Iterator[Event]:

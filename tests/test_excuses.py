@@ -88,6 +88,26 @@ QUEUES: Cases = {
     ),
 }
 
+FURTHER_FAULTS: Cases = {
+    "a pause adds only its length": (
+        wait_of(35, fault("freeze", 20, 26, "n1")),
+        wait_of(37, fault("freeze", 20, 26, "n1")),
+    ),
+    "so do lost packets": (wait_of(34, fault("loss", 20, 25, "n1")), wait_of(36, fault("loss", 20, 25, "n1"))),
+    "a worker that had no part in it": (
+        wait_of(40, started(X, 6), fault("kill", 20, 20, processes=[("n1", 7)])),
+        wait_of(40, started(X, 6), fault("kill", 20, 20, processes=[("n1", 8)])),
+    ),
+    "a host that had no part in it": (
+        wait_of(40, fault("cut", 20, 60, "n1")),
+        wait_of(40, fault("cut", 20, 60, "far")),
+    ),
+    "another node, when the owner is already dead": (
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 45, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
+    ),
+}
+
 CANCEL = [declare(X), declare(INPUT), event("cancelled", 5, name=X)]
 AHEAD = [*CANCEL, started(INPUT, 0.98)]
 CLOCKS: Cases = {
@@ -116,7 +136,7 @@ LATE_HEALS: Cases = {
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
-        (rules.thirty_seconds, QUEUES),
+        (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
         (rules.no_needless_error, CLOCKS | LATE_HEALS),
     ]
     for name, histories in cases.items()
