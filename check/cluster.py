@@ -50,6 +50,20 @@ class Machine:
     def node_folder(self) -> Path:
         return (self.disk.path if self.disk else self.folder) / "node"
 
+    @property
+    def backup(self) -> Path:
+        return self.folder.with_suffix(".backup")
+
+    def back_up(self) -> None:
+        shutil.rmtree(self.backup, ignore_errors=True)
+        # It copies all that it can: not a socket, nor a file that a running node has just deleted.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(self.node_folder, self.backup)
+
+    def restore(self) -> None:
+        shutil.rmtree(self.node_folder)
+        shutil.copytree(self.backup, self.node_folder)
+
     def node_processes(self) -> list[psutil.Process]:
         return [self.node, *self.node.children(recursive=True)] if self.node else []
 
@@ -135,11 +149,10 @@ class Cluster(contextlib.ExitStack):
             message = f"Process {process.pid} on {machine.name} had ended by itself, with status {status}"
             journal.append(self.history, "nemesis", "surprise", message=message)
 
-    def cut(self, near: Iterable[Machine], way: str) -> None:
-        """`way` says which of their packets are lost: in, out or both."""
+    def cut(self, near: Iterable[Machine], far: Iterable[Machine], way: str) -> None:
+        """`way` says which of the near side's packets are lost: in, out or both."""
         assert self.network
-        inside = {machine.network_host for machine in near if machine.network_host}
-        outside = set(self.network.hosts) - inside
+        inside, outside = ([each.network_host for each in side if each.network_host] for side in (near, far))
         self.network.cut(*((outside, inside) if way == "in" else (inside, outside)), both_ways=way == "both")
 
     def _machine(self, name: str) -> Machine:

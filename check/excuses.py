@@ -4,7 +4,7 @@ import math
 from itertools import pairwise
 
 from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
-from check.partings import parted_late
+from check.partings import parted_late, parted_unseen
 
 _CRASHES = {"NodeDiedError", "WorkerCrashedError"}
 
@@ -70,8 +70,11 @@ def _excuse_object(history: History, request: Request, name: str, ancestor: str)
         return "its driver was hit"
     if "actor" in declared and history.saved_at(name) > request.end and _actor_may_fail(history, request, ancestor):
         return "its actor was hit"
+    for cut in (each for each in felt if each.sides):
+        if reason := parted_unseen(history, request, name, ancestor, cut):
+            return reason
     # A drain moves every copy first.
-    failures = [fault for fault in harms if fault.nodes and fault.kind != "drain"]
+    failures = [fault for fault in harms if fault.nodes and fault.kind != "drain" and not fault.sides]
     if not declared.get("pure") and any(fault in felt for fault in failures):
         if declared.get("copies") == 1:
             return "its only copy may have been hit"

@@ -35,6 +35,7 @@ class Fault:
     """`kind` is kill, freeze, cut, power, drain, loss (of some packets), clock, or a disk's: full, stall or damage.
 
     A kill, a freeze or a drain spares a node's drivers. A disk's fault spares all its processes.
+    A cut parts its `nodes` from all others or, if it has two `sides`, parts only those from each other.
     """
 
     kind: str
@@ -43,6 +44,11 @@ class Fault:
     end: float
     nodes: frozenset[str]
     processes: frozenset[Process]
+    sides: tuple[frozenset[str], ...]
+
+    def beyond(self, host: str) -> frozenset[str]:
+        """The other side, for a host that is on one."""
+        return next((self.nodes - side for side in self.sides if host in side), frozenset())
 
     @property
     def harmless(self) -> bool:
@@ -191,7 +197,9 @@ class History:
         return any(self.objects[each].get("fails") for each in self.lineage(name))
 
     def hits(self, fault: Fault, process: Process) -> bool:
-        spared = fault.of_disks or (self.is_driver(process) and fault.kind in ("kill", "freeze", "drain"))
+        spared = (
+            fault.of_disks or fault.sides or (self.is_driver(process) and fault.kind in ("kill", "freeze", "drain"))
+        )
         return process in fault.processes or (process[0] in fault.nodes and not spared)
 
     def time_awake(self, process: Process, start: float, end: float) -> float:
@@ -250,8 +258,8 @@ class History:
 
 def _fault(event: Event) -> Fault:
     processes = frozenset((host, pid) for host, pid in event.get("processes", []))
-    nodes = frozenset(event["nodes"])
-    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes)
+    nodes, sides = frozenset(event["nodes"]), tuple(map(frozenset, event.get("sides", [])))
+    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes, sides)
 
 
 def _scene(name: str) -> str:

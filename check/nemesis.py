@@ -1,7 +1,6 @@
 """Deals faults from a shuffled deck, one at a time, and writes each into the history."""
 
 import contextlib
-import json
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,20 +14,19 @@ import psutil
 from check import journal
 from check.cluster import Cluster, Machine, signal_all
 from check.history import BOUND_S, PAUSE_S
+from check.onlooker import Onlooker
 
 # Long enough that a waiter who is freed only by the fault's end is late.
 _LONG_S = BOUND_S + 8
 _CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
+_WAYS = ("both", "in", "out")
 _Fault = Callable[[float], None]
 
 
 class Nemesis:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster, self._chance = cluster, Random(seed)
-        self._read: dict[str, int] = {}
-        self._open: dict[str, tuple[float, float]] = {}
-        self._lenders: list[int] = []
-        self._drivers: set[int] = set()
+        self._onlooker = Onlooker(cluster.history)
 
     def run(self, seconds: float) -> None:
         self._await_drivers()
@@ -38,15 +36,16 @@ class Nemesis:
                 if time.time() + length < until:
                     time.sleep(self._chance.uniform(1, 3))
                     fault(length)
-                    self._await_waiters()
+                    self._onlooker.await_waiters()
         time.sleep(5)
 
     def _deck(self) -> list[tuple[_Fault, float]]:
         pauses: list[_Fault] = [self._freeze_node, self._freeze_owner, self._freeze_driver]
-        cuts: list[_Fault] = [partial(self._cut, way, 1) for way in ("both", "in", "out")]
+        cuts: list[_Fault] = [partial(self._cut, way, 1) for way in _WAYS]
         cuts = [*cuts, partial(self._cut, "both", 2), self._cut_owner] if self._cluster.network else []
         kills: list[_Fault] = [partial(self._kill_nodes, 1, empty) for empty in (False, True) * 4]
         kills += [partial(self._kill_nodes, 2, True), self._kill_driver, *[self._kill_workers, self._kill_owner] * 3]
+        kills += [self._roll_back_node] * 2
         pauses_only: list[_Fault] = [self._freeze_node, self._freeze_cluster, self._freeze_workers]
         deck = [(fault, self._chance.uniform(0, 3)) for fault in kills]
         deck += [(fault, self._chance.choice([1, 3, 6, PAUSE_S - 0.2])) for fault in pauses + pauses_only]
@@ -55,8 +54,12 @@ class Nemesis:
         deck += [(fault, 120) for fault in cuts[:1] if self._chance.random() < 0.2]
         deck += [(self._jump_clocks, 3)] * 3
         deck += [(self._damage_files, 3), (self._drain, BOUND_S)]
+        if self._cluster.network:
+            # Such a cut is felt only after 15 to 25 s, so most are long.
+            deck += [(partial(self._part, *sizes), _LONG_S) for sizes in ((1, 1), (2, 2))]
+            deck += [(partial(self._part, 1, 2), self._chance.choice([6, 14, 22]))]
         if self._cluster.nodes[0].disk:
-            disks: list[_Fault] = [partial(self._fill_disks, count) for count in (1, 2, len(self._cluster.nodes))]
+            disks: list[_Fault] = [partial(self._fill_disks, count + 1) for count in range(len(self._cluster.nodes))]
             deck += [(fault, self._chance.choice([6, 14])) for fault in [*disks, self._stall_disk]]
         self._chance.shuffle(deck)
         return deck
@@ -68,19 +71,46 @@ class Nemesis:
                 self._cluster.kill_node(machine)
             time.sleep(seconds)
             for machine in machines:
+                machine.back_up()
                 self._cluster.start_node(machine, empty=empty)
+
+    def _roll_back_node(self, seconds: float) -> None:
+        """To the folder that an earlier node left on that host or, if none was killed yet, to that of 3 s ago."""
+        backed_up = [machine for machine in self._cluster.nodes if machine.backup.exists()]
+        machine = self._chance.choice(backed_up or self._cluster.nodes)
+        if not backed_up:
+            machine.back_up()
+            time.sleep(3)
+        with self._noted("kill", "1 killed, back with an older copy of its folder", [machine]):
+            self._cluster.kill_node(machine)
+            time.sleep(seconds)
+            machine.restore()
+            self._cluster.start_node(machine)
 
     def _cut(self, way: str, count: int, seconds: float) -> None:
         self._cut_off(str(count), self._chance.sample(self._cluster.machines, count), way, seconds)
 
     def _cut_owner(self, seconds: float) -> None:
         for machine, _ in self._a_lender():
-            self._cut_off("owner", [machine], self._chance.choice(["both", "in", "out"]), seconds)
+            self._cut_off("owner", [machine], self._chance.choice(_WAYS), seconds)
 
     def _cut_off(self, whom: str, machines: Sequence[Machine], way: str, seconds: float) -> None:
         assert self._cluster.network
         with self._noted("cut", f"{whom} cut off, {way}", machines):
-            self._cluster.cut(machines, way)
+            self._cluster.cut(machines, [each for each in self._cluster.machines if each not in machines], way)
+            time.sleep(seconds)
+            self._cluster.network.heal()
+
+    def _part(self, near_count: int, far_count: int, seconds: float) -> None:
+        """Parts two groups from each other alone. The rest, a node among them, reach both and see no cut."""
+        assert self._cluster.network
+        bystander = self._chance.choice(self._cluster.nodes)
+        others = [machine for machine in self._cluster.machines if machine is not bystander]
+        parted = self._chance.sample(others, near_count + far_count)
+        near, far, way = parted[:near_count], parted[near_count:], self._chance.choice(["both", "out"])
+        sides = [[machine.name for machine in side] for side in (near, far)]
+        with self._noted("cut", f"{near_count} parted from {far_count} only, {way}", parted, sides=sides):
+            self._cluster.cut(near, far, way)
             time.sleep(seconds)
             self._cluster.network.heal()
 
@@ -177,9 +207,9 @@ class Nemesis:
         return [(machine, worker) for worker in machine.workers()[self._chance.randrange(2) :: 2]]
 
     def _a_lender(self) -> list[tuple[Machine, psutil.Process]]:
-        self._catch_up()
+        lenders = self._onlooker.lenders()
         workers = {worker.pid: (machine, worker) for machine in self._cluster.nodes for worker in machine.workers()}
-        return [workers[pid] for pid in self._lenders if pid in workers][-1:]
+        return [workers[pid] for pid in lenders if pid in workers][-1:]
 
     @contextlib.contextmanager
     def _noted(self, kind: str, label: str, machines: Sequence[Machine] = (), **fields: Any) -> Iterator[None]:
@@ -189,46 +219,8 @@ class Nemesis:
         finally:
             journal.append(self._cluster.history, "nemesis", "fault", **fields)
 
-    def _await_waiters(self) -> None:
-        """A new fault would start their 30 s anew, so it waits for those that the last one may have left hanging."""
-        ended = time.time()
-        while time.time() < ended + BOUND_S + 2:
-            self._catch_up()
-            if not any(asked < ended and heard > time.time() - 4 for asked, heard in self._open.values()):
-                return
-            time.sleep(0.2)
-        self._open = {request: times for request, times in self._open.items() if times[0] >= ended}
-
     def _await_drivers(self) -> None:
-        deadline = time.time() + 60
-        while any(machine.driver and machine.driver.pid not in self._drivers for machine in self._cluster.clients):
-            if time.time() > deadline:
-                raise TimeoutError(f"A driver did not start: see the logs in {self._cluster.history}")
-            time.sleep(0.2)
-            self._catch_up()
-
-    def _catch_up(self) -> None:
-        for path in self._cluster.history.glob("*.jsonl"):
-            with open(path, "rb") as file:
-                file.seek(self._read.get(path.name, 0))
-                whole, _, partial_line = file.read().rpartition(b"\n")
-                self._read[path.name] = file.tell() - len(partial_line)
-            for line in whole.splitlines():
-                with contextlib.suppress(ValueError):  # Its writer was killed halfway.
-                    self._learn(json.loads(line))
-
-    def _learn(self, event: dict[str, Any]) -> None:
-        match event["event"]:
-            case "ask":
-                self._open[event["request"]] = (event["time"], event["time"])
-            case "waiting" if event["request"] in self._open:
-                self._open[event["request"]] = (self._open[event["request"]][0], event["time"])
-            case "answer":
-                self._open.pop(event["request"], None)
-            case "lending":
-                self._lenders.append(event["pid"])
-            case "hello":
-                self._drivers.add(event["pid"])
+        self._onlooker.await_drivers({machine.driver.pid for machine in self._cluster.clients if machine.driver})
 
 
 def _flip_a_bit(path: Path) -> None:

@@ -1,6 +1,9 @@
 """What may fail when some hosts are parted and the rest reach both sides: by design, or because a heal came late."""
 
-from check.history import HEAL_S, REPAIR_S, History, Process, Request, process_of
+from check.history import HEAL_S, REPAIR_S, SKEW_S, Fault, History, Process, Request, process_of
+
+# A task that has missed an input for so long fails, unless its owner can have a copy passed round the cut.
+_MISSED_S = 18
 
 
 def parted_late(history: History, request: Request, name: str) -> bool:
@@ -11,6 +14,29 @@ def parted_late(history: History, request: Request, name: str) -> bool:
     hosts, reader = {host for host, _ in _parties(history, request, name)}, request.ask["host"]
     beyond = {host for pair in pairs if reader in pair for host in pair} - {reader}
     return any(pair <= hosts for pair in pairs) or _copies_may_be_on(history, request, name, beyond)
+
+
+def parted_unseen(history: History, request: Request, name: str, ancestor: str, cut: Fault) -> str | None:
+    """Why a cut with two `sides` may have failed the request for `name`, by way of that object or an input of it.
+
+    Nothing is relayed, and a driver stays with a node that answers it, so each party is where its node is.
+    """
+    declared, until = history.objects[ancestor], min(request.end, cut.end + HEAL_S)
+    parties = _parties(history, request, ancestor) | _parties(history, request, name) | {history.driver_of(ancestor)}
+    places = {node for party in parties for node in history.nodes_of(party, cut.start, until)}
+    owners = history.nodes_of(process_of(declared), cut.start, until)
+    if any(cut.beyond(place) & places for place in places):
+        return "a cut parted those who had to talk"
+    # An owner that misses every copy computes it again if it can. A reader cannot.
+    seekers = places - owners if declared.get("pure") else places
+    if any(_copies_may_be_on(history, request, ancestor, cut.beyond(place)) for place in seekers):
+        return "all its copies may have been beyond a cut"
+    borrowed = process_of(declared) != process_of(history.objects[name])
+    missed = ancestor != name and until - cut.start > _MISSED_S - SKEW_S
+    at_the_cut = owners & cut.nodes or any(_copies_may_be_on(history, request, ancestor, side) for side in cut.sides)
+    if missed and at_the_cut and (borrowed or declared.get("copies") == 1):
+        return "its task may have missed an input that cannot be passed round a cut"
+    return None
 
 
 def _parties(history: History, request: Request, name: str) -> set[Process]:

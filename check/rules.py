@@ -118,6 +118,9 @@ def healthy_nodes_stay(history: History) -> Findings:
 
 def _silences(history: History, fault: Fault, report: Event) -> bool:
     observer = process_of(report)
+    if fault.sides:
+        places = history.nodes_of(observer, fault.start, report["time"])
+        return any(report["node"] in fault.beyond(place) for place in places)
     return report["node"] in fault.nodes or (fault.kind == "cut" and history.hits(fault, observer))
 
 

@@ -37,6 +37,10 @@ def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Ev
     return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
 
 
+def parting(near: list[str], far: list[str], end: float = 48) -> Event:
+    return fault("cut", 10, end, *near, *far, sides=[near, far])
+
+
 def outages(host: str, *peers: str, until: int = 70) -> list[Event]:
     """As both ends record them while they grow."""
     pairs = [pair for peer in peers for pair in ((host, peer), (peer, host))]
@@ -133,11 +137,47 @@ LATE_HEALS: Cases = {
     ),
 }
 
+GROUPS, PAIR = parting(["n3", "n4"], ["n1", "n2"]), parting(["n4"], ["n1"])
+OWNER_FROM_COPIES = parting(["n0"], ["n1", "n2"])
+BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
+OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
+UNSEEN_CUTS: Cases = {
+    "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
+    "a driver has left the node that is parted": (
+        loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4")),
+        loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4"), event("attached", 4, node="n2")),
+    ),
+    "the reader reaches one copy": (loss("n4", *RESULT, GROUPS), loss("n4", *RESULT, PAIR)),
+    "it has two copies": (loss("n4", declare(X, copies=1), RESULT[1], PAIR), loss("n4", declare(X), RESULT[1], PAIR)),
+    "the reader is on neither side": (loss("n4", *RESULT, GROUPS), loss("n0", *RESULT, GROUPS)),
+    "the owner can compute it again": (
+        loss("n0", declare(X), RESULT[1], OWNER_FROM_COPIES),
+        loss("n0", *RESULT, OWNER_FROM_COPIES),
+    ),
+    "the owner can pass a copy round": (loss("n0", *BORROWED, PAIR), loss("n0", *OWN, PAIR)),
+    "a task gives up before 18 s": (loss("n0", *BORROWED, PAIR), loss("n0", *BORROWED, PAIR, at=20)),
+    "the cut has healed": (
+        loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=52),
+        loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=54),
+    ),
+}
+RUMOURS: Cases = {
+    "a third party believes that a node is dead": (
+        [PAIR, event("given_up", 30, "n4", node="n1")],
+        [PAIR, event("given_up", 30, "n0", node="n1")],
+    ),
+    "a node is given up on by its own side": (
+        [GROUPS, event("given_up", 30, "n4", node="n1")],
+        [GROUPS, event("given_up", 30, "n4", node="n3")],
+    ),
+}
+
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
         (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
-        (rules.no_needless_error, CLOCKS | LATE_HEALS),
+        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS),
+        (rules.healthy_nodes_stay, RUMOURS),
     ]
     for name, histories in cases.items()
 }
