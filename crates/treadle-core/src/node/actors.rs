@@ -5,11 +5,13 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
-use super::tasks::Inputs;
-use crate::Map;
+use super::inputs::Inputs;
+use super::tasks::Task;
 use crate::ids::{Attempt, OwnerId, RecordId, Version};
 use crate::message::{Call, Children, Fate, NodeToOwner};
+use crate::serial_map::SerialMap;
 use crate::time::{LEASE, Time};
+use crate::{Map, Set};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 /// How long an actor that was asked to exit may take over it.
@@ -35,6 +37,22 @@ struct Caller {
     /// May name calls that have since been cancelled.
     calls: VecDeque<Version>,
     first_valid_round: u32,
+}
+
+impl Caller {
+    /// The calls up to the first that lacks its inputs.
+    fn take_ready(&mut self, tasks: &SerialMap<Version, Box<Task>>) -> Vec<Version> {
+        let mut ready = Vec::new();
+        while let Some(&version) = self.calls.front() {
+            match tasks.get(&version) {
+                Some(task) if task.has_inputs() => ready.push(version),
+                Some(_) => break,
+                None => {}
+            }
+            self.calls.pop_front();
+        }
+        ready
+    }
 }
 
 /// Covers all of one owner's actors here. Its times count pauses: a lease must run out even while we are frozen.
@@ -87,35 +105,23 @@ impl Node {
     fn feed_actor(&mut self, id: RecordId, caller: OwnerId) {
         let Some(actor) = self.actors.hosted.get_mut(&id) else { return };
         let Some(queue) = actor.callers.get_mut(&caller) else { return };
-        let (worker, mut ready, mut next) = (actor.worker, Vec::new(), None);
-        while let Some(&version) = queue.calls.front() {
-            match self.tasks.get(&version) {
-                Some(task) if task.has_inputs() => ready.push(version),
-                Some(task) => {
-                    next = Some((version, task));
-                    break;
-                }
-                None => {}
+        let (worker, ready) = (actor.worker, queue.take_ready(&self.tasks));
+        if let Some(&next) = queue.calls.front() {
+            let task = &self.tasks[&next];
+            if let (&Inputs::Missing(miss), Some(call)) = (&task.inputs, task.batch.call) {
+                // Later calls must not overtake it, so their caller sends them again, in a new round.
+                queue.first_valid_round = call.round + 1;
+                let dropped = mem::take(&mut queue.calls);
+                self.end_task(next, Fate::InputMissing(miss));
+                dropped.into_iter().for_each(|version| _ = self.remove_task(version));
+            } else {
+                self.fetch_inputs(next);
             }
-            queue.calls.pop_front();
         }
-        let mut dropped = VecDeque::new();
-        if let Some((_, task)) = next
-            && let (Inputs::Missing(..), Some(call)) = (&task.inputs, task.batch.call)
-        {
-            queue.first_valid_round = call.round + 1;
-            dropped = mem::take(&mut queue.calls);
-        }
-        match next.map(|(version, task)| (version, &task.inputs)) {
-            Some((version, &Inputs::Missing(miss))) => self.end_task(version, Fate::InputMissing(miss)),
-            Some((version, _)) => self.fetch_inputs(version),
-            None => {}
-        }
-        dropped.into_iter().for_each(|version| _ = self.remove_task(version));
         self.execute(worker, &ready);
     }
 
-    /// Takes no more calls for the actor, and returns its worker.
+    /// Takes no more calls for the actor, and hands back those that are waiting.
     fn unhost(&mut self, id: RecordId) -> Option<Actor> {
         let mut actor = self.actors.hosted.remove(&id)?;
         for version in mem::take(&mut actor.callers).into_values().flat_map(|caller| caller.calls) {
@@ -155,8 +161,8 @@ impl Node {
 
     pub(super) fn on_actor_exited(&mut self, id: RecordId, worker: OwnerId, reason: &str) {
         if self.actors.hosted.get(&id).is_some_and(|actor| actor.worker == worker) {
-            let (epoch, reason) =
-                (self.unhost(id).expect("it is hosted").epoch, format!("its process ended: {reason}"));
+            let epoch = self.unhost(id).expect("it is hosted").epoch;
+            let reason = format!("its process ended: {reason}");
             self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: true });
         }
     }
@@ -171,7 +177,7 @@ impl Node {
     }
 
     pub(super) fn tend_leases(&mut self) {
-        let owners: crate::Set<OwnerId> = self.actors.hosted.keys().map(|id| id.owner).collect();
+        let owners: Set<OwnerId> = self.actors.hosted.keys().map(|id| id.owner).collect();
         self.actors.leases.retain(|owner, _| owners.contains(owner));
         for actor in self.actors.hosted.values_mut() {
             actor.callers.retain(|caller, queue| !queue.calls.is_empty() || !self.post.is_dead((*caller).into()));

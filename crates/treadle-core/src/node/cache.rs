@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::gather::Slot;
 use crate::Map;
 use crate::ids::{NodeId, ObjectId};
-use crate::time::Time;
+use crate::time::{TICK, Time};
 
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// How many readers of a large piece are served by one node before later ones are sent to them.
@@ -76,7 +76,7 @@ impl Cache {
 
     pub fn expire(&mut self, now: Time) {
         // A full cache keeps only what is in use, to let new pieces in.
-        self.drop_unused(now, if self.bytes < self.capacity { KEEP_FOR } else { crate::time::TICK });
+        self.drop_unused(now, if self.bytes < self.capacity { KEEP_FOR } else { TICK });
     }
 
     pub fn drop_unused(&mut self, now: Time, unused_for: Duration) {

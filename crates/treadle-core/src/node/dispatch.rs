@@ -1,42 +1,38 @@
-//! Who gets the next slot, and telling owners when their tasks would be better off elsewhere.
+//! Who gets the next slot.
 //!
 //! Jobs take turns, the one using least first. CPUs are a hard limit within a job and a soft one between jobs: a job
 //! with nothing running here waits only a moment before it is given a worker anyway. On a crowded node only
 //! short tasks are let in so, as long as the others are taking turns.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
 use super::Node;
 use super::claims::Claim;
 use super::queues::{JobQueues, Rank};
-use super::tasks::{Stage, Task};
-use crate::ids::{JobId, OwnerId, Version};
-use crate::message::{Fate, NodeToOwner};
+use super::tasks::Task;
+use crate::BUDGET;
+use crate::ids::{JobId, Version};
+use crate::message::Fate;
 use crate::resources::{Resources, UNIT};
 use crate::task::Kind;
-use crate::time::{TICK, Time};
-use crate::{BUDGET, Map};
+use crate::time::Time;
 
-const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
+pub(super) const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
 /// Forty jobs that all ran at once would end no sooner, and a short task would wait for the core behind each of them.
 const OVERDRAW_WHEN_CROWDED_EVERY: Duration = Duration::from_millis(250);
 const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
-const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
 const UNSEALED_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Dispatch {
     stirred: bool,
+    /// When a waiting task may next be let in though no CPU is free.
     overdraw_at: Option<Time>,
     /// When a task that is not short was last given a slot.
     turn_taken_at: Time,
     review_claim_at: Option<Time>,
-    /// Tasks whose owners are to be told if they are still waiting at that time, soonest first.
-    waits: VecDeque<(Time, Version)>,
-    told_full: Map<(OwnerId, Resources), Time>,
     pub prefetched_bytes: u64,
 }
 
@@ -48,10 +44,6 @@ impl Dispatch {
 
     fn next_due(&self) -> Option<Time> {
         self.overdraw_at.into_iter().chain(self.review_claim_at).min()
-    }
-
-    pub fn time_the_wait_of(&mut self, now: Time, version: Version) {
-        self.waits.push_back((now + REPORT_FULL_AFTER, version));
     }
 }
 
@@ -67,9 +59,11 @@ impl Node {
         self.send_ahead();
         self.feed_actors();
         self.report_full();
-        let waits = self.dispatch.waits.front().map(|(at, _)| *at);
         let again = self.dispatch.stirred.then_some(self.now);
-        [again, waits, self.dispatch.next_due(), self.workers.next_deadline()].into_iter().flatten().min()
+        [again, self.crowding.next_due(), self.dispatch.next_due(), self.workers.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn grant_slots(&mut self) {
@@ -99,7 +93,7 @@ impl Node {
         job.unsealed_bytes > (UNSEALED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2)
     }
 
-    /// The job's best task that could start now.
+    /// The job's best task that could start now. Brings `overdraw_at` forward for any that could later.
     fn next_of(
         &self,
         job: &JobQueues,
@@ -117,14 +111,7 @@ impl Node {
             if self.slots.fits(demand) {
                 return claim.is_none_or(|claim| !claim.holds_back(job, task));
             }
-            let due = match task.batch.short {
-                // It would be over before the wait is, and so has nothing to gain by it.
-                true if has_idle_worker => task.arrived_at,
-                false if self.slots.is_crowded() => {
-                    (task.arrived_at + OVERDRAW_AFTER).max(self.dispatch.turn_taken_at + OVERDRAW_WHEN_CROWDED_EVERY)
-                }
-                _ => task.arrived_at + OVERDRAW_AFTER,
-            };
+            let due = self.may_overdraw_from(task, has_idle_worker);
             let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
             if may_overdraw && due > self.now {
                 *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));
@@ -134,6 +121,23 @@ impl Node {
         let heads = job.queues.iter().filter_map(|(demand, queue)| Some((demand, queue.first_key_value()?)));
         let able = heads.filter(|(demand, (_, version))| can_start(demand, &self.tasks[version]));
         able.map(|(_, (rank, version))| (*rank, *version)).min()
+    }
+
+    fn may_overdraw_from(&self, task: &Task, has_idle_worker: bool) -> Time {
+        match task.batch.short {
+            // It would be over before the wait is, and so has nothing to gain by it.
+            true if has_idle_worker => task.arrived_at,
+            false if self.slots.is_crowded() => {
+                (task.arrived_at + OVERDRAW_AFTER).max(self.dispatch.turn_taken_at + OVERDRAW_WHEN_CROWDED_EVERY)
+            }
+            _ => task.arrived_at + OVERDRAW_AFTER,
+        }
+    }
+
+    pub(super) fn is_about_to_overdraw(&self, task: &Task) -> bool {
+        self.dispatch.overdraw_at.is_some()
+            && self.jobs[&task.job].cpu_used == 0
+            && (task.batch.short || !self.slots.is_crowded())
     }
 
     fn grant(&mut self, job_id: JobId, first: Version) {
@@ -154,59 +158,5 @@ impl Node {
         let grant = self.slots.take(self.now, demand);
         self.assign(worker, grant, handful);
         self.fetch_inputs(first);
-    }
-
-    fn report_full(&mut self) {
-        while let Some(&(at, version)) = self.dispatch.waits.front() {
-            let waiting = self.tasks.get(&version).filter(|task| task.stage == Stage::Queued);
-            if waiting.is_some() && at > self.now {
-                break;
-            }
-            self.dispatch.waits.pop_front();
-            let Some(task) = waiting else { continue };
-            // A task that is about to get a worker of its own is better off here, where its job may have a warm one.
-            let about_to_overdraw = self.dispatch.overdraw_at.is_some()
-                && self.jobs[&task.job].cpu_used == 0
-                && (task.batch.short || !self.slots.is_crowded());
-            if about_to_overdraw {
-                self.dispatch.waits.push_back((self.now + OVERDRAW_AFTER, version));
-            } else {
-                self.tell_full(version, TICK);
-            }
-        }
-    }
-
-    fn tell_full(&mut self, version: Version, unless_told_within: Duration) {
-        let (owner, demand) = (version.record.owner, self.tasks[&version].batch.template.demand.clone());
-        let key = (owner, demand.clone());
-        if self.dispatch.told_full.get(&key).is_none_or(|&at| self.now - at >= unless_told_within) {
-            self.dispatch.told_full.insert(key, self.now);
-            self.tell_owner(owner, NodeToOwner::Full(demand));
-        }
-    }
-
-    fn report_free(&mut self) {
-        let spare = |(owner, demand): &(OwnerId, Resources), _: &mut Time| {
-            let job = self.clients.get(owner).and_then(|client| self.jobs.get(&client.job()?));
-            job.is_none_or(|job| self.slots.fits(demand) && job.queue(demand).is_none())
-        };
-        for ((owner, demand), _) in self.dispatch.told_full.extract_if(spare).collect::<Vec<_>>() {
-            self.tell_owner(owner, NodeToOwner::Free(demand));
-        }
-    }
-
-    pub(super) fn on_recall(&mut self, owner: OwnerId, demand: Resources, most: u32) {
-        let queue = self.client(owner).job().and_then(|job| self.jobs.get(&job)?.queue(&demand));
-        let theirs = queue.into_iter().flat_map(|queue| queue.values().rev().copied());
-        let mut theirs: Vec<Version> =
-            theirs.filter(|version| version.record.owner == owner).take(most as usize + 1).collect();
-        let more = theirs.len() > most as usize;
-        theirs.truncate(most as usize);
-        theirs.into_iter().for_each(|version| self.end_task(version, Fate::Unstarted));
-        if !more && let Some(told_at) = self.dispatch.told_full.get_mut(&(owner, demand.clone())) {
-            *told_at = Time(0);
-        }
-        self.tell_owner(owner, NodeToOwner::Recalled { demand, more });
-        self.dispatch.stir();
     }
 }

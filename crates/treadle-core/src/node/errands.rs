@@ -4,9 +4,9 @@ use std::mem;
 
 use bytes::Bytes;
 
+use super::chores::{Pending, disk_patience};
 use super::gather::Slot;
 use super::store::Part;
-use super::upkeep::{Pending, disk_patience};
 use super::{Chore, Extent, FileId, Node};
 use crate::ids::{Attempt, NodeId, ObjectId, Party, Version};
 use crate::member::Health;
@@ -160,7 +160,7 @@ impl Node {
         self.note(super::Incident::CorruptCopy);
         let spoiled = self.store.parts_of(version).iter().find(|part| is_spoiled(part));
         if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
-            self.store.remove_where(version, |part| part.stamp == stamp);
+            self.store.remove_part(version, stamp);
             self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices });
         }
     }

@@ -1,14 +1,15 @@
-//! Sending tasks to a worker, and what is done with its reports and with its death.
+//! Sending tasks to a worker, and what is done with its reports.
 
 use std::mem;
 
 use super::Node;
+use super::inputs::Inputs;
 use super::sealing::Storage;
-use super::tasks::{Inputs, Stage};
+use super::tasks::Stage;
 use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
 use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces};
-use crate::task::Kind;
+use crate::task::{Kind, Template};
 
 /// A worker is told to forget its functions when it has this many, or this much of them.
 const MOST_FUNCTIONS: usize = 1024;
@@ -101,14 +102,7 @@ impl Node {
                 ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
             }
         }
-        if template.max_calls > 0 {
-            let calls =
-                self.workers.all.get_mut(&id).expect("it has a task").calls.entry(template.function).or_default();
-            *calls += 1;
-            if *calls >= template.max_calls {
-                self.retire(id, false);
-            }
-        }
+        self.count_call(id, template);
         self.counters.tasks_finished += 1;
         self.note_fate(version, &ended.fate);
         self.remember_run(job, id, &template.name, &mut ended);
@@ -116,48 +110,21 @@ impl Node {
         self.report_result(ended, storage);
     }
 
-    fn requeue(&mut self, worker: OwnerId, version: Version) {
-        self.unassign(worker, version);
-        self.enqueue(version);
-        self.dispatch.time_the_wait_of(self.now, version);
-    }
-
-    pub(super) fn on_worker_exited(&mut self, id: OwnerId, reason: &str) {
-        self.stop_using(id);
-        let Some(worker) = self.workers.remove(id) else { return };
-        self.give_back(worker.job, worker.grant);
-        let crash = Fate::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
-        let mut sent: Vec<Version> = worker.sent.into_iter().collect();
-        sent.sort_by_key(|version| self.tasks[version].sent_as);
-
-        // Results of brief tasks are sent together, so several may have run unreported. Otherwise only the first has.
-        let unknown = sent.len() > 1 && sent.iter().any(|version| self.tasks[version].batch.is_brief());
-        let culprit = sent.first().copied().filter(|_| !unknown && worker.killed_for.is_none());
-        for version in sent {
-            let task = self.tasks.get_mut(&version).expect("a worker's tasks are known");
-            let fate = match &worker.killed_for {
-                Some((target, failure)) if *target == version => Fate::failed(failure.clone()),
-                _ if task.batch.call.is_some() => Fate::ActorGone { may_have_run: true },
-                _ if culprit != Some(version) && self.jobs.contains_key(&worker.job) => {
-                    task.alone = true;
-                    self.requeue(id, version);
-                    continue;
-                }
-                _ => crash.clone(),
-            };
-            self.note_fate(version, &fate);
-            self.remove_task(version);
-            self.report_ended(Ended { borrower: Some(id), ..Ended::new(version, fate) });
-        }
-        for version in worker.unsent {
-            if worker.attached && self.jobs.contains_key(&worker.job) {
-                self.requeue(id, version);
-            } else {
-                self.end_task(version, crash.clone());
+    /// Retires the worker if it has run this function as often as one may.
+    fn count_call(&mut self, id: OwnerId, template: &Template) {
+        if template.max_calls > 0 {
+            let worker = self.workers.all.get_mut(&id).expect("it has a task");
+            let calls = worker.calls.entry(template.function).or_default();
+            *calls += 1;
+            if *calls >= template.max_calls {
+                self.retire(id, false);
             }
         }
-        if let Some(actor) = worker.actor {
-            self.on_actor_exited(actor, id, reason);
-        }
+    }
+
+    pub(super) fn requeue(&mut self, worker: OwnerId, version: Version) {
+        self.unassign(worker, version);
+        self.enqueue(version);
+        self.crowding.time_the_wait_of(self.now, version);
     }
 }

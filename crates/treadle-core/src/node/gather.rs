@@ -11,12 +11,13 @@ use crate::Map;
 use crate::ids::{NodeId, ObjectId, OwnerId, Version};
 use crate::message::{NodeToNode, NodeToOwner, Picks, Pieces, RequestId, Sources};
 use crate::outcome::Outcome;
+use crate::seal::Seal;
 use crate::time::Time;
 use crate::wire::Blobs;
 
 /// A gather this short is likely to be one of many for the same objects.
-const SHARE_UP_TO_INPUTS: usize = 16;
-const SHARE_FROM_BYTES: u64 = 64 << 10;
+const CACHE_UP_TO_INPUTS: usize = 16;
+const CACHE_FROM_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Gathering {
@@ -94,20 +95,23 @@ impl Node {
         for position in elsewhere {
             let (record, outcome) = &sources.0[position];
             let (object, slot) = (record.object(picks.at(position)), slot(position));
-            let popular = |seal: &crate::seal::Seal| seal.pieces == 1 || seal.mean_piece_bytes() >= SHARE_FROM_BYTES;
-            let shared =
-                sources.0.len() <= SHARE_UP_TO_INPUTS || matches!(outcome, Outcome::Stored(seal) if popular(seal));
             if careful {
                 self.cache.remove(object);
             }
-            if careful || !shared {
+            if !careful && is_likely_shared(outcome, sources.0.len()) {
+                self.gather_through_cache(object, outcome, slot);
+            } else {
                 self.pursue(Want::new(object, outcome, Some(slot), careful));
-            } else if let Some(piece) = self.cache.get(self.now, object) {
-                self.fill(slot, object, Some(piece));
-            } else if !self.cache.join(object, slot) {
-                self.cache.expect(object, slot);
-                self.pursue(Want::new(object, outcome, None, careful));
             }
+        }
+    }
+
+    fn gather_through_cache(&mut self, object: ObjectId, outcome: &Outcome, slot: Slot) {
+        if let Some(piece) = self.cache.get(self.now, object) {
+            self.fill(slot, object, Some(piece));
+        } else if !self.cache.join(object, slot) {
+            self.cache.expect(object, slot);
+            self.pursue(Want::new(object, outcome, None, false));
         }
     }
 
@@ -142,4 +146,10 @@ impl Node {
             self.deliver(purpose, Ok(gather.pieces));
         }
     }
+}
+
+/// Whether others here may want the same piece. A small one from a long list is most likely one reducer's alone.
+fn is_likely_shared(outcome: &Outcome, inputs: usize) -> bool {
+    let is_popular = |seal: &Seal| seal.pieces == 1 || seal.mean_piece_bytes() >= CACHE_FROM_BYTES;
+    inputs <= CACHE_UP_TO_INPUTS || matches!(outcome, Outcome::Stored(seal) if is_popular(seal))
 }

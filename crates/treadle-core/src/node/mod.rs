@@ -2,8 +2,14 @@
 //! It decides nothing about any future; all of that is its owner's business.
 
 mod actors;
+mod audit;
 mod cache;
+mod chores;
 mod claims;
+mod clients;
+mod compaction;
+mod crashes;
+mod crowding;
 mod dispatch;
 mod drain;
 mod errands;
@@ -11,14 +17,18 @@ mod event;
 mod execution;
 mod gather;
 mod gossip;
+mod grants;
 mod grid;
 mod handfuls;
 mod history;
 mod inbox;
 mod incidents;
+mod inputs;
 mod layout;
 mod liveness;
 mod queues;
+mod reaping;
+mod repairs;
 mod replicate;
 mod roll;
 mod roster;
@@ -83,6 +93,8 @@ pub struct Node {
 
     store: store::Store,
     upkeep: upkeep::Upkeep,
+    compaction: compaction::Compaction,
+    chores: Map<ChoreId, chores::Pending>,
     stall: stall::Stall,
     grid: grid::Grid,
     sealing: sealing::Sealing,
@@ -92,10 +104,11 @@ pub struct Node {
     cache: cache::Cache,
     subscriptions: subscriptions::Subscriptions,
 
-    clients: Map<OwnerId, tasks::Client>,
+    clients: Map<OwnerId, clients::Client>,
     tasks: SerialMap<Version, Box<tasks::Task>>,
     jobs: Map<JobId, queues::JobQueues>,
     dispatch: dispatch::Dispatch,
+    crowding: crowding::Crowding,
     slots: slots::Slots,
     workers: workers::Workers,
     actors: actors::Actors,
@@ -125,6 +138,8 @@ impl Node {
             leaving: Default::default(),
             store: Default::default(),
             upkeep: Default::default(),
+            compaction: Default::default(),
+            chores: Default::default(),
             stall: Default::default(),
             grid: Default::default(),
             sealing: Default::default(),
@@ -137,6 +152,7 @@ impl Node {
             tasks: SerialMap::default(),
             jobs: Map::default(),
             dispatch: Default::default(),
+            crowding: Default::default(),
             slots: slots::Slots::new(me.resources.clone()),
             workers: Default::default(),
             actors: Default::default(),

@@ -3,9 +3,9 @@
 
 use std::ops::Range;
 
+use super::Node;
 use super::liveness::Poll;
-use super::upkeep::{Depositor, Pending};
-use super::{Chore, Extent, Node};
+use super::upkeep::Depositor;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
 use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
@@ -25,6 +25,20 @@ pub(super) struct Pushes {
     open: Map<RequestId, (Push, Option<NodeId>)>,
 }
 
+/// These pieces of a version, less any that were freed.
+#[derive(Debug)]
+pub(super) struct Replica {
+    pub version: Version,
+    pub indices: Range<u32>,
+    pub segment: Segment,
+}
+
+impl Replica {
+    pub fn cut(version: Version, whole: &Segment, indices: Range<u32>) -> Self {
+        Self { version, segment: whole.cut(indices.clone()), indices }
+    }
+}
+
 #[derive(Debug)]
 struct Push {
     version: Version,
@@ -36,6 +50,12 @@ struct Push {
     refusals: usize,
 }
 
+impl Push {
+    fn new(Replica { version, indices, segment }: Replica, reason: Reason, except: Holders) -> Self {
+        Self { version, indices, segment, reason, except, refusals: 0 }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Reason {
     /// With the node that it is meant for.
@@ -45,83 +65,23 @@ enum Reason {
     Repair(RequestId),
 }
 
-#[derive(Debug)]
-pub(super) struct Repair {
-    id: RequestId,
-    version: Version,
-    indices: Range<u32>,
-    holders: Holders,
-}
-
 impl Node {
     pub(super) fn may_push_to(&self, node: NodeId) -> bool {
         self.health(node.into()) == Health::Fine && self.roster.standing(node) == Standing::Alive
     }
 
-    pub(super) fn push_stripe(&mut self, version: Version, stripe: u32, cut: Segment, indices: Range<u32>, to: NodeId) {
-        let (reason, except) = (Reason::Stripe(stripe, to), Holders::from_elem(self.me.id, 1));
-        let push = Push { version, indices, segment: cut, reason, except, refusals: 0 };
+    pub(super) fn push_stripe(&mut self, replica: Replica, stripe: u32, to: NodeId) {
+        let push = Push::new(replica, Reason::Stripe(stripe, to), Holders::from_elem(self.me.id, 1));
         if self.may_push_to(to) { self.send_push(push, Some(to)) } else { self.redirect(push) }
     }
 
-    pub(super) fn push_first_copy(
-        &mut self,
-        version: Version,
-        stripe: u32,
-        cut: Segment,
-        indices: Range<u32>,
-        except: Holders,
-    ) {
+    pub(super) fn push_first_copy(&mut self, replica: Replica, stripe: u32, except: Holders) {
         let twin = except.iter().copied().find(|&node| node != self.me.id).unwrap_or(self.me.id);
-        self.redirect(Push {
-            version,
-            indices,
-            segment: cut,
-            reason: Reason::Rehome(stripe, twin),
-            except,
-            refusals: 0,
-        });
+        self.redirect(Push::new(replica, Reason::Rehome(stripe, twin), except));
     }
 
-    pub(super) fn on_copy(&mut self, id: RequestId, version: Version, indices: Range<u32>, holders: Holders) {
-        let part = self.store.parts_of(version).iter().find(|part| part.indices.contains(&indices.start));
-        let cut = part.map(|part| {
-            let (contents, place) = part.contents.cut(indices.clone());
-            (contents, part.extent(place))
-        });
-        let repair = Repair { id, version, indices, holders };
-        match cut {
-            Some((contents, Extent::Memory(data))) => {
-                self.start_repair(repair, Some(Segment { contents, data: data.into() }));
-            }
-            Some((contents, extent)) => {
-                self.start_chore(Chore::Pack(vec![extent]), Pending::Repair(repair.into(), contents));
-            }
-            None => {
-                self.tell_owner(
-                    version.record.owner,
-                    NodeToOwner::CopyLost { version, indices: repair.indices.clone() },
-                );
-                self.start_repair(repair, None);
-            }
-        }
-    }
-
-    /// A copy that has rotted on disk must not be passed on, least of all to replace a good one.
-    pub(super) fn on_loaded_for_repair(&mut self, repair: Repair, segment: Option<Segment>) {
-        if segment.as_ref().is_some_and(|segment| !segment.is_intact()) {
-            self.drop_spoiled_copy(repair.version, |part| part.indices.contains(&repair.indices.start));
-            return self.start_repair(repair, None);
-        }
-        self.start_repair(repair, segment);
-    }
-
-    fn start_repair(&mut self, Repair { id, version, indices, holders }: Repair, segment: Option<Segment>) {
-        let Some(segment) = segment else {
-            return self.tell_owner(version.record.owner, NodeToOwner::Copied { id, holder: None });
-        };
-        let reason = Reason::Repair(id);
-        self.redirect(Push { version, indices, segment, reason, except: holders, refusals: 0 });
+    pub(super) fn push_repair(&mut self, replica: Replica, id: RequestId, except: Holders) {
+        self.redirect(Push::new(replica, Reason::Repair(id), except));
     }
 
     fn send_push(&mut self, push: Push, to: Option<NodeId>) {

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::Node;
+use super::replicate::Replica;
 use super::upkeep::Depositor;
 use crate::Map;
 use crate::failure::Failure;
@@ -50,10 +51,8 @@ impl Sealing {
 impl Node {
     pub(super) fn on_put(&mut self, version: Version, segment: Segment, second_copy: bool) {
         let product = Product { body: Body::Inline(segment), digest: 0, nested: None };
-        self.report_result(
-            Ended::new(version, Fate::Made(product)),
-            Storage { inline_bytes: 0, second_copy, job: None },
-        );
+        let storage = Storage { inline_bytes: 0, second_copy, job: None };
+        self.report_result(Ended::new(version, Fate::Made(product)), storage);
     }
 
     pub(super) fn report_result(&mut self, ended: Ended, storage: Storage) {
@@ -80,16 +79,15 @@ impl Node {
         let (pieces, bytes) = (segment.contents.count() as u32, segment.contents.bytes());
         let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
         let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };
-        let stripes: Vec<(u32, NodeId)> =
-            (0..seal.stripes()).filter_map(|stripe| Some((stripe, seal.second_holder(stripe)?))).collect();
-        let cuts: Vec<_> = stripes.iter().map(|&(stripe, _)| seal.indices_of(stripe)).collect();
+        let destined = |stripe| Some((stripe, seal.indices_of(stripe), seal.second_holder(stripe)?));
+        let stripes: Vec<_> = (0..seal.stripes()).filter_map(destined).collect();
 
         self.count_unsealed(storage.job, bytes as i64);
         let (copies_awaited, homeless) = (1 + stripes.len() as u32, Some(segment.clone()));
         let unsealed = Unsealed { seal, copies_awaited, homeless, no_room: false, job: storage.job };
         self.sealing.unsealed.insert(version, unsealed);
-        for ((stripe, holder), indices) in stripes.into_iter().zip(cuts) {
-            self.push_stripe(version, stripe, segment.cut(indices.clone()), indices, holder);
+        for (stripe, indices, holder) in stripes {
+            self.push_stripe(Replica::cut(version, &segment, indices), stripe, holder);
         }
         self.deposit(version, 0..pieces, segment, Depositor::Ourselves);
     }
@@ -144,8 +142,7 @@ impl Node {
         }
         unsealed.copies_awaited = seal.stripes();
         for stripe in 0..seal.stripes() {
-            let indices = seal.indices_of(stripe);
-            self.push_first_copy(version, stripe, segment.cut(indices.clone()), indices, seal.holders(stripe));
+            self.push_first_copy(Replica::cut(version, segment, seal.indices_of(stripe)), stripe, seal.holders(stripe));
         }
     }
 

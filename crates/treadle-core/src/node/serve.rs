@@ -2,37 +2,39 @@
 
 use bytes::Bytes;
 
+use super::chores::disk_patience;
 use super::errands::Want;
 use super::gather::Purpose;
-use super::upkeep::disk_patience;
 use super::{Extent, Node};
-use crate::ids::{NodeId, Version};
+use crate::ids::{NodeId, ObjectId, Version};
 use crate::message::{Manner, NodeToNode, Referral, RequestId};
 
 impl Node {
     pub(super) fn serve(&mut self, reader: NodeId, id: RequestId, wanted: &[(Version, u32)], manner: Manner) {
         let purpose = Purpose::Serve(reader, id);
-        if let [(version, index)] = *wanted {
-            let object = version.record.object(index);
-            match manner.referral {
-                Referral::Refused => {}
-                Referral::Accepted => {
-                    if let Some(to) = self.cache.refer(self.now, object, reader) {
-                        return self.tell_node(reader, NodeToNode::Referral { id, to });
-                    }
-                }
-                Referral::Followed => {
-                    let cached = self.cache.get(self.now, object);
-                    let deadline = self.now + 3 * disk_patience(0);
-                    let slot = self.gathering.open(purpose, vec![Bytes::new()], Some(deadline))(0);
-                    if cached.is_some() || !self.cache.join(object, slot) {
-                        self.fill(slot, object, cached);
-                    }
-                    return;
-                }
-            }
+        let &[(version, index)] = wanted else { return self.serve_from_store(purpose, wanted, manner) };
+        let object = version.record.object(index);
+        match manner.referral {
+            Referral::Refused => self.serve_from_store(purpose, wanted, manner),
+            Referral::Followed => self.serve_from_cache(purpose, object),
+            Referral::Accepted => match self.cache.refer(self.now, object, reader) {
+                Some(to) => self.tell_node(reader, NodeToNode::Referral { id, to }),
+                None => self.serve_from_store(purpose, wanted, manner),
+            },
         }
+    }
 
+    /// The piece may still be on its way here.
+    fn serve_from_cache(&mut self, purpose: Purpose, object: ObjectId) {
+        let cached = self.cache.get(self.now, object);
+        let deadline = self.now + 3 * disk_patience(0);
+        let slot = self.gathering.open(purpose, vec![Bytes::new()], Some(deadline))(0);
+        if cached.is_some() || !self.cache.join(object, slot) {
+            self.fill(slot, object, cached);
+        }
+    }
+
+    fn serve_from_store(&mut self, purpose: Purpose, wanted: &[(Version, u32)], manner: Manner) {
         let (mut pieces, mut elsewhere, mut disk_bytes) = (Vec::with_capacity(wanted.len()), Vec::new(), 0);
         for (position, &(version, index)) in wanted.iter().enumerate() {
             match self.store.find(version, index) {

@@ -41,7 +41,13 @@ impl Shelves {
 }
 
 impl Node {
-    pub(super) fn column(&mut self, table: (OwnerId, TableId), sources: &Sources, picks: &Picks) -> Option<Pieces> {
+    /// The same piece of every record of a table, if all are on one shelf or can be put on one.
+    pub(super) fn pick_from_shelf(
+        &mut self,
+        table: (OwnerId, TableId),
+        sources: &Sources,
+        picks: &Picks,
+    ) -> Option<Pieces> {
         let &Picks::Same(index) = picks else { return None };
         if !self.store.shelves.0.contains_key(&table) {
             let shelf = self.shelve(sources, index)?;

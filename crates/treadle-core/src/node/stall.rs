@@ -5,8 +5,8 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::chores::{Pending, disk_patience};
 use super::store::{Part, Place};
-use super::upkeep::{Pending, disk_patience};
 use super::{Chore, ChoreId, Extent, Node};
 use crate::ids::{OwnerId, Version};
 use crate::message::{LIST_LIMIT, NodeToOwner};

@@ -98,22 +98,25 @@ impl Store {
         self.parts.iter().flat_map(|(version, parts)| parts.iter().map(|part| (*version, part)))
     }
 
-    /// Moves a part, or packs it anew. Returns false if it was dropped meanwhile.
-    pub fn replace(&mut self, version: Version, stamp: Stamp, contents: Contents, place: Place) -> bool {
-        let Some(old) = self.take(version, stamp) else { return false };
+    /// Moves a part, or packs it anew.
+    pub fn replace(&mut self, version: Version, stamp: Stamp, contents: Contents, place: Place) {
+        let old = self.take(version, stamp).expect("the caller has seen the part");
         self.put(version, Part { contents, place, ..old });
-        true
     }
 
     pub fn remove(&mut self, version: Version) {
         self.remove_where(version, |_| true);
     }
 
+    pub fn remove_part(&mut self, version: Version, stamp: Stamp) {
+        self.take(version, stamp);
+    }
+
     pub fn remove_older(&mut self, stamp: Stamp, versions: &[Version]) {
         versions.iter().for_each(|&version| self.remove_where(version, |part| part.stamp <= stamp));
     }
 
-    pub fn remove_where(&mut self, version: Version, unwanted: impl Fn(&Part) -> bool) {
+    fn remove_where(&mut self, version: Version, unwanted: impl Fn(&Part) -> bool) {
         while let Some(part) = self.parts_of(version).iter().find(|part| unwanted(part)) {
             self.take(version, part.stamp);
         }

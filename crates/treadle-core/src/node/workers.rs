@@ -1,10 +1,11 @@
-//! The worker processes: starting them, what each is holding, and retiring them.
+//! The worker processes: what each is holding, and starting them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::inputs::Inputs;
 use super::slots::Grant;
-use super::tasks::{Inputs, Stage, Task};
+use super::tasks::Task;
 use super::{Effect, Node};
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, OwnerId, RecordId, Version};
@@ -15,9 +16,6 @@ use crate::time::Time;
 use crate::{Map, Set};
 
 const MOST_WORKERS: usize = 8192;
-/// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
-const KEEP_IDLE: Duration = Duration::from_secs(60);
-const KEEP_SURPLUS: Duration = Duration::from_secs(2);
 /// With no worker starting for this long, as on a stalled disk, the tasks that wait for one are better off elsewhere.
 const START_WITHIN: Duration = Duration::from_secs(5);
 
@@ -46,13 +44,34 @@ pub(super) struct Worker {
     pub sent: Set<Version>,
     pub functions: Set<FunctionId>,
     pub function_bytes: usize,
+    /// Counted only for functions that have a `max_calls`.
     pub calls: Map<FunctionId, u32>,
     pub actor: Option<RecordId>,
     pub retiring: bool,
     /// The task that it was killed to stop, and what its owner is told.
     pub killed_for: Option<(Version, Failure)>,
     deadline: Option<Time>,
-    idle_since: Time,
+    pub idle_since: Time,
+}
+
+impl Worker {
+    fn new(job: JobId, now: Time) -> Self {
+        Self {
+            job,
+            attached: false,
+            grant: None,
+            unsent: Vec::new(),
+            sent: Set::default(),
+            functions: Set::default(),
+            function_bytes: 0,
+            calls: Map::default(),
+            actor: None,
+            retiring: false,
+            killed_for: None,
+            deadline: None,
+            idle_since: now,
+        }
+    }
 }
 
 impl Workers {
@@ -70,6 +89,10 @@ impl Workers {
 
     pub fn next_deadline(&self) -> Option<Time> {
         self.deadlines.first().map(|(at, _)| *at)
+    }
+
+    pub fn first_overdue(&self, now: Time) -> Option<OwnerId> {
+        self.deadlines.first().filter(|(at, _)| *at <= now).map(|&(_, id)| id)
     }
 
     pub fn set_deadline(&mut self, id: OwnerId, deadline: Option<Time>) {
@@ -106,22 +129,7 @@ impl Node {
         self.workers.starting += 1;
         self.counters.workers_started += 1;
         let id = OwnerId::worker(self.me.id, self.workers.started);
-        let worker = Worker {
-            job,
-            attached: false,
-            grant: None,
-            unsent: Vec::new(),
-            sent: Set::default(),
-            functions: Set::default(),
-            function_bytes: 0,
-            calls: Map::default(),
-            actor: None,
-            retiring: false,
-            killed_for: None,
-            deadline: None,
-            idle_since: self.now,
-        };
-        self.workers.all.insert(id, worker);
+        self.workers.all.insert(id, Worker::new(job, self.now));
         self.effects.push(Effect::StartWorker(id));
         id
     }
@@ -138,120 +146,8 @@ impl Node {
         self.dispatch.stir();
     }
 
-    pub(super) fn assign(&mut self, id: OwnerId, grant: Grant, tasks: Vec<Version>) {
-        for version in &tasks {
-            self.tasks.get_mut(version).expect("it was just queued").stage = Stage::Assigned(id);
-        }
-        let worker = self.workers.all.get_mut(&id).expect("it is idle or new");
-        (worker.grant, worker.unsent) = (Some(grant), tasks);
-        self.workers.stir(Some(id));
-    }
-
-    /// The worker no longer has this task. If that was its last, its slot is free.
-    pub(super) fn unassign(&mut self, id: OwnerId, version: Version) {
-        // A worker that hands a task back is busy with a long one, and would hand back the next as well.
-        let handed_back = self.tasks.contains_key(&version);
-        let Some(worker) = self.workers.all.get_mut(&id) else { return };
-        if !worker.sent.remove(&version) {
-            worker.unsent.retain(|&unsent| unsent != version);
-            self.workers.stirred.push(id);
-        }
-        if worker.sent.len() == 1 && worker.actor.is_none() && !handed_back {
-            self.workers.on_last_task.insert(id);
-        } else {
-            self.workers.on_last_task.remove(&id);
-        }
-        if worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty() {
-            return;
-        }
-        worker.idle_since = self.now;
-        let (job, grant) = (worker.job, worker.grant.take());
-        if let Some(job) = self.jobs.get_mut(&job).filter(|_| !worker.retiring) {
-            job.idle_workers.push(id);
-        }
-        self.workers.set_deadline(id, None);
-        self.give_back(job, grant);
-    }
-
-    pub(super) fn give_back(&mut self, job: JobId, grant: Option<Grant>) {
-        let change = grant.map_or(0, |grant| self.slots.give_back(grant));
-        self.count_cpus(job, change);
-    }
-
-    pub(super) fn on_blocked(&mut self, id: OwnerId, blocked: bool) {
-        let Some(Worker { job, grant: Some(grant), actor: None, sent, .. }) = self.workers.all.get_mut(&id) else {
-            return;
-        };
-        let (job, change, task) = (*job, self.slots.lend(grant, blocked), sent.iter().next().copied());
-        self.count_cpus(job, change);
-        if let Some(version) = task.filter(|_| blocked) {
-            self.tell_owner(version.record.owner, NodeToOwner::Blocked(version));
-        }
-    }
-
-    fn count_cpus(&mut self, job: JobId, change: i64) {
-        if let Some(job) = self.jobs.get_mut(&job) {
-            job.cpu_used = job.cpu_used.strict_add_signed(change);
-        }
-        self.dispatch.stir();
-    }
-
-    /// Gives the worker no more tasks.
-    pub(super) fn stop_using(&mut self, id: OwnerId) {
-        let Some(worker) = self.workers.all.get_mut(&id) else { return };
-        worker.retiring = true;
-        if let Some(job) = self.jobs.get_mut(&worker.job) {
-            job.idle_workers.retain(|&idle| idle != id);
-        }
-    }
-
-    pub(super) fn retire(&mut self, id: OwnerId, now: bool) {
-        self.stop_using(id);
-        self.tell_owner(id, NodeToOwner::Retire { now });
-    }
-
-    pub(super) fn kill_worker(&mut self, id: OwnerId) {
-        self.stop_using(id);
-        self.effects.push(Effect::KillWorker(id));
-    }
-
-    pub(super) fn kill_worker_for(&mut self, id: OwnerId, task: Version, failure: Failure) {
-        if let Some(worker) = self.workers.all.get_mut(&id) {
-            worker.killed_for.get_or_insert((task, failure));
-            self.kill_worker(id);
-        }
-    }
-
-    pub(super) fn kill_workers_of(&mut self, job: JobId) {
-        let doomed: Vec<_> =
-            self.workers.all.iter().filter(|(_, worker)| worker.job == job).map(|(id, _)| *id).collect();
-        doomed.into_iter().for_each(|id| self.kill_worker(id));
-    }
-
-    /// A deadline is a task's timeout, or the time that an actor was given to exit.
-    pub(super) fn kill_overdue_workers(&mut self) {
-        while let Some(&(_, id)) = self.workers.deadlines.first().filter(|(at, _)| *at <= self.now) {
-            self.workers.set_deadline(id, None);
-            let timeout = |version: &Version| Some((*version, self.tasks[version].batch.template.timeout?));
-            match self.workers.all[&id].sent.iter().find_map(timeout) {
-                Some((version, timeout)) => self.kill_worker_for(id, version, Failure::TimedOut(timeout)),
-                None => self.kill_worker(id),
-            }
-        }
-    }
-
     pub(super) fn tend_workers(&mut self) {
-        let mut unneeded = Vec::new();
-        for job in self.jobs.values() {
-            for (recency, id) in job.idle_workers.iter().rev().enumerate() {
-                let keep = if recency < self.cpus() { KEEP_IDLE } else { KEEP_SURPLUS };
-                let worker = &self.workers.all[id];
-                if worker.attached && self.now - worker.idle_since > keep {
-                    unneeded.push(*id);
-                }
-            }
-        }
-        unneeded.into_iter().for_each(|id| self.retire(id, false));
+        self.retire_long_idle_workers();
         if self.workers.starting > 0 && self.now - self.workers.progress_at >= START_WITHIN {
             self.hand_back_tasks_with_no_worker();
         }
@@ -270,17 +166,5 @@ impl Node {
         for version in waiting.copied().filter(|version| may_move(&self.tasks[version])).collect::<Vec<_>>() {
             self.end_task(version, Fate::NoWorker);
         }
-    }
-
-    pub(super) fn retire_idle_workers(&mut self) {
-        let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied());
-        for id in idle.filter(|id| self.workers.all[id].attached).collect::<Vec<_>>() {
-            self.retire(id, false);
-        }
-    }
-
-    pub(super) fn relieve_memory(&mut self) {
-        self.retire_idle_workers();
-        self.cache.drop_unused(self.now, crate::time::TICK);
     }
 }
