@@ -36,6 +36,7 @@ test: lint docs test-rust test-python
 lint: build
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- --deny warnings
+	cargo check --package treadle-core
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy

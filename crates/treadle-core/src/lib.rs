@@ -3,6 +3,7 @@
 //! sockets, threads, clocks or Python, and nothing here takes a callback, so nothing here can be re-entered.
 
 #![forbid(unsafe_code)]
+#![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod channel;
 pub mod failure;

@@ -1,7 +1,6 @@
 //! A map for keys that come and go in the order of their serials, as tasks do. Neighbouring serials hash to
 //! neighbouring buckets, so a map that has outgrown the cache misses once for several of them.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};
 
 use rustc_hash::FxHasher;
@@ -9,7 +8,8 @@ use rustc_hash::FxHasher;
 const NEIGHBOURS: u64 = 8;
 
 /// The last `u64` in a key is taken for a serial. The order of iteration replays.
-pub(crate) type SerialMap<K, V> = HashMap<K, V, BuildHasherDefault<SerialHasher>>;
+#[expect(clippy::disallowed_types, reason = "its hasher has no random seed")]
+pub(crate) type SerialMap<K, V> = std::collections::HashMap<K, V, BuildHasherDefault<SerialHasher>>;
 
 #[derive(Default)]
 pub(crate) struct SerialHasher {
