@@ -1,5 +1,17 @@
 //! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
 //! It decides nothing about any future; all of that is its owner's business.
+//!
+//! | Part | Modules, in the order to read them |
+//! |---|---|
+//! | The machine | `event`, `inbox` |
+//! | The cluster | `routing`, `roster`, `gossip`, `liveness`, `verdicts`, `drain` |
+//! | On behalf of its processes | `subscriptions`, `roll` |
+//! | A task's wait | `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding` |
+//! | Running it | `workers`, `grants`, `handfuls`, `execution`, `actors`, `crashes`, `reaping` |
+//! | Making copies | `sealing`, `grid`, `replicate`, `repairs` |
+//! | Keeping them | `store`, `upkeep`, `compaction`, `audit`, `chores`, `stall` |
+//! | Reading them | `gather`, `shelves`, `cache`, `errands`, `serve` |
+//! | For people | `history`, `shares`, `incidents` |
 
 mod actors;
 mod audit;

@@ -3,6 +3,20 @@
 //!
 //! Calls and frames only change state and fill worklists. `poll` works them off, a bounded amount at a time, so a
 //! cascade of any size, be it results, errors or frees, never recurses and never holds up anything else for long.
+//!
+//! | Part | Modules, in the order to read them |
+//! |---|---|
+//! | The machine | `api`, `poll`, `inbox`, `tray`, `link`, `view` |
+//! | Objects, and how long they live | `record`, `records`, `puts`, `lifetime`, `pins`, `nested`, `freeing`, `drops` |
+//! | Refs in other processes | `borrowers`, `holds`, `loans`, `grace` |
+//! | Waiting | `readiness`, `subscriptions`, `tickets`, `wait`, `get` |
+//! | A task and its inputs | `task`, `permit`, `submit`, `loose`, `tables`, `gates`, `review`, `cancel`, `ending` |
+//! | Choosing its node | `backlog`, `seating`, `placement`, `locality`, `columns`, `estimates` |
+//! | Its attempts | `launch`, `flights`, `attempts`, `streams`, `retries`, `backups` |
+//! | Copies out of reach | `recovery`, `repair`, `misses`, `cuts`, `detours`, `stalls` |
+//! | Actors | `actors`, `names`, `callers`, `calls` |
+//! | In a worker | `work`, `interrupts`, `retirement` |
+//! | For people | `explain`, `printing`, `score`, `reports` |
 
 mod actors;
 mod api;
