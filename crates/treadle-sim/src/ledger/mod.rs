@@ -106,10 +106,8 @@ impl Ledger {
     }
 
     pub fn process_ended(&mut self, owner: OwnerId, end: End) {
-        self.ended(
-            owner.into(),
-            if end == End::Requested && self.hosts_an_actor(owner) { End::Sacrificed } else { end },
-        );
+        let end = if end == End::Requested && self.hosts_an_actor(owner) { End::Sacrificed } else { end };
+        self.ended(owner.into(), end);
     }
 
     pub fn active_until(&mut self, time: Time) {

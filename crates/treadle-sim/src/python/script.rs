@@ -120,8 +120,7 @@ impl Script {
     }
 
     pub(super) fn objects(&self, cx: &Context) -> Vec<ObjectId> {
-        let object = |held| if let Ref::Object(object) = held { Some(object) } else { None };
-        self.usable(cx).into_iter().filter_map(object).collect()
+        self.usable(cx).into_iter().filter_map(Ref::unless_actor).collect()
     }
 
     pub(super) fn actors(&self) -> Vec<RecordId> {
@@ -146,8 +145,7 @@ impl Script {
     }
 
     pub fn reread_everything(&mut self) {
-        let object = |held| if let Ref::Object(object) = held { Some(object) } else { None };
-        self.to_reread = self.refs.all().into_iter().filter_map(object).collect();
+        self.to_reread = self.refs.all().into_iter().filter_map(Ref::unless_actor).collect();
     }
 
     pub fn is_idle(&self) -> bool {

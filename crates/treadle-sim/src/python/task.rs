@@ -176,11 +176,8 @@ impl Script {
             }
             let value = Value { stamp, index, refs, hints: Default::default() };
             cx.ledger.made(record.object(index), &value);
-            data.extend_from_slice(&value.to_piece(if marker {
-                0
-            } else {
-                running.call.result_bytes / count as usize
-            }));
+            let padding = if marker { 0 } else { running.call.result_bytes / count as usize };
+            data.extend_from_slice(&value.to_piece(padding));
             ends.push(data.len() as u64);
         }
         Output { segment: Segment::new(ends, data.into()), nested }

@@ -23,6 +23,10 @@ impl Ref {
             Self::Actor(actor) => actor.object(0),
         }
     }
+
+    pub fn unless_actor(self) -> Option<ObjectId> {
+        if let Self::Object(object) = self { Some(object) } else { None }
+    }
 }
 
 pub fn spans(objects: impl IntoIterator<Item = ObjectId>) -> Vec<Span> {

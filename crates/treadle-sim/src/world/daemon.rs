@@ -144,7 +144,7 @@ impl World {
             return;
         }
         let local = now + self.geography.uptime(daemon.site);
-        let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(daemon.inbox.len());
+        let batch = Self::draw_batch(&mut self.chance, daemon.inbox.len());
         for mut event in daemon.inbox.drain(..batch) {
             if daemon.copies_to_spoil > 0 && spoil_a_copy(&mut event, &mut self.chance) {
                 daemon.copies_to_spoil -= 1;

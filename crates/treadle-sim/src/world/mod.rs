@@ -146,4 +146,9 @@ impl World {
     fn reaction_time(&mut self) -> Duration {
         self.chance.micros(5..200)
     }
+
+    /// How many of the events that are waiting a process takes in before it polls.
+    fn draw_batch(chance: &mut Chance, waiting: usize) -> usize {
+        chance.of([0, 1, 2, 64, 64, 64]).min(waiting)
+    }
 }

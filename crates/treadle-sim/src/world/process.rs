@@ -110,7 +110,7 @@ impl World {
         }
         let Process { owner, permit, python, inbox, .. } = process;
         let local = now + self.geography.uptime(process.site);
-        let batch = self.chance.of([0, 1, 2, 64, 64, 64]).min(inbox.len());
+        let batch = Self::draw_batch(&mut self.chance, inbox.len());
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
             owner.handle(local, frame);
@@ -205,10 +205,8 @@ impl World {
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            self.end_process(
-                worker,
-                if self.ledger.some_task_may_be_killed() { End::Sacrificed } else { End::Requested },
-            );
+            let end = if self.ledger.some_task_may_be_killed() { End::Sacrificed } else { End::Requested };
+            self.end_process(worker, end);
         } else if self.ledger.is_alive(worker.into()) {
             self.ledger.ended(worker.into(), End::Requested);
             self.tell(worker.home, Event::Exited { owner: worker, reason: "killed as it started".to_owned() });
