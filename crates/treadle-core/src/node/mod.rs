@@ -4,7 +4,8 @@
 //! | Part | Modules, in the order to read them |
 //! |---|---|
 //! | The machine | `event`, `inbox` |
-//! | The cluster | `routing`, `roster`, `gossip`, `liveness`, `verdicts`, `drain` |
+//! | The cluster | `roster`, `gossip`, `liveness`, `verdicts`, `drain` |
+//! | The way to others | `routing`, `layout`, `ways`, `transit` |
 //! | On behalf of its processes | `subscriptions`, `roll` |
 //! | A task's wait | `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding` |
 //! | Running it | `workers`, `grants`, `handfuls`, `execution`, `actors`, `crashes`, `reaping` |
