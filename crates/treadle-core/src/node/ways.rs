@@ -18,10 +18,9 @@ use crate::{Map, Set};
 
 /// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
 const REMEMBER_FOR: Duration = Duration::from_secs(30);
-/// When no crossing can reach a node it is most likely slow, and would not be helped by everyone dialling it at once.
-const DIAL_AFTER: Duration = Duration::from_secs(3);
-/// The same, when the trouble is likelier ours. It leaves time to get through before anyone is given up on.
-const DIAL_AFTER_IF_MANY_ARE_LATE: Duration = Duration::from_secs(7);
+/// When no crossing is open, one end is most likely slow, and would not be helped by a link to everyone. This still
+/// leaves time to get through before anyone is given up on.
+const DIAL_AFTER: Duration = Duration::from_secs(7);
 /// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
 const BUSY_LOAD: usize = 8 << 20;
 const PACKET_LOAD: usize = 64 << 10;
@@ -129,8 +128,7 @@ impl Node {
         open.or_else(|| {
             let since = route.stranded.map_or(now, |(since, _)| since);
             route.stranded = Some((since, now));
-            let patience = if self.liveness.many_are_late() { DIAL_AFTER_IF_MANY_ARE_LATE } else { DIAL_AFTER };
-            (now - since < patience).then_some(first)
+            (now - since < DIAL_AFTER).then_some(first)
         })
     }
 
@@ -156,7 +154,7 @@ impl Node {
         self.ways.routes.retain(|&node, route| {
             route.load /= 2;
             route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
-            route.stranded.take_if(|(_, last)| now - *last > 2 * DIAL_AFTER);
+            route.stranded.take_if(|(_, last)| now - *last > DIAL_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
             if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
                 route.direct_until = now + REMEMBER_FOR;

@@ -6,11 +6,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::time::Duration;
 
 use super::Owner;
 use crate::ids::{OwnerId, RecordId, Span};
 use crate::message::{OwnerToOwner, RequestId};
+use crate::time::Time;
 use crate::{BUDGET, Map, Set};
+
+/// Registering with this many owners costs more than reading from them, so it waits, in the hope that it is not needed.
+const MANY_LENDERS: usize = 16;
+const WAIT_WITH_MANY_LENDERS: Duration = Duration::from_secs(10);
 
 type Letter = (OwnerId, OwnerToOwner);
 
@@ -20,6 +26,9 @@ pub(super) struct Holds {
     lenders: Map<OwnerId, usize>,
     /// Borrowed records whose owners' count of us may be out of date.
     changed: Vec<RecordId>,
+    /// The first tick to find any there, and whether some have lost refs, which their owners wait to hear.
+    changed_since: Option<Time>,
+    has_dropped: bool,
     /// Letters that let go of something, and wait for the next round of registering.
     letting_go: Vec<Letter>,
     round_due: bool,
@@ -61,6 +70,12 @@ impl Holds {
         self.lenders.values().sum()
     }
 
+    fn have_waited_enough(&mut self, now: Time) -> bool {
+        self.changed_since = (!self.changed.is_empty()).then(|| self.changed_since.unwrap_or(now));
+        let may_wait = !self.has_dropped && self.lenders.len() >= MANY_LENDERS;
+        self.changed_since.is_some_and(|since| !may_wait || now - since >= WAIT_WITH_MANY_LENDERS)
+    }
+
     pub fn has_work(&self) -> bool {
         self.round_due || self.round.is_some()
     }
@@ -75,6 +90,7 @@ impl Owner {
     pub(super) fn has_unconfirmed_holds(&mut self) -> bool {
         self.holds.changed.retain(|record| self.records.contains_key(record));
         self.holds.round_due |= !self.holds.changed.is_empty();
+        self.holds.changed_since = None;
         self.holds.needs_ticks() && self.has_borrowed_refs()
     }
 
@@ -93,11 +109,12 @@ impl Owner {
             self.remove_record(id);
         } else {
             self.holds.note(id, false);
+            self.holds.has_dropped = true;
         }
     }
 
     pub(super) fn tend_holds(&mut self) {
-        self.holds.round_due |= !self.holds.changed.is_empty();
+        self.holds.round_due |= self.holds.have_waited_enough(self.now);
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
         let Holds { unconfirmed, lenders, .. } = &mut self.holds;
         unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.post.is_dead((*owner).into()));
@@ -107,6 +124,7 @@ impl Owner {
     pub(super) fn register_holds(&mut self) {
         if self.holds.round.is_none() && mem::take(&mut self.holds.round_due) {
             self.holds.round = Some((mem::take(&mut self.holds.changed), mem::take(&mut self.holds.letting_go)));
+            (self.holds.changed_since, self.holds.has_dropped) = (None, false);
         }
         if let Some((mut records, letters)) = self.holds.round.take() {
             self.register(records.split_off(records.len().saturating_sub(BUDGET)));
