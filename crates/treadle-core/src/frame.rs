@@ -27,10 +27,19 @@ pub enum Frame {
     Goodbye,
     /// From one node to another, which is to pass it on to `node`.
     Via { node: NodeId, parcel: Parcel },
-    /// The answer, if that node seems to be out of reach.
-    NoWay(NodeId),
+    /// The answer, when that node seems to be out of reach, and when it is back.
+    Way { node: NodeId, way: Way },
     /// From one node to another: no third can reach you for me, so answer on this link.
     Stranded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    Open,
+    /// It is `popular` if several others are being told the same.
+    Blocked {
+        popular: bool,
+    },
 }
 
 /// The frames that cross the cluster, and not just one link.

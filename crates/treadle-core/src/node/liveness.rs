@@ -154,6 +154,10 @@ impl Liveness {
         self.peers.get(&party).is_some_and(|peer| peer.health != Health::Fine || peer.is_late(now))
     }
 
+    pub fn many_are_late(&self) -> bool {
+        self.many_are_late
+    }
+
     pub fn health(&self, party: Party) -> Health {
         self.peers.get(&party).map_or(Health::Fine, |peer| peer.health)
     }

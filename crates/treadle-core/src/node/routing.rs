@@ -95,7 +95,7 @@ impl Node {
                 self.on_death(owner.into());
             }
             (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
-            (Frame::NoWay(node), Party::Node(crossing)) => self.on_no_way(crossing, node),
+            (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
             (Frame::Stranded, Party::Node(node)) => self.keep_direct(node),
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
             (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),

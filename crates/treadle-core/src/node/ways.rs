@@ -10,17 +10,18 @@ use std::time::Duration;
 
 use super::Node;
 use super::layout::{Crossings, Layout, ONE_ROW_UP_TO};
-use crate::frame::Frame;
+use crate::frame::{Frame, Way};
 use crate::ids::NodeId;
 use crate::member::{Health, Standing};
 use crate::time::{TICK, Time};
 use crate::{Map, Set};
 
 /// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
-const REMEMBER_FOR: Duration = Duration::from_secs(30);
-/// When no crossing is open, one end is most likely slow, and would not be helped by a link to everyone. This still
-/// leaves time to get through before anyone is given up on.
-const DIAL_AFTER: Duration = Duration::from_secs(7);
+pub(super) const REMEMBER_FOR: Duration = Duration::from_secs(30);
+/// When no crossing is open, one end is most likely slow, and will soon catch up.
+const DIAL_AFTER: Duration = Duration::from_secs(3);
+/// A slow node is finished off by a link to everyone. This still leaves time to get through before anyone is given up on.
+const DIAL_IN_A_CROWD_AFTER: Duration = Duration::from_secs(7);
 /// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
 const BUSY_LOAD: usize = 8 << 20;
 const PACKET_LOAD: usize = 64 << 10;
@@ -44,6 +45,8 @@ struct Route {
     load: usize,
     /// The crossings that have said that they cannot reach it, and when.
     blocked: Vec<(NodeId, Time)>,
+    /// Many others were trying to reach it through the last of those.
+    is_popular: bool,
     /// When we first and last found no crossing to use.
     stranded: Option<(Time, Time)>,
 }
@@ -128,7 +131,8 @@ impl Node {
         open.or_else(|| {
             let since = route.stranded.map_or(now, |(since, _)| since);
             route.stranded = Some((since, now));
-            (now - since < DIAL_AFTER).then_some(first)
+            let in_a_crowd = route.is_popular || self.liveness.many_are_late();
+            (now - since < if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER }).then_some(first)
         })
     }
 
@@ -142,10 +146,16 @@ impl Node {
         self.ways.layout.crossings(node)
     }
 
-    pub(super) fn on_no_way(&mut self, crossing: NodeId, node: NodeId) {
+    pub(super) fn on_way(&mut self, crossing: NodeId, node: NodeId, way: Way) {
         let route = self.ways.route(self.now, node);
         route.blocked.retain(|(it, _)| *it != crossing);
-        route.blocked.push((crossing, self.now));
+        match way {
+            Way::Open => route.stranded = None,
+            Way::Blocked { popular } => {
+                route.blocked.push((crossing, self.now));
+                route.is_popular = popular;
+            }
+        }
     }
 
     pub(super) fn tend_ways(&mut self) {
@@ -154,7 +164,7 @@ impl Node {
         self.ways.routes.retain(|&node, route| {
             route.load /= 2;
             route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
-            route.stranded.take_if(|(_, last)| now - *last > DIAL_AFTER);
+            route.stranded.take_if(|(_, last)| now - *last > DIAL_IN_A_CROWD_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
             if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
                 route.direct_until = now + REMEMBER_FOR;

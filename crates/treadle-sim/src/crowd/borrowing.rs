@@ -117,3 +117,12 @@ fn a_node_that_is_away_for_ten_seconds_is_not_given_up_on() {
     assert_eq!(crowd.borrow(&values, |_, _| true).1, 0);
     assert_eq!(crowd.peers_given_up(), 0);
 }
+
+#[test]
+fn a_node_that_falls_behind_for_a_few_seconds_is_not_then_dialled_by_everyone() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.borrow(&values, |_, _| true);
+    crowd.hosts[45].away_until = crowd.now + Duration::from_secs(5);
+    crowd.run_for(GIVE_UP_AFTER);
+    assert!(crowd.hosts[45].linked.len() < NODES / 2, "{}", crowd.hosts[45].linked.len());
+}
