@@ -129,7 +129,7 @@ impl Script {
         self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
         cx.note(format_args!("finishes {id:?}: {ending:?}"));
         cx.ledger.active_until(cx.now);
-        cx.owner.finish(cx.now, id, ending, took);
+        cx.owner.finish(cx.local, id, ending, took);
         self.let_go(cx);
     }
 
