@@ -1,18 +1,26 @@
-"""The two parts of the main job's floor on a cluster. Neither uses the runtime.
+"""The parts of the main job's floor on a cluster. None uses the runtime.
 
     python floor.py refs                                          on the driver's host
     python floor.py exchange --start TIME --me N --hosts A B C    on every host, N being its place in the list
+    python floor.py grid_exchange ...                             likewise
 
 `refs` makes a bare Python object for each piece, and transposes them. `exchange` moves the job's bytes from every host
-to every other, once, over plain TCP connections that are already open.
+to every other, over plain TCP connections that were opened before the agreed time. `grid_exchange` moves them twice,
+along a row of hosts and then down a column, which takes far fewer connections.
+
+A connection that could not be opened, or did not carry its share in time, is counted and left out from then on. The
+seconds of a round that has any such are those of a smaller exchange.
 """
 
-import asyncio
+import argparse
+import math
 import resource
 import socket
 import time
+from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
 
-from timetable import parser, record
+from mesh import connect
+from timetable import parser, record, sleep_until
 
 CHUNK = memoryview(bytes(1 << 18))
 ROUNDS = 3
@@ -26,65 +34,77 @@ def make_and_transpose(size: int) -> float:
     return time.perf_counter() - started
 
 
-async def dial(host: str, port: int) -> socket.socket:
-    address = socket.gethostbyname(host), port
-    while True:
-        connection = socket.socket()
-        connection.setblocking(False)
-        try:
-            await asyncio.get_running_loop().sock_connect(connection, address)
-        except ConnectionRefusedError:
-            connection.close()
-            await asyncio.sleep(1)
-        else:
-            return connection
+def swap(links: list[socket.socket], share: int, deadline: float) -> set[socket.socket]:
+    """Sends `share` bytes on each link, and receives as many. Returns the links on which both were done in time."""
+    done, space = set(), memoryview(bytearray(CHUNK))
+    with DefaultSelector() as selector:
+        for link in links:
+            selector.register(link, EVENT_READ | EVENT_WRITE, {EVENT_READ: share, EVENT_WRITE: share})
+        while selector.get_map() and time.time() < deadline:
+            for (link, _, _, left), events in selector.select(deadline - time.time()):
+                try:
+                    if events & EVENT_WRITE:
+                        left[EVENT_WRITE] -= link.send(CHUNK[: left[EVENT_WRITE]])
+                    if events & EVENT_READ:
+                        left[EVENT_READ] -= receive(link, space[: left[EVENT_READ]])
+                except OSError:
+                    selector.unregister(link)
+                    continue
+                if wanted := sum(event for event, count in left.items() if count):
+                    selector.modify(link, wanted, left)
+                else:
+                    selector.unregister(link)
+                    done.add(link)
+    return done
 
 
-async def send(connection: socket.socket, count: int) -> None:
-    for sent in range(0, count, len(CHUNK)):
-        await asyncio.get_running_loop().sock_sendall(connection, CHUNK[: count - sent])
+def receive(link: socket.socket, space: memoryview) -> int:
+    if count := link.recv_into(space):
+        return count
+    raise ConnectionResetError
 
 
-async def receive(connection: socket.socket, count: int, space: memoryview) -> None:
-    while count:
-        received = await asyncio.get_running_loop().sock_recv_into(connection, space[:count])
-        if not received:
-            raise ConnectionResetError("another host's program ended early")
-        count -= received
+def row_and_column(me: int, hosts: int) -> list[range]:
+    """In the squarest grid that the hosts fill."""
+    width = max(it for it in range(1, math.isqrt(hosts) + 1) if hosts % it == 0)
+    return [range(me - me % width, me - me % width + width), range(me % width, hosts, width)]
 
 
-async def exchange(args) -> None:
-    others = args.hosts[args.me + 1 :] + args.hosts[: args.me]
-    share, space = args.size**2 * args.mean_bytes // len(args.hosts) ** 2, memoryview(bytearray(CHUNK))
-    with socket.create_server(("", args.port), backlog=len(args.hosts)) as listener:
-        listener.setblocking(False)
-        async with asyncio.timeout(args.start - time.time()):
-            outward = await asyncio.gather(*(dial(host, args.port) for host in others))
-            inward = [(await asyncio.get_running_loop().sock_accept(listener))[0] for _ in others]
+def exchange(args: argparse.Namespace, hops: list[range]) -> None:
+    """In each hop, this host shares out its part of the job's bytes among a group that it is in."""
+    peers = {peer for group in hops for peer in group} - {args.me}
+    links = connect(args.hosts, args.me, peers, args.port, by=args.start)
+    part, working = args.size**2 * args.mean_bytes // len(args.hosts), set(links.values())
     for nth in range(ROUNDS):
         due = args.start + nth * args.gap
-        await asyncio.sleep(due - time.time())
-        await asyncio.gather(*(send(it, share) for it in outward), *(receive(it, share, space) for it in inward))
-        record("exchange", round=nth, seconds=round(time.time() - due, 3))
+        sleep_until(due)
+        for group in hops:
+            of_hop = [links[peer] for peer in group if links.get(peer) in working]
+            working -= set(of_hop) - swap(of_hop, part // len(group), due + args.gap)
+        seconds = round(time.time() - due, 3)
+        unopened, unfinished = len(peers) - len(links), len(links) - len(working)
+        record(args.part, round=nth, seconds=seconds, peers=len(peers), unopened=unopened, unfinished=unfinished)
+    sleep_until(args.start + ROUNDS * args.gap)  # Closing the links would slow those who are still being timed.
 
 
 def main() -> None:
     options = parser(__doc__)
-    options.add_argument("part", choices=["refs", "exchange"])
+    options.add_argument("part", choices=["refs", "exchange", "grid_exchange"])
     options.add_argument("--size", type=int, default=2000)
     options.add_argument("--mean-bytes", type=int, default=2048)
     options.add_argument("--hosts", nargs="+")
     options.add_argument("--me", type=int)
     options.add_argument("--port", type=int, default=7399)
-    options.add_argument("--gap", type=float, default=5, help="seconds from one round's start to the next's")
+    options.add_argument("--gap", type=float, default=5, help="the seconds that a round is given")
     args = options.parse_args()
-    if args.part == "exchange":
-        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        asyncio.run(exchange(args))
-    else:
+    if args.part == "refs":
         for nth in range(ROUNDS):
             record("refs", round=nth, seconds=round(make_and_transpose(args.size), 3))
+        return
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    count = len(args.hosts)
+    exchange(args, [range(count)] if args.part == "exchange" else row_and_column(args.me, count))
 
 
 if __name__ == "__main__":

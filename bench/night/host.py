@@ -18,10 +18,13 @@ from machine import FIRST_HTTP_PORT, FIRST_PORT
 from timetable import BENCH, parser, record, sleep_until
 
 sys.path.append(str(BENCH / "storms"))
-from heartbeats import GIVEN_UP, SCRAPE_EVERY_S, Rounds, growth, p99s_by_window, scrape
+from heartbeats import GIVEN_UP, LIMIT_MS, MISSED, SCRAPE_EVERY_S, Rounds, growth, p99s_by_window, scrape
 
 EVERY_S = 0.25
 ESTABLISHED = "01"
+ANSWERED = "treadle_heartbeat_rtt_seconds_count"
+IN_TIME = f'treadle_heartbeat_rtt_seconds_bucket{{le="{LIMIT_MS / 1000}"}}'
+MOST_MOMENTS = 20
 
 
 def figure(file: str, name: str) -> int:
@@ -47,6 +50,16 @@ def scrape_until(stop: threading.Event, urls: list[str], rounds: Rounds) -> None
         stop.wait(SCRAPE_EVERY_S)
 
 
+def slow_heartbeats(rounds: Rounds) -> int:
+    return round(growth(rounds, ANSWERED) - growth(rounds, IN_TIME))
+
+
+def troubled_seconds(rounds: Rounds) -> list[int]:
+    """Hosts that list the same second were probably slow to each other."""
+    troubled = (pair for pair in map(list, pairwise(rounds)) if slow_heartbeats(pair) or growth(pair, MISSED))
+    return [round(ended - rounds[0][0]) for _, (ended, _) in troubled][:MOST_MOMENTS]
+
+
 def of_nodes(rounds: Rounds) -> dict:
     def worst(count_missed: bool) -> float | None:
         p99 = max(map(max, p99s_by_window(rounds, count_missed)))
@@ -60,6 +73,10 @@ def of_nodes(rounds: Rounds) -> dict:
         "heartbeat_p99_ms": worst(count_missed=True),
         "answered_heartbeat_p99_ms": worst(count_missed=False),
         "worst_window_at_s": round(rounds[windows.index(max(windows))][0] - rounds[0][0]),
+        "heartbeats_answered": growth(rounds, ANSWERED),
+        "heartbeats_slow": slow_heartbeats(rounds),
+        "heartbeats_missed": growth(rounds, MISSED),
+        "troubled_at_s": troubled_seconds(rounds),
         "peers_suspected": growth(rounds, "treadle_peers_suspected_total"),
         "peers_given_up": growth(rounds, GIVEN_UP),
         "connections": len(far_ends),

@@ -62,7 +62,6 @@ class Machine:
     def kill_nodes(self) -> None:
         for entry in Path(os.environ["TREADLE_HOME"]).glob("*.json"):
             os.kill(json.loads(entry.read_text())["pid"], signal.SIGKILL)
-        record("harm", what="killed", at=round(time.time(), 2))
         subprocess.run(["treadle", "down"], stdout=subprocess.DEVNULL, check=True)  # Clears away what they left.
 
     def cut(self, side: Iterable[int]) -> None:

@@ -4,7 +4,8 @@
     python night.py --hosts A B C --me N --key-file FILE --out FOLDER --start TIME headline cut many=150
 
 Each run has a fixed number of seconds, which NAME=SECONDS changes, so that the hosts need not talk to each other. Its
-lines go to FOLDER/NAME.jsonl. Jobs start from the first hosts, and harm comes to the last.
+lines go to FOLDER/NAME.jsonl. Jobs start from the first hosts, and harm comes to the last. `up` starts the nodes at
+once, and `down` ends them after the last run.
 """
 
 import argparse
@@ -24,6 +25,7 @@ import treadle
 # Programs are started this long before their run, and all that it started has ended this long before the next.
 LEAD_S = 3
 ANALYSTS = 40
+JOIN_PATIENCE_S = 150
 OUTAGE_S = 10
 HALVES_APART_S = 60
 
@@ -73,6 +75,7 @@ class Run:
         self.machine.cut(victims)
         if self.machine.me in victims:
             time.sleep(0.2)  # The others' firewalls must be up, or they would hear its links close.
+            record("harm", what="killed", at=round(time.time(), 2))
             self.machine.kill_nodes()
         time.sleep(silent_for)
         self.machine.heal()
@@ -89,14 +92,14 @@ class Run:
 
 
 def floor(run: Run) -> None:
-    machine, ready = run.machine, run.seconds - 15
+    """The direct exchange comes last, as it is the one that may harm the network."""
+    machine, step = run.machine, run.seconds / 50
     if machine.me == 0:
         run.launch("night/floor.py", "refs")
-        run.programs[-1].wait()
-    run.at(0)
-    run.launch(
-        "night/floor.py", "exchange", "--start", run.start + ready, "--me", machine.me, "--hosts", *machine.hosts
-    )
+    for part, dial_at, start_at, gap in [("grid_exchange", 0, 6, 3), ("exchange", 15, 35, 5)]:
+        run.at(dial_at * step)
+        timing = ["--start", run.start + start_at * step, "--gap", gap * step, "--size", run.args.size]
+        run.launch("night/floor.py", part, *timing, "--me", machine.me, "--hosts", *machine.hosts)
 
 
 def headline(run: Run) -> None:
@@ -158,7 +161,7 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "fan_out": (lambda run: run.storm("fan_out"), 55),
     "death": (death, 65),
     "halves": (halves, 115),
-    "floor": (floor, 40),
+    "floor": (floor, 50),
 }
 
 
@@ -179,7 +182,7 @@ def up(machine: Machine) -> None:
     if machine.me == 0:
         with treadle.init(address=machine.address):
             while (alive := sum(node["Alive"] for node in treadle.nodes())) < len(machine.hosts) * machine.nodes:
-                if time.time() > started + 90:
+                if time.time() > started + JOIN_PATIENCE_S:
                     break
                 time.sleep(0.5)
         record("up", nodes=alive, seconds=round(time.time() - started, 1), at=round(time.time()))
@@ -187,7 +190,7 @@ def up(machine: Machine) -> None:
 
 def main() -> None:
     options = parser(__doc__)
-    options.add_argument("runs", nargs="+", metavar="RUN", help=f"up, or any of {', '.join(RUNS)}")
+    options.add_argument("runs", nargs="+", metavar="RUN", help=f"up, any of {', '.join(RUNS)}, and down")
     options.add_argument("--hosts", nargs="+", required=True)
     options.add_argument("--me", type=int, required=True)
     options.add_argument("--nodes", type=int, default=1, help="on each host")
@@ -199,9 +202,9 @@ def main() -> None:
     options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
     args = options.parse_args()
     machine, start = Machine(args.hosts, args.me, args.nodes, args.key_file), args.start
-    if args.runs == ["up"]:
-        return up(machine)
-    for name, _, seconds in (run.partition("=") for run in args.runs):
+    if "up" in args.runs:
+        up(machine)
+    for name, _, seconds in (run.partition("=") for run in args.runs if run not in ("up", "down")):
         part, usual = RUNS[name]
         run = Run(args, machine, start, float(seconds or usual))
         sleep_until(start - LEAD_S)
@@ -211,6 +214,9 @@ def main() -> None:
             record("late", seconds=round(time.time() - start, 1))
         play(run, part)
         start += run.seconds + 2 * LEAD_S
+    if "down" in args.runs:
+        sleep_until(start - LEAD_S)
+        machine.kill_nodes()
 
 
 if __name__ == "__main__":

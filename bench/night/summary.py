@@ -65,6 +65,20 @@ def of_rounds(lines: list[dict]) -> dict:
     return {"slowest_host_s": [max(it["seconds"] for it in lines if it["round"] == nth) for nth in rounds]}
 
 
+def of_exchange(lines: list[dict]) -> dict:
+    """Links are counted at both ends. A round is whole only if every link carried its share."""
+    if "peers" not in lines[0]:
+        return of_rounds(lines)
+    rounds = [[it for it in lines if it["round"] == nth] for nth in sorted({it["round"] for it in lines})]
+    counts = {name: [sum(it[name] for it in of) for of in rounds] for name in ("peers", "unopened", "unfinished")}
+    return of_rounds(lines) | {
+        "median_host_s": [round(median(it["seconds"] for it in of), 3) for of in rounds],
+        "hosts": list(map(len, rounds)),
+        "whole": [not any(it["unopened"] or it["unfinished"] for it in of) for of in rounds],
+        **counts,
+    }
+
+
 def of_hosts(lines: list[dict]) -> dict:
     return {
         "hosts": len(lines),
@@ -77,7 +91,8 @@ def of_nodes(lines: list[dict]) -> dict:
     """A heartbeat's p99 is the upper edge of its bucket, or null if it is beyond them all."""
     if not lines:
         return {}
-    summary = {name: sum(it[name] for it in lines) for name in ("peers_suspected", "peers_given_up")}
+    counts = ["peers_suspected", "peers_given_up", "heartbeats_answered", "heartbeats_slow", "heartbeats_missed"]
+    summary = {name: sum(it[name] for it in lines) for name in counts if name in lines[0]}
     summary["stood_still"] = sum(it["stood_still"]["ms"] > HEARTBEAT_LIMIT_MS for it in lines if "stood_still" in it)
     for name in ("connections", "peers"):
         summary[name] = {"median": median(it[name] for it in lines), "most": max(it[name] for it in lines)}
@@ -105,7 +120,8 @@ SUMS = {
     "job": of_jobs,
     "small_tasks": of_small_tasks,
     "refs": of_rounds,
-    "exchange": of_rounds,
+    "exchange": of_exchange,
+    "grid_exchange": of_exchange,
     "host": of_hosts,
     "harm": of_harms,
 }
