@@ -107,7 +107,7 @@ impl Node {
         self.note_fate(version, &ended.fate);
         self.remember_run(job, id, &template.name, &mut ended);
         self.remove_task(version);
-        self.report_result(ended, storage);
+        self.report_in_convoy(job, &batch, ended, storage);
     }
 
     /// Retires the worker if it has run this function as often as one may.

@@ -8,7 +8,7 @@
 //! | The way to others | `routing`, `layout`, `ways`, `transit` |
 //! | On behalf of its processes | `subscriptions`, `roll` |
 //! | A task's wait | `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding` |
-//! | Running it | `workers`, `grants`, `handfuls`, `execution`, `actors`, `crashes`, `reaping` |
+//! | Running it | `workers`, `grants`, `handfuls`, `execution`, `convoys`, `actors`, `crashes`, `reaping` |
 //! | Making copies | `sealing`, `grid`, `replicate`, `repairs` |
 //! | Keeping them | `store`, `upkeep`, `compaction`, `audit`, `chores`, `stall` |
 //! | Reading them | `gather`, `shelves`, `cache`, `errands`, `serve` |
@@ -21,6 +21,7 @@ mod chores;
 mod claims;
 mod clients;
 mod compaction;
+mod convoys;
 mod crashes;
 mod crowding;
 mod dispatch;
@@ -122,6 +123,7 @@ pub struct Node {
     jobs: Map<JobId, queues::JobQueues>,
     dispatch: dispatch::Dispatch,
     crowding: crowding::Crowding,
+    convoys: convoys::Convoys,
     slots: slots::Slots,
     workers: workers::Workers,
     actors: actors::Actors,
@@ -166,6 +168,7 @@ impl Node {
             jobs: Map::default(),
             dispatch: Default::default(),
             crowding: Default::default(),
+            convoys: Default::default(),
             slots: slots::Slots::new(me.resources.clone()),
             workers: Default::default(),
             actors: Default::default(),
@@ -204,8 +207,13 @@ impl Node {
         }
         self.act_on_verdicts();
         self.make_room();
-        let wakes =
-            [self.run_what_can_run(), self.send_rumours(), self.tend_subscriptions(), self.release_held_parcels()];
+        let wakes = [
+            self.send_convoys(),
+            self.run_what_can_run(),
+            self.send_rumours(),
+            self.tend_subscriptions(),
+            self.release_held_parcels(),
+        ];
         self.send_errands();
         self.send_packets();
         self.finish_leaving();

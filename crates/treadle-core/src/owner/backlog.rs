@@ -48,6 +48,8 @@ pub(super) struct Shape {
     pub nearby: usize,
     /// The seat that is tried first. It moves only to spread, so a light job keeps to its warm workers.
     pub first_seat: usize,
+    /// Those that it has queued since it last had nothing to do.
+    pub functions: Vec<FunctionId>,
     /// Something has changed that may let a task be placed.
     pub stirred: bool,
     pub used_at: Time,
@@ -64,6 +66,8 @@ pub(super) struct Seat {
     pub feasible: bool,
     pub placed: u32,
     pub placed_work: Duration,
+    /// When one of its tasks last ended, or it was given one while it had none.
+    pub moved_at: Time,
     /// Tasks whose inputs are mostly there.
     pub nearby: VecDeque<u64>,
     /// What was last sent there.
@@ -154,7 +158,10 @@ impl Seat {
         (self.full, self.has_waiting) = (full, full);
     }
 
-    pub fn occupy(&mut self, work: Duration) {
+    pub fn occupy(&mut self, now: Time, work: Duration) {
+        if self.placed == 0 {
+            self.moved_at = now;
+        }
         (self.placed, self.placed_work) = (self.placed + 1, self.placed_work + work);
         self.has_waiting |= self.full;
     }

@@ -27,6 +27,7 @@ impl Seat {
 
     /// One of its tasks has ended, after running for this long.
     pub fn note_progress(&mut self, now: Time, took: Duration) {
+        self.moved_at = now;
         let left = took.saturating_mul(self.backlog() as u32) / self.slots.max(1);
         match self.column {
             Some(column) if self.backlog() > 0 && left < KEEP_FOR => self.join(now, column),

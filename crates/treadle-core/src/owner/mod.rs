@@ -11,7 +11,7 @@
 //! | Refs in other processes | `borrowers`, `holds`, `loans`, `grace` |
 //! | Waiting | `readiness`, `subscriptions`, `tickets`, `wait`, `get` |
 //! | A task and its inputs | `task`, `permit`, `submit`, `loose`, `tables`, `gates`, `review`, `cancel`, `ending` |
-//! | Choosing its node | `backlog`, `seating`, `placement`, `locality`, `columns`, `estimates` |
+//! | Choosing its node | `backlog`, `seating`, `placement`, `reach`, `locality`, `columns`, `estimates` |
 //! | Its attempts | `launch`, `flights`, `attempts`, `streams`, `retries`, `backups` |
 //! | Copies out of reach | `recovery`, `repair`, `misses`, `cuts`, `detours`, `stalls` |
 //! | Actors | `actors`, `names`, `callers`, `calls` |
@@ -57,6 +57,7 @@ mod placement;
 mod poll;
 mod printing;
 mod puts;
+mod reach;
 mod readiness;
 mod record;
 mod records;

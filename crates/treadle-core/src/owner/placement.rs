@@ -31,17 +31,17 @@ impl Pass {
         if matches!(self, Self::BusyNearby | Self::BusyAnywhere) { seat.takes(WINDOW) } else { seat.is_hungry() }
     }
 
+    fn is_anywhere(self) -> bool {
+        matches!(self, Self::IdleAnywhere | Self::BusyAnywhere)
+    }
+
     fn has_tasks(self, shape: &Shape) -> bool {
-        if matches!(self, Self::IdleAnywhere | Self::BusyAnywhere) {
-            !shape.anywhere.is_empty()
-        } else {
-            shape.nearby > 0
-        }
+        if self.is_anywhere() { !shape.anywhere.is_empty() } else { shape.nearby > 0 }
     }
 
     /// In the order in which they are to be filled.
-    fn open_seats(self, shape: &Shape) -> VecDeque<usize> {
-        let seats = (0..shape.seats.len()).map(|offset| (shape.first_seat + offset) % shape.seats.len());
+    fn open_seats(self, shape: &Shape, reach: usize) -> VecDeque<usize> {
+        let seats = shape.in_order().take(reach);
         let mut open: VecDeque<usize> = seats.filter(|&seat| self.has_room(&shape.seats[seat])).collect();
         if self == Self::IdleSteal && !open.is_empty() {
             let has_loot = shape.has_loot_for();
@@ -68,12 +68,14 @@ impl Owner {
             return self.callers.stir(actor);
         }
         let (key, again) = (Key::of(&task.template), task.attempts > 0);
+        let function = task.template.function;
         let may_choose = key.strategy == Strategy::Default;
         let index = self.shapes.all.get_index_of(&key).unwrap_or_else(|| self.add_shape(key));
         let preference = if may_choose { self.preference(id, &self.shapes.all[index]) } else { None };
         self.shapes.stir(index);
         let shape = &mut self.shapes.all[index];
         shape.used_at = self.now;
+        shape.note_function(function);
         let queue = match preference.and_then(|preference| shape.reserve(self.now, preference)) {
             Some(seat) => &mut seat.nearby,
             None => &mut shape.anywhere,
@@ -104,7 +106,8 @@ impl Owner {
         }
         let (spread, count) = (key.strategy == Strategy::Spread, shape.seats.len());
         let in_turn = spread || matches!(pass, Pass::BusyAnywhere | Pass::IdleSteal);
-        let mut open = pass.open_seats(shape);
+        let reach = if pass.is_anywhere() && !spread { self.reach(shape) } else { count };
+        let mut open = pass.open_seats(shape, reach);
         while *budget > 0
             && pass.has_tasks(&self.shapes.all[index])
             && let Some(seat) = open.pop_front()
@@ -131,12 +134,12 @@ impl Owner {
         let work = self.launch(id, node, has_choice);
         let latest = self.task(id).map(|task| task.template.function);
         let seat = &mut self.shapes.all[shape].seats[seat];
-        seat.occupy(work);
+        seat.occupy(self.now, work);
         seat.latest = latest;
     }
 
     fn recall_waiting_tasks(&mut self, index: usize) {
-        let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
+        let shape = &self.shapes.all[index];
         let may_recall = |seat: &Seat| {
             seat.has_waiting && seat.recalling == 0 && seat.slots > 0 && seat.placed > 0 && seat.keeps_until.is_none()
         };
@@ -144,7 +147,9 @@ impl Owner {
             return;
         }
         let spoken_for: u32 = shape.seats.values().filter(|seat| seat.slots > 0).map(|seat| seat.recalling).sum();
-        let mut idle = shape.seats.values().map(Seat::idle_slots).sum::<u32>().saturating_sub(spoken_for);
+        let in_reach = shape.in_order().take(self.reach(shape));
+        let mut idle = in_reach.map(|seat| shape.seats[seat].idle_slots()).sum::<u32>().saturating_sub(spoken_for);
+        let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
         let mut recalls = Vec::new();
         let columns = shape.columns_with_idle_slots();
         let has_taker = |seat: &Seat| seat.is_open() || seat.column.is_some_and(|column| columns.contains(&column));

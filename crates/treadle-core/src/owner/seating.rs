@@ -88,6 +88,9 @@ impl Owner {
         for index in 0..self.shapes.all.len() {
             let shape = &mut self.shapes.all[index];
             let busy = shape.is_busy();
+            // A seat may have stopped, which brings others within reach.
+            shape.stirred |= busy;
+            shape.functions.retain(|_| busy);
             for seat in shape.seats.values_mut() {
                 seat.column.take_if(|_| !busy);
                 for until in [&mut seat.keeps_until, &mut seat.bound_until, &mut seat.shunned_until] {
