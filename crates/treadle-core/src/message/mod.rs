@@ -18,6 +18,7 @@ pub use self::notices::NodeToOwner;
 pub use self::owners::OwnerToOwner;
 pub use self::pieces::Pieces;
 pub use self::requests::OwnerToNode;
+pub use self::runs::Runs;
 pub use self::sources::{Picks, Sources};
 pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Miss, Order, Product, Whereabouts};
 
@@ -58,7 +59,7 @@ impl Message {
                 outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }
             Self::OwnerToNode(Request::Watch(records)) | Self::NodeToOwner(Notice::Subscribe(records)) => {
-                records.len() * ENTRY
+                records.count() * ENTRY
             }
             Self::OwnerToNode(Request::Ended(ended)) | Self::NodeToOwner(Notice::Ended(ended)) => ended.inline_bytes(),
             Self::OwnerToNode(Request::Fetched { pieces, .. })
@@ -67,7 +68,9 @@ impl Message {
             Self::OwnerToNode(Request::Put { segment, .. }) | Self::NodeToNode(Peer::Push { segment, .. }) => {
                 segment.data.len()
             }
-            Self::OwnerToOwner(OwnerToOwner::Hold { spans, .. } | OwnerToOwner::Release(spans)) => spans.len() * ENTRY,
+            Self::OwnerToOwner(OwnerToOwner::Hold { spans, .. } | OwnerToOwner::Release(spans)) => {
+                spans.count() * ENTRY
+            }
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(Notice::History(_, page)) => page.runs.len() * ENTRY,
             _ => 0,

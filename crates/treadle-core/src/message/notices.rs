@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, RequestId, Sources, runs};
+use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, RequestId, Runs, Sources};
 use crate::ids::{Attempt, NodeId, ObjectId, Party, RecordId, Ticket, Version};
 use crate::member::Listing;
 use crate::node::Report;
@@ -37,7 +37,7 @@ pub enum NodeToOwner {
         asked: Time,
     },
 
-    Subscribe(#[serde(with = "runs")] Vec<RecordId>),
+    Subscribe(Runs<RecordId>),
     Fetch {
         id: RequestId,
         objects: Vec<ObjectId>,

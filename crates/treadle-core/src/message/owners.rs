@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Children, Finding, Lead, Printed, RequestId, Whereabouts, runs};
+use super::{Children, Finding, Lead, Printed, RequestId, Runs, Whereabouts};
 use crate::failure::Loss;
 use crate::ids::{ObjectId, RecordId, Span, Ticket, Version};
 use crate::outcome::Outcome;
@@ -13,11 +13,10 @@ pub enum OwnerToOwner {
     /// Count me as a holder of these. Answered by `Held`.
     Hold {
         id: RequestId,
-        #[serde(with = "runs")]
-        spans: Vec<Span>,
+        spans: Runs<Span>,
     },
     Held(RequestId),
-    Release(#[serde(with = "runs")] Vec<Span>),
+    Release(Runs<Span>),
     /// To a worker: answer with `Settled` once you have registered what you kept of this task's arguments.
     Settle(Version),
     Settled(Version),

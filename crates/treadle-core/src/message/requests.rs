@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Children, Ended, Order, Picks, RequestId, Sources, runs};
+use super::{Batch, Children, Ended, Order, Picks, RequestId, Runs, Sources};
 use crate::ids::{Attempt, FunctionId, JobId, RecordId, TableId, Ticket, Version};
 use crate::job::Score;
 use crate::resources::Resources;
@@ -101,7 +101,7 @@ pub enum OwnerToNode {
 
     // The rest go only to the sender's own node.
     /// Answered by `Outcomes`, as each stops being pending.
-    Watch(#[serde(with = "runs")] Vec<RecordId>),
+    Watch(Runs<RecordId>),
     /// Answered by `Gathered`.
     Read {
         id: RequestId,

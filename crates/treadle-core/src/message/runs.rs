@@ -1,12 +1,11 @@
-//! Lists of ids on the wire, as runs of consecutive serials. A flood's ids mostly come in the order in which they were
-//! made, so the one node that relays a million of them to their owner has next to nothing to encode.
+//! Lists of ids, as runs of consecutive serials. A flood's ids mostly come in the order in which they were made. They
+//! stay folded until their turn comes, so a million of them cost their owner and its node next to nothing to read past.
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::ids::{RecordId, Span};
 
-pub(super) trait Numbered: Copy + Eq + Serialize + DeserializeOwned {
+pub trait Numbered: Copy + Eq {
     /// The same thing of the record that its owner made this much later.
     fn later(self, by: u8) -> Self;
 }
@@ -24,22 +23,30 @@ impl Numbered for Span {
 }
 
 /// Each run is its first id and how many follow. That count is a byte, which bounds what a frame can unfold to.
-pub(super) fn serialize<T: Numbered, S: Serializer>(ids: &[T], serializer: S) -> Result<S::Ok, S::Error> {
-    let mut runs: Vec<(T, u8)> = Vec::new();
-    for &id in ids {
-        match runs.last_mut() {
-            Some((first, more)) if *more < u8::MAX && first.later(*more + 1) == id => *more += 1,
-            _ => runs.push((id, 0)),
-        }
-    }
-    runs.serialize(serializer)
-}
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runs<T>(Vec<(T, u8)>);
 
-pub(super) fn deserialize<'de, T: Numbered, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
-    let runs = Vec::<(T, u8)>::deserialize(deserializer)?;
-    let mut ids = Vec::with_capacity(runs.iter().map(|&(_, more)| 1 + usize::from(more)).sum());
-    runs.into_iter().for_each(|(first, more)| ids.extend((0..=more).map(|by| first.later(by))));
-    Ok(ids)
+impl<T: Numbered> Runs<T> {
+    pub fn of(ids: &[T]) -> Self {
+        let mut runs: Vec<(T, u8)> = Vec::new();
+        for &id in ids {
+            match runs.last_mut() {
+                Some((first, more)) if *more < u8::MAX && first.later(*more + 1) == id => *more += 1,
+                _ => runs.push((id, 0)),
+            }
+        }
+        Self(runs)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|&(_, more)| 1 + usize::from(more)).sum()
+    }
+
+    pub fn unfold(&self) -> Vec<T> {
+        let mut ids = Vec::with_capacity(self.count());
+        self.0.iter().for_each(|&(first, more)| ids.extend((0..=more).map(|by| first.later(by))));
+        ids
+    }
 }
 
 #[cfg(test)]
@@ -48,16 +55,13 @@ mod tests {
     use crate::ids::{NodeId, OwnerId};
     use crate::wire;
 
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    struct List(#[serde(with = "super")] Vec<RecordId>);
-
     #[test]
     fn runs_and_strays_come_back_in_order_and_runs_are_short() {
         let owner = OwnerId::worker(NodeId::from_bits(1), 1);
         let serials = (0..1000).chain([7, 7, u64::MAX, 0, 5000]);
-        let list = List(serials.map(|serial| RecordId { owner, serial, item: u32::from(serial == 300) }).collect());
-        let bytes = wire::to_bytes(&list);
+        let list: Vec<_> = serials.map(|serial| RecordId { owner, serial, item: u32::from(serial == 300) }).collect();
+        let bytes = wire::to_bytes(&Runs::of(&list));
         assert!(bytes.len() < 200);
-        assert_eq!(wire::from_bytes::<List>(&bytes).ok(), Some(list));
+        assert_eq!(wire::from_bytes::<Runs<RecordId>>(&bytes).ok().map(|runs| runs.unfold()), Some(list));
     }
 }

@@ -45,7 +45,7 @@ impl Node {
                 self.tell_owner(owner, NodeToOwner::History(ticket, self.history(job, before)))
             }
 
-            Watch(records) => self.on_watch(owner, records),
+            Watch(records) => self.on_watch(owner, records.unfold()),
             Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),
             Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
             FollowRoster => self.on_follow_roster(owner),

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::Node;
 use crate::ids::{NodeId, OwnerId, RecordId};
-use crate::message::{LIST_LIMIT, NodeToOwner, SHORT_LIST, Sources};
+use crate::message::{LIST_LIMIT, NodeToOwner, Runs, SHORT_LIST, Sources};
 use crate::outcome::Outcome;
 use crate::time::Time;
 use crate::{BUDGET, Map};
@@ -77,7 +77,7 @@ impl Node {
     fn send_subscriptions(&mut self) {
         for (owner, records) in mem::take(&mut self.subscriptions.unsent) {
             for records in records.chunks(LIST_LIMIT) {
-                self.tell_owner(owner, NodeToOwner::Subscribe(records.to_vec()));
+                self.tell_owner(owner, NodeToOwner::Subscribe(Runs::of(records)));
             }
         }
     }

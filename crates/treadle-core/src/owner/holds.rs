@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Owner;
 use crate::ids::{OwnerId, RecordId, Span};
-use crate::message::{OwnerToOwner, RequestId};
+use crate::message::{OwnerToOwner, RequestId, Runs};
 use crate::time::Time;
 use crate::{BUDGET, Map, Set};
 
@@ -163,10 +163,10 @@ impl Owner {
             if !gained.is_empty() {
                 let id = self.new_request();
                 self.holds.unconfirmed.insert(id, owner);
-                self.tell_owner(owner, OwnerToOwner::Hold { id, spans: gained });
+                self.tell_owner(owner, OwnerToOwner::Hold { id, spans: Runs::of(&gained) });
             }
             if !lost.is_empty() {
-                self.holds.once_registered(owner, OwnerToOwner::Release(lost));
+                self.holds.once_registered(owner, OwnerToOwner::Release(Runs::of(&lost)));
             }
         }
     }
@@ -184,7 +184,7 @@ impl Owner {
         let waiting = gated.drain(..).map(|(_, letters)| letters).chain(round.take().map(|(_, letters)| letters));
         let letters: Vec<Letter> = waiting.flatten().chain(letting_go.drain(..)).collect();
         self.holds.changed.clear();
-        let releases = held.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::Release(spans)));
+        let releases = held.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::Release(Runs::of(&spans))));
         letters.into_iter().chain(releases).for_each(|(to, message)| self.tell_owner(to, message));
     }
 }

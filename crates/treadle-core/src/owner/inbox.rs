@@ -74,7 +74,7 @@ impl Owner {
             ActorEnded { actor, epoch, reason, may_restart } => self.on_actor_ended(actor, epoch, reason, may_restart),
             RenewLease { asked } => self.on_renew_lease(node, asked),
 
-            Subscribe(records) => self.on_subscribe(node, records),
+            Subscribe(records) => self.on_subscribe(node, records.unfold()),
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
             Audit { stamp, versions } => self.on_audit(node, stamp, versions),
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
@@ -104,9 +104,9 @@ impl Owner {
     pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
         use OwnerToOwner::*;
         match message {
-            Hold { id, spans } => self.on_hold(from, id, &spans),
+            Hold { id, spans } => self.on_hold(from, id, &spans.unfold()),
             Held(id) => self.holds.confirm(id),
-            Release(spans) => self.on_release(from, &spans),
+            Release(spans) => self.on_release(from, &spans.unfold()),
             Settle(version) => self.holds.once_registered(from, Settled(version)),
             Settled(version) => self.end_argument_loan(version),
             Unpin(version) => self.end_result_loan(version),

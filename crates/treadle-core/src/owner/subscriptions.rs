@@ -9,7 +9,7 @@ use std::mem;
 use super::Owner;
 use super::record::{Record, State, Watcher};
 use crate::ids::{NodeId, Party, RecordId};
-use crate::message::{LIST_LIMIT, OwnerToNode, Sources};
+use crate::message::{LIST_LIMIT, OwnerToNode, Runs, Sources};
 use crate::post::Post;
 use crate::{BUDGET, Map};
 
@@ -72,7 +72,7 @@ impl Owner {
 
     pub(super) fn send_subscriptions(&mut self) {
         for records in mem::take(&mut self.subscriptions.to_watch).chunks(LIST_LIMIT) {
-            self.tell_own_node(OwnerToNode::Watch(records.to_vec()));
+            self.tell_own_node(OwnerToNode::Watch(Runs::of(records)));
         }
     }
 

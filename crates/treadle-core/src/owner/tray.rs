@@ -26,7 +26,7 @@ impl Mail {
     pub fn is_question(&self) -> bool {
         match self {
             Self::Message(_, Message::NodeToOwner(NodeToOwner::Fetch { .. })) => true,
-            Self::Message(_, Message::NodeToOwner(NodeToOwner::Subscribe(records))) => records.len() <= SHORT_LIST,
+            Self::Message(_, Message::NodeToOwner(NodeToOwner::Subscribe(records))) => records.count() <= SHORT_LIST,
             _ => false,
         }
     }
