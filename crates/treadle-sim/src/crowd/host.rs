@@ -15,7 +15,6 @@ use treadle_core::wire;
 
 use super::shuffle;
 
-/// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
 const TASK_TAKES: Duration = Duration::from_millis(10);
 
 pub struct Host {
@@ -31,6 +30,8 @@ pub struct Host {
     pub frames: usize,
     pub bytes: usize,
     pub heartbeats: usize,
+    /// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
+    pub task_takes: Duration,
     member: Arc<Member>,
     wake_at: Time,
     processes: BTreeMap<OwnerId, Process>,
@@ -57,6 +58,7 @@ impl Host {
             frames,
             bytes,
             heartbeats,
+            task_takes: TASK_TAKES,
             member,
             wake_at,
             processes,
@@ -80,7 +82,7 @@ impl Host {
 
     pub fn turn(&mut self, now: Time, weigh: bool) {
         for (&id, process) in &mut self.processes {
-            self.inbox.extend(process.turn(now).map(|frame| Event::Frame { link: id.into(), frame }));
+            self.inbox.extend(process.turn(now, self.task_takes).map(|frame| Event::Frame { link: id.into(), frame }));
         }
         if self.inbox.is_empty() && now < self.wake_at {
             return;
@@ -110,13 +112,12 @@ impl Host {
 }
 
 impl Process {
-    fn turn(&mut self, now: Time) -> impl Iterator<Item = Frame> + use<> {
-        let takes = |task: &Assignment| TASK_TAKES * (1 + (task.task.serial * task.task.serial % 7 % 4) as u32);
-        if let Some((_, task)) = self.running.take_if(|(ends, _)| *ends <= now) {
+    fn turn(&mut self, now: Time, task_takes: Duration) -> impl Iterator<Item = Frame> + use<> {
+        let takes = |task: &Assignment| task_takes * (1 + (task.task.serial * task.task.serial % 7 % 4) as u32);
+        loop {
+            self.running = self.running.take().or_else(|| self.owner.next_task(now).map(|it| (now + takes(&it), it)));
+            let Some((_, task)) = self.running.take_if(|(ends, _)| *ends <= now) else { break };
             self.owner.finish(now, task.task, shuffle::perform(&task), takes(&task));
-        }
-        if self.running.is_none() {
-            self.running = self.owner.next_task(now).map(|task| (now + takes(&task), task));
         }
         let mut effects = Vec::new();
         while self.owner.poll(now, &mut effects).is_some_and(|again| again <= now) {}

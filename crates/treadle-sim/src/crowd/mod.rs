@@ -3,6 +3,8 @@
 
 #[cfg(test)]
 mod borrowing;
+#[cfg(test)]
+mod flood;
 mod growth;
 mod host;
 mod shuffle;

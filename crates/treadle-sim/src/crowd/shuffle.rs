@@ -56,7 +56,7 @@ fn number_in(piece: &Bytes) -> u64 {
 }
 
 /// Submits one task for each list of inputs.
-fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<ObjectId>>) -> Vec<RecordId> {
+pub fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<ObjectId>>) -> Vec<RecordId> {
     let id = FunctionId(u128::from(returns).to_le_bytes());
     let target = Target::Function(Arc::new(Function { id, code: Default::default() }));
     let template = Arc::new(Template {
