@@ -17,6 +17,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from floor import ROUNDS
 from machine import FIRST_PORT, Machine
 from timetable import BENCH, parser, record, sleep_until
 
@@ -96,10 +97,11 @@ def floor(run: Run) -> None:
     machine, step = run.machine, run.seconds / 50
     if machine.me == 0:
         run.launch("night/floor.py", "refs")
-    for part, dial_at, start_at, gap in [("grid_exchange", 0, 6, 3), ("exchange", 15, 35, 5)]:
-        run.at(dial_at * step)
+        run.programs[-1].wait()
+    for part, start_at, gap in [("grid_exchange", 7, 3.5), ("exchange", 36.5, 4.5)]:
         timing = ["--start", run.start + start_at * step, "--gap", gap * step, "--size", run.args.size]
         run.launch("night/floor.py", part, *timing, "--me", machine.me, "--hosts", *machine.hosts)
+        run.at((start_at + ROUNDS * gap) * step)
 
 
 def headline(run: Run) -> None:
