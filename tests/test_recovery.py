@@ -1,6 +1,7 @@
 """Promise 1 where it is hardest: a copy is spoiled, stale or gone, and no reader may see other bytes."""
 
 import os
+import time
 
 import pytest
 
@@ -47,6 +48,19 @@ def test_a_lost_result_is_computed_again_through_inputs_that_were_freed(fleet):
         ref = only_copy_on(node, lambda value: value + b"weft", ref)
     fleet.kill(node)
     assert treadle.get(ref, timeout=PROMISE_S) == b"warp" * MIB + b"weft" * 3
+
+
+def test_a_rerun_that_is_too_slow_for_its_timeout_is_given_longer(fleet, log):
+    def slower_after_the_first():
+        log.add()
+        time.sleep(0 if len(log.lines()) == 1 else 3)
+        return b"warp" * MIB
+
+    node = start_small(fleet)
+    ref = only_copy_on(node, slower_after_the_first, timeout=2)
+    fleet.kill(node)
+    assert treadle.get(ref, timeout=PROMISE_S) == b"warp" * MIB
+    assert len(log.lines()) >= 3
 
 
 def test_a_rerun_that_gives_other_bytes_is_refused(fleet, log):

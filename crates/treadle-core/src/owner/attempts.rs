@@ -56,6 +56,11 @@ impl Owner {
                 // The call has run, and its actor's later calls may have too.
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
+            (Fate::Failed { failure: Failure::TimedOut(limit), .. }, _)
+                if kind == Kind::Function && !self.records[&id].is_pending() =>
+            {
+                self.rerun_with_more_time(id, limit);
+            }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
             (Fate::InputMissing(miss), _) => self.on_input_missing(id, node, miss),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),

@@ -27,6 +27,12 @@ impl Owner {
         }
     }
 
+    /// It has ended in time before, so a slow machine is likelier than a hang, and must not cost the object.
+    pub(super) fn rerun_with_more_time(&mut self, id: RecordId, limit: Duration) {
+        Arc::make_mut(&mut self.task_mut(id).template).timeout = Some(limit.saturating_mul(2));
+        self.try_again(id);
+    }
+
     /// Queues a task whose attempt has landed with no outcome, unless another that we trust is out or queued.
     pub(super) fn try_again(&mut self, id: RecordId) {
         let trusted = self.flights.of(id.serial).iter().any(|flight| !flight.backed_up);
