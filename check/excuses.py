@@ -112,5 +112,5 @@ def _actor_may_fail(history: History, request: Request, call: str) -> bool:
     return any(
         fault.start < first_born or any(history.hits(fault, place) for place in places)
         for fault in history.harms
-        if not fault.of_disks and fault.overlaps(since, request.end, lingering=HEAL_S)
+        if not (fault.of_disks or fault.sides) and fault.overlaps(since, request.end, lingering=HEAL_S)
     )

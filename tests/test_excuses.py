@@ -141,11 +141,16 @@ GROUPS, PAIR = parting(["n3", "n4"], ["n1", "n2"]), parting(["n4"], ["n1"])
 OWNER_FROM_COPIES = parting(["n0"], ["n1", "n2"])
 BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
 OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
+NEW_ACTOR = [event("actor", 20, actor="job/a", restarts=False, retries=False), declare(X, 22, actor="job/a")]
 UNSEEN_CUTS: Cases = {
     "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
     "a driver has left the node that is parted": (
         loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4")),
         loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4"), event("attached", 4, node="n2")),
+    ),
+    "an actor that was made during it is on neither side": (
+        loss("n4", *NEW_ACTOR, event("born", 21, "n1", 7, actor="job/a"), PAIR),
+        loss("n4", *NEW_ACTOR, event("born", 21, "n2", 7, actor="job/a"), PAIR),
     ),
     "the reader reaches one copy": (loss("n4", *RESULT, GROUPS), loss("n4", *RESULT, PAIR)),
     "it has two copies": (loss("n4", declare(X, copies=1), RESULT[1], PAIR), loss("n4", declare(X), RESULT[1], PAIR)),
