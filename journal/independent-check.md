@@ -3,7 +3,7 @@
 `check/` was written from the documents and the command line alone, without reading Treadle's source or tests. It borrows
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
-leave out; `tests/test_promises.py` and `tests/test_work_rules.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
+leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -240,7 +240,7 @@ outcome that changed, a refused task that ran, or calls out of order or repeated
    then showed nothing at four heals, which is weak evidence, since it had failed at one in four; a unit test holds the rule.
    **The check has not been repeated since this fix.**
 
-The other findings look like the check's own. It was left as it is, so it will report them again.
+The other findings look like the check's own. They were left as they were for that run; "Mending the check" has what became of them.
 
 - **e. Six waits of 36 to 45 s** (seed 7302). A driver was cut off for 120 s. Its gets failed at once, so its load ran free, and
   queued 4,186 tasks. After the heal they ran roughly in order, with 9 or more of the 10 CPUs busy from the fifth second, and the six waited
@@ -258,7 +258,7 @@ That is the shape and the length of violation 4, so the inference about its caus
 
 ### Does the check hold the promises?
 
-It holds 1 to 4, 6 and 7, within the gaps that the first review lists, and of 5 only that healthy nodes stay. Three more gaps:
+It holds 1 to 4, 6 and 7, within the gaps that the first review lists, and of 5 only that healthy nodes stay. Three more gaps, since narrowed or closed:
 
 - `thirty_seconds` starts again at any fault, even a harmless one or one on an unrelated node. Locally the nemesis waits for
   the waiters, which makes up for it. On real machines it does not.
@@ -295,3 +295,45 @@ The first versions were never committed, so these are judged against what [attac
   a node. It still demands that the same node comes back and runs a task, which the bug that it found would fail. But the design gives
   up early only on proof of death, so a forged refusal remains an exception to "no healthy node is given up on". And the attack keeps no object
   on the victim, so "nothing is deleted" is not tried.
+
+## Mending the check, and a run with new faults
+
+By a fourth person, who read neither Treadle's source nor its tests. All of e, f and g were the check's own. Each new rule has
+doctored histories on both sides of its edge, and was tried on the history that had shown the fault.
+
+| Was | Now (44ac788) | On the old history |
+|---|---|---|
+| e | The 30 s stand still only while a needed task has yet to start and older tasks of its job run to their end. A loss must still be told within 30 s of the fault. | All 6 go. They were queued for 34 to 44 s. |
+| f | A cancellation may seem early only by the lead that the history proves a clock to have: a task that seems to start before it was declared. | All 506 go. The greatest lead was 28 ms, and on one machine it is 0. |
+| g | The probe notes an outage as it grows. A late heal also excuses a reader if every copy may have been beyond it, the first where the object was made. | One goes. The other two go once the killed probe's record is filled in from the other end's, which is no proof. |
+| Full disks | `OutOfDiskError` is allowed when fewer than two nodes have room. This is wider, as the documents are. | |
+
+A short pause, lost packets or a full disk now add at most their own length to the 30 s, and a fault of a process that had no part
+in the scene adds nothing (3f00e8b). The deck has gained cuts between two hosts or groups only, 3 and 4 full disks of 5, and nodes that
+return with an older copy of their folder (855d308).
+
+| Commit | Run | Faults | Gets | Waits and polls | Actor calls | Refusals | Found |
+|---|---|---|---|---|---|---|---|
+| 1a6f86f | seeds 9000-9003, the new faults only | 60 | | | | | h |
+| 1a6f86f | seeds 9010-9014, partial cuts and older folders only | 50 | 146,470 | 60,433 | 52,837 | 41 | nothing |
+| 855d308 | **seeds 8100-8104, 720 s, the whole deck** | 259 | 406,597 | 161,765 | 157,379 | 110 | **8** |
+| e378c7c | seeds 9020-9021, 24 nodes on one machine, partial cuts only | 8 | 49,568 | 20,138 | 18,382 | 14 | nothing |
+
+All were release builds on 20 shared cores, and each was run once. **The main run failed.** The machine's load reached 220 in it. Its faults
+included 18 partial cuts (12 of them of 38 s), 12 older folders, and five spells of each number of full disks.
+
+8. **A rerun that meets its task's timeout loses the object for good** (promise 7; twice, in two clusters). Save the result of a
+   deterministic task with `timeout=1` and `max_retries=-1`, kill its copies, and let only its second run be slow. `get` raises
+   `ObjectLostError`, "it cannot be computed again", and there is no third run. The documents do not list such a task among what
+   cannot be computed again.
+
+- **h.** The first rule for partial cuts put a driver on its own host, and gave 121 findings. But a driver speaks through one node, and
+  after a kill that may be any. Drivers now record their node, and with that all 121 go. The documents allow this, since a driver
+  does not leave a node that answers it. It does mean that **a driver which can reach every host may get errors from a cut between two others.**
+
+Still wide or untried:
+
+- Any node's failure starts the 30 s again while the owner lives, because the history does not say where copies are.
+- Two faults within 30 s still excuse the loss of what cannot be recomputed.
+- Full disks refused 94 spills, but no client saw `OutOfDiskError`, even with all five full. So only doctored histories try that excuse.
+- A wrong clock is only a wrong time of day.
