@@ -214,6 +214,7 @@ In the soak every answer was right, and nothing else grew beyond its leeway. Two
 private memory of the long-lived driver's node went from 21.3 to 22.4 to 23.9 MiB, where the other two stayed at 16 to 19. And in
 the seventh minute two nodes gained 40 mappings at once, which look like glibc's arenas and cached stacks after a burst of
 threads. They stayed level for the other 25 minutes, but such a step late in a run would fail it.
+[leaks.md](leaks.md) has what both turned out to be.
 
 ## The repeat, after the last fixes
 

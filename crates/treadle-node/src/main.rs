@@ -10,7 +10,17 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// C code still calls glibc's now and then, which would give each thread an arena of its own, and never take one back.
+fn share_one_c_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only sets a number, and no other thread has started.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1)
+    };
+}
+
 fn main() -> ExitCode {
+    share_one_c_heap();
     match cli::Command::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading, such as `head`, has seen enough.
