@@ -326,7 +326,7 @@ included 18 partial cuts (12 of them of 38 s), 12 older folders, and five spells
 8. **A rerun that meets its task's timeout loses the object for good** (promise 7; twice, in two clusters). Save the result of a
    deterministic task with `timeout=1` and `max_retries=-1`, kill its copies, and let only its second run be slow. `get` raises
    `ObjectLostError`, "it cannot be computed again", and there is no third run. The documents do not list such a task among what
-   cannot be computed again.
+   cannot be computed again. **Fixed** in 65b6fb9: that recipe then gave the bytes. The whole check has not been repeated since.
 
 - **h.** The first rule for partial cuts put a driver on its own host, and gave 121 findings. But a driver speaks through one node, and
   after a kill that may be any. Drivers now record their node, and with that all 121 go. The documents allow this, since a driver
