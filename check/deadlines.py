@@ -51,16 +51,15 @@ def _ends(history: History, fault: Fault, process: Process) -> bool:
 def _time_queued(history: History, request: Request) -> float:
     """For how long a task that it needed had yet to start, while older tasks of that job ran to their end.
 
-    It is counted only until an owner is hit, since those who wait for it must then be told, queue or no queue.
+    It is counted only until one of those may be lost, since the waiter must then be told, queue or no queue.
     """
     needed = {
         history.objects[each]["names"][0]: history.objects[each]
         for name in request.ask["names"]
         for each in history.lineage(name)
     }
-    owners = set(map(process_of, needed.values()))
-    hits = (each for each in history.harms if any(history.hits(each, owner) for owner in owners))
-    until = min([request.end, *(each.start for each in hits if each.end > request.start)])
+    losses = (each for each in history.harms if any(_may_lose(history, request, each, name) for name in needed))
+    until = min([request.end, *(each.start for each in losses)])
     runs = history.first_runs(request.ask["names"][0].partition("/")[0])
     runs = runs[bisect_left(runs, request.start, key=lambda run: run["time"]) :]
     longest = 0.0
@@ -72,6 +71,20 @@ def _time_queued(history: History, request: Request) -> float:
         spans = ((max(run["start"], request.start), min(run["time"], began)) for run in older)
         longest = max(longest, _covered(spans))
     return longest
+
+
+def _may_lose(history: History, request: Request, fault: Fault, name: str) -> bool:
+    """Whether it took the object's owner, or an only copy that cannot be made again, from the waiter."""
+    declared, reader = history.objects[name], process_of(request.ask)
+    if fault.end < (declared["time"] if fault.destroys else request.start):
+        return False
+    if fault.sides:
+        readers, owners = (history.nodes_of(each, fault.start, fault.end) for each in (reader, process_of(declared)))
+        return name in request.ask["names"] and any(fault.beyond(place) & owners for place in readers)
+    if history.hits(fault, process_of(declared)) or (fault.kind == "cut" and history.hits(fault, reader)):
+        return True
+    fragile = declared.get("copies") == 1 and not declared.get("pure")
+    return fragile and fault.kind != "drain" and bool(fault.nodes & history.makers(name))
 
 
 def _covered(spans: Iterable[tuple[float, float]]) -> float:

@@ -13,7 +13,11 @@ def parted_late(history: History, request: Request, name: str) -> bool:
     ]
     hosts, reader = {host for host, _ in _parties(history, request, name)}, request.ask["host"]
     beyond = {host for pair in pairs if reader in pair for host in pair} - {reader}
-    return any(pair <= hosts for pair in pairs) or _copies_may_be_on(history, request, name, beyond)
+    if any(pair <= hosts for pair in pairs):
+        return True
+    declared = history.objects[name]
+    can_remake = declared.get("pure") and process_of(declared) == process_of(request.ask)
+    return "ObjectLostError" in request.error and not can_remake and _copies_may_be_on(history, request, name, beyond)
 
 
 def parted_unseen(history: History, request: Request, name: str, ancestor: str, cut: Fault) -> str | None:
@@ -27,6 +31,10 @@ def parted_unseen(history: History, request: Request, name: str, ancestor: str, 
     owners = history.nodes_of(process_of(declared), cut.start, until)
     if any(cut.beyond(place) & places for place in places):
         return "a cut parted those who had to talk"
+    # The rest is a loss, and what was saved can be read again once the cut has healed.
+    healed = not cut.overlaps(request.start, request.end, lingering=HEAL_S) and history.saved_at(name) < request.start
+    if healed or "ObjectLostError" not in request.error:
+        return None
     # An owner that misses every copy computes it again if it can. A reader cannot.
     seekers = places - owners if declared.get("pure") else places
     if any(_copies_may_be_on(history, request, ancestor, cut.beyond(place)) for place in seekers):
@@ -63,4 +71,7 @@ def _copies_may_be_on(history: History, request: Request, name: str, hosts: set[
         for fault in failures
     )
     copies = 1 if unrepaired else declared.get("copies", 2)
-    return len(nodes) >= copies and bool(failures or nodes & history.makers(name))
+    # Nothing is deleted for another node's fault, so the first copy stays unless its own node was hit, or had no room.
+    upsets = failures + [each for each in history.faults if each.kind == "full" and each.end > declared["time"]]
+    hit = {node for fault in upsets if fault.start < request.end for node in fault.nodes}
+    return len(nodes) >= copies and bool((nodes | hit) & history.makers(name))

@@ -1,7 +1,7 @@
 """One rule for each line of PROMISES.md. A rule reads nothing but the history, and yields what breaks it."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
@@ -179,9 +179,11 @@ def one_instance(history: History) -> Findings:
 
 def everything_recovers(history: History) -> Findings:
     byes = {process_of(event): event for event in history.events["bye"]}
+    # A host is listed once for each of its nodes.
+    nodes = Counter(host for event in history.events["cluster"] for host in event["nodes"])
     for job, driver in history.jobs.items():
         if bye := byes.get(driver):
-            if (idle := history.nodes - set(bye["working"])) or bye["stuck"]:
+            if (idle := set(nodes - Counter(bye["working"]))) or bye["stuck"]:
                 yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {idle}"
         elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harms):
             yield f"{job} never finished, though it was not killed"

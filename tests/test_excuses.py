@@ -75,6 +75,8 @@ def loss(host: str, *events: Event, at: float = 30) -> list[Event]:
 
 
 QUEUED = wait_of(60, *queue(5, 45))
+BEHIND_A_QUEUE = [declare(X, pure=True), *queue(5, 60)]
+ONLY_COPY = [declare(INPUT, 0, copies=1), made(INPUT, "n1"), declare(X, inputs=[INPUT]), *queue(5, 60)]
 QUEUES: Cases = {
     "30 s apply from the end of the queue": (wait_of(69, *queue(5, 45)), wait_of(71, *queue(5, 45))),
     "and from the start of the task": (QUEUED, [*QUEUED, started(X, 30)]),
@@ -89,6 +91,26 @@ QUEUES: Cases = {
     "a queued task outwaits the loss of its input's owner": (
         on_a_loan(60, *queue(5, 60), kill_owner(40)),
         on_a_loan(60, *queue(5, 60), kill_owner(30)),
+    ),
+    "an owner that was dead before the waiter asked": (
+        on_a_loan(60, *queue(5, 60), fault("kill", 50, 51, "n2"), error=LOST),
+        on_a_loan(60, *queue(5, 60), fault("kill", 50, 51, "n2"), kill_owner(4), error=LOST),
+    ),
+    "an input's only copy is killed": (
+        [*ONLY_COPY, fault("kill", 6, 7, "n3"), fault("kill", 50, 51, "n2"), *get(5, 65, error=LOST)],
+        [*ONLY_COPY, fault("kill", 6, 7, "n1"), fault("kill", 50, 51, "n2"), *get(5, 65, error=LOST)],
+    ),
+    "an input's only copy is waited for until the heal": (
+        [*ONLY_COPY, fault("cut", 6, 44, "n3"), *get(5, 46)],
+        [*ONLY_COPY, fault("cut", 6, 44, "n1"), *get(5, 46)],
+    ),
+    "a borrower that is cut off waits until the heal": (
+        [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n3"), *get(5, 46, "n1")],
+        [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n1"), *get(5, 46, "n1")],
+    ),
+    "a borrower that is parted from the owner does": (
+        [*BEHIND_A_QUEUE, parting(["n1"], ["n3"]), *get(5, 50, "n1")],
+        [*BEHIND_A_QUEUE, parting(["n1"], ["n0"]), *get(5, 50, "n1")],
     ),
 }
 
@@ -129,6 +151,22 @@ BOTH_COPIES = loss("n4", *RESULT, HEALED, *outages("n4", "n1", "n2"))
 LATE_HEALS: Cases = {
     "one copy was in reach": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n1"))),
     "it was made on the near side": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n2", "n3"))),
+    "and only other nodes have failed": (
+        loss("n4", *RESULT, HEALED, fault("kill", 3, 4, "n1"), *outages("n4", "n2", "n3")),
+        loss("n4", *RESULT, HEALED, fault("kill", 3, 4, "n2"), *outages("n4", "n2", "n3")),
+    ),
+    "the reader's own cut moves no copy": (
+        loss("n4", *RESULT, fault("cut", 5, 20, "n4"), *outages("n4", "n1", "n3")),
+        loss("n4", *RESULT, fault("cut", 5, 20, "n4"), *outages("n4", "n2", "n3")),
+    ),
+    "its owner could compute it again": (
+        loss("n4", declare(X, 1, "n4"), RESULT[1], HEALED, *outages("n4", "n1", "n2")),
+        loss("n4", declare(X, 1, "n4", pure=True), RESULT[1], HEALED, *outages("n4", "n1", "n2")),
+    ),
+    "the error is not a loss": (
+        BOTH_COPIES,
+        [*RESULT, HEALED, *outages("n4", "n1", "n2"), *get(30, 31, "n4", error=CANCELLED)],
+    ),
     "it had not been made": (BOTH_COPIES, loss("n4", RESULT[0], HEALED, *outages("n4", "n1", "n2"))),
     "it was in its owner's memory": (BOTH_COPIES, [*BOTH_COPIES, made(X, "n1", 200)]),
     "the probe was killed long before": (
@@ -161,6 +199,14 @@ UNSEEN_CUTS: Cases = {
     ),
     "the owner can pass a copy round": (loss("n0", *BORROWED, PAIR), loss("n0", *OWN, PAIR)),
     "a task gives up before 18 s": (loss("n0", *BORROWED, PAIR), loss("n0", *BORROWED, PAIR, at=20)),
+    "copies beyond the cut cancel nothing": (
+        loss("n4", *RESULT, GROUPS),
+        [*RESULT, GROUPS, *get(30, 31, "n4", error=CANCELLED)],
+    ),
+    "what was saved during the cut is lost long after": (
+        loss("n4", *RESULT, *get(12, 13, digests={X: ""}), GROUPS),
+        loss("n4", *RESULT, *get(12, 13, digests={X: ""}), GROUPS, at=100),
+    ),
     "the cut has healed": (
         loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=52),
         loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=54),

@@ -147,6 +147,7 @@ BROKEN = {
         "one_instance",
         [RESTART[0], event("born", 30, OTHER, actor="job/mortal", instance="another")],
     ),
+    "a host's second node stays out": ("everything_recovers", [event("cluster", 0, nodes=["n1"])]),
     "a node stays out": ("everything_recovers", [event("bye", 201, stuck=0, working=["n0"])]),
     "a driver vanishes": ("everything_recovers", [event("hello", 5, OTHER, job="another")]),
 }
