@@ -2,7 +2,7 @@
 # make test    checks both languages: format, lints, types, tests
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
-# make check-promises  deals faults to CLUSTERS clusters for DURATION, from SEED, and checks what their clients saw
+# make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
 # make check-attacks   attacks real nodes without the key; needs root
 # make format  rewrites what the format checks would refuse
@@ -12,7 +12,8 @@ PYTHON ?= python3
 PROFILE ?= quick
 # A test starts several nodes and their workers, so each gets a few cores.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
-CLUSTERS ?= 6
+NODES ?= 5
+CLUSTERS ?= $(if $(filter 5,$(NODES)),6,1)
 DURATION ?= 220
 SEED ?= 1
 MINUTES ?= 60
@@ -49,7 +50,7 @@ test-python: build
 	$(BIN)/pytest --numprocesses $(TEST_JOBS)
 
 check-promises: build
-	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --seconds $(DURATION) --seed $(SEED)
+	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --seconds $(DURATION) --seed $(SEED)
 
 soak: build
 	PYTHONPATH=tests $(BIN)/python -m check.soak run --minutes $(MINUTES) --seed $(SEED)

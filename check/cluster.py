@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +25,8 @@ _START_S = 60
 # 30 s for its tasks and actors, and as long again to move a few copies.
 _DRAIN_S = 60
 _DISK_BYTES = 2 << 30
+# Probing between every two hosts would take about 20 cores for 72 of them.
+_MOST_PROBED = 16
 
 
 @dataclass
@@ -85,19 +87,22 @@ class Cluster(contextlib.ExitStack):
             self.callback(machine.disk.close)
         self.machines = [*self.nodes, self._machine("outside")]
         self.clients = [*self.nodes[:2], *self.machines[-2:]]
+        self.crowded = nodes > _MOST_PROBED
         self._started: list[psutil.Popen] = []
         self.callback(self._kill_all)
         subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
 
     def start(self) -> None:
-        for machine in self.machines:
-            others = [f"{other.name}={other.ip}" for other in self.machines if other is not machine]
-            if self.network:
-                self.launch(machine, [sys.executable, "-m", "check", "probe", *others])
+        for machine in self.machines if self.network and not self.crowded else []:
+            self.start_probe(machine, [other for other in self.machines if other is not machine])
         for machine in self.nodes:
             self.start_node(machine)
         for machine in self.clients:
             self.start_driver(machine)
+
+    def start_probe(self, machine: Machine, peers: Sequence[Machine]) -> psutil.Popen:
+        addresses = [f"{peer.name}={peer.ip}" for peer in peers]
+        return self.launch(machine, [sys.executable, "-m", "check", "probe", *addresses])
 
     def start_node(self, machine: Machine, *, empty: bool = False) -> None:
         if empty:

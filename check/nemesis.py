@@ -59,7 +59,8 @@ class Nemesis:
             deck += [(partial(self._part, *sizes), _LONG_S) for sizes in ((1, 1), (2, 2))]
             deck += [(partial(self._part, 1, 2), self._chance.choice([6, 14, 22]))]
         if self._cluster.nodes[0].disk:
-            disks: list[_Fault] = [partial(self._fill_disks, count + 1) for count in range(len(self._cluster.nodes))]
+            counts = sorted({1, 2, 3, len(self._cluster.nodes) - 1, len(self._cluster.nodes)})
+            disks: list[_Fault] = [partial(self._fill_disks, count) for count in counts]
             deck += [(fault, self._chance.choice([6, 14])) for fault in [*disks, self._stall_disk]]
         self._chance.shuffle(deck)
         return deck
@@ -88,7 +89,7 @@ class Nemesis:
             self._cluster.start_node(machine)
 
     def _cut(self, way: str, count: int, seconds: float) -> None:
-        self._cut_off(str(count), self._chance.sample(self._cluster.machines, count), way, seconds)
+        self._cut_off(str(count), self._sample(self._cluster.machines, count), way, seconds)
 
     def _cut_owner(self, seconds: float) -> None:
         for machine, _ in self._a_lender():
@@ -96,8 +97,9 @@ class Nemesis:
 
     def _cut_off(self, whom: str, machines: Sequence[Machine], way: str, seconds: float) -> None:
         assert self._cluster.network
-        with self._noted("cut", f"{whom} cut off, {way}", machines):
-            self._cluster.cut(machines, [each for each in self._cluster.machines if each not in machines], way)
+        rest = [each for each in self._cluster.machines if each not in machines]
+        with self._probed(machines, rest[:2]), self._noted("cut", f"{whom} cut off, {way}", machines):
+            self._cluster.cut(machines, rest, way)
             time.sleep(seconds)
             self._cluster.network.heal()
 
@@ -106,10 +108,11 @@ class Nemesis:
         assert self._cluster.network
         bystander = self._chance.choice(self._cluster.nodes)
         others = [machine for machine in self._cluster.machines if machine is not bystander]
-        parted = self._chance.sample(others, near_count + far_count)
+        parted = self._sample(others, near_count + far_count)
         near, far, way = parted[:near_count], parted[near_count:], self._chance.choice(["both", "out"])
         sides = [[machine.name for machine in side] for side in (near, far)]
-        with self._noted("cut", f"{near_count} parted from {far_count} only, {way}", parted, sides=sides):
+        label = f"{near_count} parted from {far_count} only, {way}"
+        with self._probed(near, far), self._noted("cut", label, parted, sides=sides):
             self._cluster.cut(near, far, way)
             time.sleep(seconds)
             self._cluster.network.heal()
@@ -165,8 +168,10 @@ class Nemesis:
             _freeze(machine.node_processes(), seconds)
 
     def _freeze_cluster(self, seconds: float) -> None:
+        # Listed beforehand: that takes long enough to make a harmless pause look like one that excuses errors.
+        processes = [each for machine in self._cluster.nodes for each in machine.node_processes()]
         with self._noted("freeze", "all nodes frozen", self._cluster.nodes):
-            _freeze([each for machine in self._cluster.nodes for each in machine.node_processes()], seconds)
+            _freeze(processes, seconds)
 
     def _freeze_workers(self, seconds: float) -> None:
         self._freeze_processes("workers frozen", self._some_workers(), seconds)
@@ -211,6 +216,22 @@ class Nemesis:
         workers = {worker.pid: (machine, worker) for machine in self._cluster.nodes for worker in machine.workers()}
         return [workers[pid] for pid in lenders if pid in workers][-1:]
 
+    def _sample(self, machines: Sequence[Machine], count: int) -> list[Machine]:
+        """In a crowd the first is a driver's host half of the time, as it would be by chance among a few."""
+        if not self._cluster.crowded or self._chance.random() < 0.5:
+            return self._chance.sample(machines, count)
+        first = self._chance.choice([each for each in machines if each in self._cluster.clients])
+        return [first, *self._chance.sample([each for each in machines if each is not first], count - 1)]
+
+    @contextlib.contextmanager
+    def _probed(self, near: Sequence[Machine], far: Sequence[Machine]) -> Iterator[None]:
+        """A crowd has probes only for the length of a cut. They show that it was real, and excuse nothing."""
+        probes = [self._cluster.start_probe(machine, far) for machine in near if self._cluster.crowded]
+        self._onlooker.await_start({probe.pid for probe in probes})
+        yield
+        signal_all(probes, "kill")
+        psutil.wait_procs(probes)
+
     @contextlib.contextmanager
     def _noted(self, kind: str, label: str, machines: Sequence[Machine] = (), **fields: Any) -> Iterator[None]:
         fields |= {"kind": kind, "label": label, "nodes": [machine.name for machine in machines], "start": time.time()}
@@ -220,7 +241,7 @@ class Nemesis:
             journal.append(self._cluster.history, "nemesis", "fault", **fields)
 
     def _await_drivers(self) -> None:
-        self._onlooker.await_drivers({machine.driver.pid for machine in self._cluster.clients if machine.driver})
+        self._onlooker.await_start({machine.driver.pid for machine in self._cluster.clients if machine.driver})
 
 
 def _flip_a_bit(path: Path) -> None:

@@ -15,7 +15,7 @@ class Onlooker:
         # When each unanswered request was made, and last known to be waiting.
         self._open: dict[str, tuple[float, float]] = {}
         self._lenders: list[int] = []
-        self._drivers: set[int] = set()
+        self._started: set[int] = set()
 
     def lenders(self) -> list[int]:
         """The processes that have lent objects, the latest last."""
@@ -32,11 +32,12 @@ class Onlooker:
             time.sleep(0.2)
         self._open = {request: times for request, times in self._open.items() if times[0] >= ended}
 
-    def await_drivers(self, pids: set[int]) -> None:
+    def await_start(self, pids: set[int]) -> None:
+        """Of drivers or probes."""
         deadline = time.time() + 60
-        while not pids <= self._drivers:
+        while not pids <= self._started:
             if time.time() > deadline:
-                raise TimeoutError(f"A driver did not start: see the logs in {self._history}")
+                raise TimeoutError(f"A driver or a probe did not start: see the logs in {self._history}")
             time.sleep(0.2)
             self._catch_up()
 
@@ -60,5 +61,5 @@ class Onlooker:
                 self._open.pop(event["request"], None)
             case "lending":
                 self._lenders.append(event["pid"])
-            case "hello":
-                self._drivers.add(event["pid"])
+            case "hello" | "probing":
+                self._started.add(event["pid"])
