@@ -338,3 +338,32 @@ Still wide or untried:
 - Two faults within 30 s still excuse the loss of what cannot be recomputed.
 - Full disks refused 94 spills, but no client saw `OutOfDiskError`, even with all five full. So only doctored histories try that excuse.
 - A wrong clock is only a wrong time of day.
+
+### The review of that mending
+
+By a fifth person, who wrote none of it and read none of Treadle's source. **The old rules were wrong, but two of the new ones were not as
+strict.** Eleven doctored histories passed them, of which the old rules caught ten. All are now caught, and kept in `tests/test_excuses.py`.
+
+| Change | Was the old rule wrong? | What the new one let through |
+|---|---|---|
+| e, queues | Yes: a slow task has lost nothing. | While its job's queue moved: a borrower that was cut off, or parted from the owner, and waited out the cut; a task whose input had lost its only copy, or its owner before the waiter asked. |
+| f, clocks | Yes: it compared two machines' clocks exactly. | Nothing. The lead was 0 in six local histories, and at most 64 ms in two from real machines. |
+| g, late heals | Yes: it ignored where the copies were. | A loss though the first copy's node was sound and in reach, once any other node had failed or the reader had been cut off; a loss that the owner could have computed again; an error that is no loss. |
+| Full disks | Yes, by promise 7 as it has stood since violation 5. | Nothing that the documents forbid. |
+| Partial cuts (855d308) | They are new. | An error that is no loss, blamed on copies; a loss long after the heal, of what was saved during the cut. |
+| 3f00e8b, b9e29af | They only narrow. | Nothing. |
+
+On those eight real histories the five rules that these excuses serve find just what they did before the narrowing, so the holes had hidden
+nothing there. Still wide: a partial cut between any two of reader, owner, driver and actor excuses any error that `failures_have_a_cause` allows.
+
+**The rewording of the promises (f530934) dropped no limit and loosened none of the seven.** It admits one more: a node whose heartbeats
+arrive is given up on after 21 s, not 15. As before it, the documents promise less than the design's flat 30 s in three places: queued tasks behind
+a cut that the owner does not see, a stalled disk with much in hand, and one that the kernel's cache partly hides.
+
+**72 nodes on one machine**, each on its own host, were tried twice, on release builds and 12 shared cores. In a third start, with no faults, a node
+had connections with a median of 26 hosts, so most pairs had no link of their own. These runs only shake the option down: neither is a whole deck.
+
+| Source as of | Faults | Gets | Actor calls | Found |
+|---|---|---|---|---|
+| 01a83bb | 10 in 120 s of seed 1, with one cut, of 3 s | 14,443 | 5,606 | nothing |
+| after 65b6fb9 | 6 chosen: three cuts of 22 to 38 s, two of them partial; all nodes frozen; 71 disks full; one stalled | 19,897 | 7,897 | nothing |
