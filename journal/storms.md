@@ -4,8 +4,8 @@ Each script in `bench/storms/` starts 32 one-CPU nodes, or takes `--address`, ch
 JSON. Heartbeats are judged for each node in sliding 10 s windows of its histogram, with an unanswered one counted as over, so
 a p99 here is a bucket's upper edge. Small gets are read from the owner fifty times a second, each timed from when it was due.
 
-All figures are single runs of the `quick` build, on one 32-core machine that others were using (load 60 to 200). We had no quiet
-machine, and have not run the storms across real ones. In no run was an answer wrong or a living node given up on.
+All figures are single runs of the `quick` build, on one 32-core machine that others were using (load 60 to 200). Real machines come
+[later](#on-real-machines). In no run here was an answer wrong or a living node given up on.
 
 | Storm, at full size | Result | Small gets: worst window's p99 (limit 250 ms) | Heartbeats: worst p99 (limit 100 ms) |
 |---|---|---|---|
@@ -63,3 +63,43 @@ Reading the code for loops and for memory found the rest:
 
 One run at af2c178, release build, one owner, 32 nodes: all told 4.2 s after the release; small gets p99 69 ms in the worst
 window; heartbeats p99 within 5 ms, none missed, nobody given up on.
+
+## On real machines
+
+On 400 one-core machines the flood's release took 34 s, and small gets 6.4 s ([scale.md](scale.md)). The owner itself used 4 s of CPU.
+The rest went on packets: it gave every idle node a handful, and sent 116,000 of them. Four hundred nodes on one machine show the same
+counts, so we worked there and on 40 machines of 4 nodes. Each figure is a single run, and the owner's machine was another each time;
+their speeds differ by a factor of two.
+
+| | 400 local nodes: owner's packets; all TCP segments; small gets | 40 x 4: release; owner's packets; small gets |
+|---|---|---|
+| Before | 93,499; 423,000; 1,613 ms | 20.3 s; 48,361; 770 ms |
+| Brief tasks keep to as many slots as their owner can feed (`owner/reach.rs`) | 13,692; 189,000; 199 ms | 11.3 s; 15,713; 596 ms |
+| Their results wait for each other while more are queued (`node/convoys.rs`) | 15,863; 158,000; 162 ms | 6.0 and 10.3 s; 12,348 in the first; 206 and 352 ms |
+| Lists of ids stay folded until their turn (`message/runs.rs`) | | 11.0 s; 14,548; 130 ms |
+
+The last run is in `bench/night/results/40x4`. No machine's heartbeats were over their limit in it. On 16 machines of one node, where the
+owner shares its core with 13 waiters, the same code missed with 334 ms.
+
+- **Fewer nodes, not larger batches for all.** A full window on each of 4,000 nodes is the whole million in flight, and a question waits
+  behind their results however they are packed. With 32 slots it is 13,000. An owner with over 65,536 tasks to do also tries a new
+  function on those 32 first, so the flood no longer starts a worker and a link on every node.
+- **The price is a wrong guess.** When a function that was brief turns long, the reach grows threefold for each tick in which its nodes
+  end nothing. In the crowd, 1,024 such tasks of 2 to 8 s on 256 nodes took 19.3 s, against 18.8 with no limit and 18.1 with no guess.
+- **Larger handfuls for the workers would not have done,** since a worker reports every millisecond whatever it was given.
+- **`micro.py` shows no change beyond its noise,** which was large. Medians of five, in thousands of tasks a second, without and with: on
+  64 nodes, 164 and 185 from one driver, 629 and 845 from many owners; on two, 308 and 303, 420 and 461. Three earlier runs had made
+  many owners on 64 nodes look a quarter slower.
+- **The worst second is now before the release,** when the owner's table of records doubles (45 ms on our machine) and four million holds,
+  releases and subscriptions arrive. We took the unfolding of those lists for much of it, but one run before and after does not prove that.
+
+**The fan-out's 68 give-ups were probably not its own.** In the run before it, two machines had given up on 96 and 18 peers, and 31 others
+on one each, as when tunnels break. In the fan-out some forty machines, as many as had submitters, gave up on one or two, and those two
+again on three and one. The lines did not name peers, so this is an inference. The storms now run before anything that may break tunnels.
+
+**The slow heartbeats in the flood and the death were on idle machines,** often two at the same second, as if one tunnel had stalled.
+Each host now records when its own were slow, and how many, so that a storm can be compared with `idle`.
+
+**The fan-out's slow heartbeats are not mended.** About a hundred machines reached 250 to 500 ms while the 32 MiB object spread. We guessed
+that heartbeats queue behind it in the tunnel, and they do behind the bare exchange, which put all of 40 machines over the limit. But on 40
+machines the fan-out itself stayed within it, and send buffers of 400 KB changed little: the worst machine's p99 was under 50 ms, not 100.
