@@ -47,8 +47,15 @@ struct Route {
     blocked: Vec<(NodeId, Time)>,
     /// Many others were trying to reach it through the last of those.
     is_popular: bool,
-    /// When we first and last found no crossing to use.
-    stranded: Option<(Time, Time)>,
+    stranded: Option<Stranded>,
+}
+
+/// A spell with no crossing to use.
+#[derive(Debug)]
+struct Stranded {
+    since: Time,
+    last: Time,
+    has_dialled: bool,
 }
 
 impl Default for Ways {
@@ -128,12 +135,16 @@ impl Node {
         let (first, route) = (*crossings.first()?, self.ways.route(now, node));
         let is_blocked = |crossing: NodeId| route.blocked.iter().any(|(it, _)| *it == crossing);
         let open = crossings.into_iter().find(|&it| !is_blocked(it) && !self.liveness.is_late(now, it.into()));
-        open.or_else(|| {
-            let since = route.stranded.map_or(now, |(since, _)| since);
-            route.stranded = Some((since, now));
-            let in_a_crowd = route.is_popular || self.liveness.many_are_late();
-            (now - since < if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER }).then_some(first)
-        })
+        if open.is_some() {
+            // Short spells must not add up. A long one outlasts this, for we may only have forgotten that it is blocked.
+            route.stranded.take_if(|stranded| !stranded.has_dialled);
+            return open;
+        }
+        let stranded = route.stranded.get_or_insert(Stranded { since: now, last: now, has_dialled: false });
+        let in_a_crowd = route.is_popular || self.liveness.many_are_late();
+        stranded.last = now;
+        stranded.has_dialled = now - stranded.since >= if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER };
+        (!stranded.has_dialled).then_some(first)
     }
 
     fn crossings(&mut self, node: NodeId) -> Crossings {
@@ -164,7 +175,7 @@ impl Node {
         self.ways.routes.retain(|&node, route| {
             route.load /= 2;
             route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
-            route.stranded.take_if(|(_, last)| now - *last > DIAL_IN_A_CROWD_AFTER);
+            route.stranded.take_if(|stranded| now - stranded.last > DIAL_IN_A_CROWD_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
             if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
                 route.direct_until = now + REMEMBER_FOR;

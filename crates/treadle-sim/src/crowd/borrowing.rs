@@ -126,3 +126,15 @@ fn a_node_that_falls_behind_for_a_few_seconds_is_not_then_dialled_by_everyone() 
     crowd.run_for(GIVE_UP_AFTER);
     assert!(crowd.hosts[45].linked.len() < NODES / 2, "{}", crowd.hosts[45].linked.len());
 }
+
+/// The reader's trouble is over each time before its crossings notice, so nobody tells it that they are open again.
+#[test]
+fn short_hiccups_do_not_add_up_to_a_reason_to_dial_everyone() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.borrow(&values, |reader, _| reader == 45);
+    for _ in 0..6 {
+        crowd.hosts[45].away_until = crowd.now + Duration::from_secs(2);
+        crowd.run_for(Duration::from_secs(5));
+    }
+    assert!(crowd.hosts[45].linked.len() < NODES / 2, "{}", crowd.hosts[45].linked.len());
+}
