@@ -13,7 +13,7 @@ use super::layout::{Crossings, Layout, ONE_ROW_UP_TO};
 use crate::frame::{Frame, Way};
 use crate::ids::NodeId;
 use crate::member::{Health, Standing};
-use crate::time::{TICK, Time};
+use crate::time::{SUSPECT_AFTER, TICK, Time};
 use crate::{Map, Set};
 
 /// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
@@ -177,8 +177,9 @@ impl Node {
             route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
             route.stranded.take_if(|stranded| now - stranded.last > DIAL_IN_A_CROWD_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
+            // It is not for long, because a node that is slow for having too many links must be able to shed them.
             if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
-                route.direct_until = now + REMEMBER_FOR;
+                route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
             }
             now - route.used_at < REMEMBER_FOR
         });

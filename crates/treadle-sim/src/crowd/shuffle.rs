@@ -1,6 +1,7 @@
 //! The main job in a crowd, and how many nodes each has had to talk to by its end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -15,6 +16,8 @@ use super::{Crowd, PATIENCE, STEP};
 
 /// Small, to save memory, but enough that a reducer is placed by its inputs.
 const PIECE_BYTES: usize = 128;
+/// For nearly this long the driver's node goes on using the links of those that joined through it, and not the crossings.
+const SETTLE_FOR: Duration = Duration::from_secs(31);
 
 #[derive(Debug, Serialize)]
 pub struct Shuffled {
@@ -31,7 +34,9 @@ pub struct Shuffled {
 }
 
 pub fn shuffle(nodes: usize, size: u32) -> Shuffled {
-    Crowd::gather(nodes).shuffle(size, |_| {})
+    let mut crowd = Crowd::gather(nodes);
+    crowd.run_for(SETTLE_FOR);
+    crowd.shuffle(size, |_| {})
 }
 
 /// A map makes each piece out of its index. A reducer adds up those of its inputs.
@@ -122,8 +127,6 @@ impl Crowd {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use treadle_core::time::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, Time};
 
     use super::*;
@@ -142,6 +145,7 @@ mod tests {
     fn a_node_talks_only_to_its_row_and_column() {
         let shuffled = shuffle(NODES, SIZE);
         assert!(shuffled.peers <= GRID_PEERS + 1.0, "{shuffled:?}");
+        assert!(shuffled.drivers_heartbeats < NODES / 4, "{shuffled:?}");
     }
 
     #[test]
@@ -162,6 +166,19 @@ mod tests {
             }
         });
         assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
+    }
+
+    /// It starts with a link to everyone, for all joined through it. Those very links may be what makes it slow.
+    #[test]
+    fn a_driver_that_is_slow_now_and_then_still_goes_over_to_the_crossings() {
+        let mut crowd = Crowd::gather(100);
+        crowd.shuffle(400, |_| {});
+        for _ in 0..2 {
+            crowd.run_for(BEAT);
+            crowd.hosts[0].away_until = crowd.now + Duration::from_secs(5);
+            crowd.run_for(Duration::from_secs(22));
+        }
+        assert!(crowd.hosts[0].watched.len() < 50, "{}", crowd.hosts[0].watched.len());
     }
 
     #[test]
