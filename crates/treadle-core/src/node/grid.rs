@@ -58,9 +58,11 @@ impl Node {
     }
 
     /// Who takes a stripe that was meant for `node`. Only one is tried: if that is silent too, we may be the ones cut off.
+    /// It is on a third machine, because the nodes of one machine mostly fall silent together.
     pub(super) fn stand_in(&self, node: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let is_able = |other: NodeId| {
-            other != node && other.machine() != self.me.id.machine() && self.roster.standing(other) == Standing::Alive
+            ![node.machine(), self.me.id.machine()].contains(&other.machine())
+                && self.roster.standing(other) == Standing::Alive
         };
         self.grid.layout.stand_in(node, is_able).filter(|&other| !except.contains(&other) && self.may_push_to(other))
     }

@@ -35,6 +35,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 struct Crowd {
+    nodes_a_machine: usize,
     members: Vec<Arc<Member>>,
     hosts: Vec<Host>,
     /// What waits for one of its ends to come back: from, to, and the frame.
@@ -50,9 +51,13 @@ struct Crowd {
 }
 
 impl Crowd {
-    /// They all join through the first, a thousand a second. Returns when all know all.
     fn gather(nodes: usize) -> Self {
-        let mut crowd = Self::default();
+        Self::gather_on_machines_of(1, nodes)
+    }
+
+    /// They all join through the first, a thousand a second. Returns when all know all.
+    fn gather_on_machines_of(nodes_a_machine: usize, nodes: usize) -> Self {
+        let mut crowd = Self { nodes_a_machine, ..Self::default() };
         while crowd.hosts.len() < nodes || !crowd.steps.is_multiple_of(STEPS_A_LOOK) || !crowd.all_know_all() {
             assert!(crowd.now - Time(0) < PATIENCE, "the roster has not spread");
             (0..STARTS_A_STEP.min(nodes - crowd.hosts.len())).for_each(|_| crowd.start_node());
@@ -62,14 +67,14 @@ impl Crowd {
         crowd
     }
 
-    /// Each is on a machine of its own, whose number is its place in `hosts`.
     fn start_node(&mut self) {
         let number = self.hosts.len() as u32;
+        let (machine, nth) = (number / self.nodes_a_machine as u32, number % self.nodes_a_machine as u32);
         let member = Member {
-            id: NodeId::new(number, 0),
-            host: format!("machine{number}"),
-            port: 7400,
-            http_port: 7401,
+            id: NodeId::new(machine, nth.into()),
+            host: format!("machine{machine}"),
+            port: 7400 + 2 * nth as u16,
+            http_port: 7401 + 2 * nth as u16,
             pid: number,
             resources: Resources::from_amounts([(CPU, 1.0)]),
             store_bytes: 1 << 30,
@@ -99,11 +104,11 @@ impl Crowd {
     fn step(&mut self) {
         (self.now, self.steps) = (self.now + STEP, self.steps + 1);
         let away: Vec<bool> = self.hosts.iter().map(|host| self.now < host.away_until).collect();
-        let (estranged, cut) = (self.estranged.clone(), self.cut);
+        let (estranged, cut, nodes_a_machine) = (self.estranged.clone(), self.cut, self.nodes_a_machine);
         let is_lost_to = |one: usize, other: usize| away[one] || (other >= FRIENDS && estranged.contains(&one));
         let is_cut = |one: usize, other: usize| cut.is_some_and(|cut| cut(one, other) || cut(other, one));
         let connects = |from: usize, to: NodeId| {
-            let to = to.machine() as usize;
+            let to = place(to, nodes_a_machine);
             !is_lost_to(from, to) && !is_lost_to(to, from) && !is_cut(from, to)
         };
         self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
@@ -119,17 +124,23 @@ impl Crowd {
             host.linked.extend(host.outbox.iter().map(|(to, _)| *to));
             under_way.extend(host.outbox.drain(..).map(|(to, frame)| (from, to, frame)));
         }
-        under_way.retain(|(from, to, _)| !is_cut(*from, to.machine() as usize));
+        under_way.retain(|(from, to, _)| !is_cut(*from, place(*to, nodes_a_machine)));
         for (from, to, frame) in under_way {
             if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }
         }
     }
 
     fn deliver(&mut self, from: usize, to: NodeId, frame: Frame) {
-        let (sender, receiver) = (&self.members[from], &mut self.hosts[to.machine() as usize]);
+        let (sender, receiver) = (&self.members[from], &mut self.hosts[place(to, self.nodes_a_machine)]);
         if receiver.linked.insert(sender.id) {
             receiver.inbox.push(Event::Met(sender.clone()));
         }
         receiver.inbox.push(Event::Frame { link: sender.id.into(), frame });
     }
+}
+
+/// Where a node is in `hosts`.
+fn place(node: NodeId, nodes_a_machine: usize) -> usize {
+    let nth = node.bits() - NodeId::new(node.machine(), 0).bits();
+    node.machine() as usize * nodes_a_machine + nth as usize
 }

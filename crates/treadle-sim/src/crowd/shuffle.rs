@@ -127,7 +127,7 @@ impl Crowd {
 
 #[cfg(test)]
 mod tests {
-    use treadle_core::time::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, Time};
+    use treadle_core::time::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, SUSPECT_AFTER, Time};
 
     use super::*;
 
@@ -179,6 +179,19 @@ mod tests {
             crowd.run_for(Duration::from_secs(22));
         }
         assert!(crowd.hosts[0].watched.len() < 50, "{}", crowd.hosts[0].watched.len());
+    }
+
+    /// Writers wait for it once, and readers once. A writer must not wait again, for another node of the same machine.
+    #[test]
+    fn a_machine_that_is_cut_off_is_waited_for_twice_at_the_most() {
+        let mut crowd = Crowd::gather_on_machines_of(4, NODES);
+        let cut_at = crowd.now + 18 * STEP;
+        let shuffled = crowd.shuffle(SIZE, |crowd| {
+            if crowd.now == cut_at {
+                crowd.hosts[100..104].iter_mut().for_each(|host| host.away_until = cut_at + PATIENCE);
+            }
+        });
+        assert!(shuffled.backups > 0 && shuffled.simulated_s < 3.0 * SUSPECT_AFTER.as_secs_f64(), "{shuffled:?}");
     }
 
     #[test]
