@@ -102,11 +102,10 @@ impl Node {
         self.roster.len() > self.ways.one_row_up_to
     }
 
-    /// For a node that this one has business with itself, such as copies or gossip.
+    /// For a node that this one has business with itself, such as copies or gossip. A newcomer has that before it
+    /// knows how large the cluster is.
     pub(super) fn keep_direct(&mut self, node: NodeId) {
-        if self.has_crossings() {
-            self.ways.route(self.now, node).direct_until = self.now + REMEMBER_FOR;
-        }
+        self.ways.route(self.now, node).direct_until = self.now + REMEMBER_FOR;
     }
 
     /// The node to send through, or `None` to use a link to `node` itself.
@@ -120,8 +119,10 @@ impl Node {
         }
         let crossings = Some(self.crossings(node)).filter(|crossings| !crossings.is_empty())?;
         let chosen = self.choose_crossing(node, crossings);
-        if chosen.is_none() {
-            self.ways.to_warn.insert(node);
+        match chosen {
+            // If the layout changed, it would need a crossing of its own while we still watch it, and so would that one.
+            Some(crossing) => self.keep_direct(crossing),
+            None => _ = self.ways.to_warn.insert(node),
         }
         chosen
     }

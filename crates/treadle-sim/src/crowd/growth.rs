@@ -49,6 +49,8 @@ pub fn grow(nodes: usize) -> Growth {
 
 #[cfg(test)]
 mod tests {
+    use treadle_core::time::BEAT;
+
     use super::*;
 
     #[test]
@@ -63,5 +65,16 @@ mod tests {
     fn the_node_that_all_join_through_pays_the_same_for_each() {
         let [few, many] = [250, 1000].map(|nodes| Crowd::gather(nodes).hosts[0].bytes / nodes);
         assert!(many < 3 * few / 2, "{few} bytes a node, and then {many}");
+    }
+
+    /// Each join moves the grid's places, so a node that was a crossing a moment ago may now be far.
+    #[test]
+    fn a_cluster_that_grows_slowly_needs_links_only_between_neighbours() {
+        let mut crowd = Crowd::gather(100);
+        for _ in 0..200 {
+            crowd.start_node();
+            crowd.run_for(BEAT / 5);
+        }
+        assert!(crowd.mean(|host| host.linked.len()) < 10.0, "{}", crowd.mean(|host| host.linked.len()));
     }
 }
