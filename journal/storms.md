@@ -90,7 +90,7 @@ owner shares its core with 13 waiters, the same code missed with 334 ms.
 - **`micro.py` shows no change beyond its noise,** which was large. Medians of five, in thousands of tasks a second, without and with: on
   64 nodes, 164 and 185 from one driver, 629 and 845 from many owners; on two, 308 and 303, 420 and 461. Three earlier runs had made
   many owners on 64 nodes look a quarter slower.
-- **The worst second is now before the release,** when the owner's table of records doubles (45 ms on our machine) and four million holds,
+- **The worst second is now before the release,** when the owner's table of records doubles (45 ms on our machine) and millions of holds,
   releases and subscriptions arrive. We took the unfolding of those lists for much of it, but one run before and after does not prove that.
 
 **The fan-out's 68 give-ups were probably not its own.** In the run before it, two machines had given up on 96 and 18 peers, and 31 others
