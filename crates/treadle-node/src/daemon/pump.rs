@@ -138,7 +138,8 @@ impl Pump {
 
     fn encode_ahead(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> Supply {
         while self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
-            match outgoing.poll_recv(cx) {
+            // Each poll is charged to the task's turn. A long queue would use it all up, and leave none for the socket.
+            match outgoing.try_recv().map_or_else(|_| outgoing.poll_recv(cx), |frame| Poll::Ready(Some(frame))) {
                 Poll::Ready(Some(frame)) => self.link.queue(&frame),
                 Poll::Ready(None) => return Supply::Ended,
                 Poll::Pending => return Supply::Empty,
@@ -163,5 +164,45 @@ impl Pump {
             (self.mid_frame, self.mid_frame_at) = (Some(owner), Instant::now());
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use tokio::net::UnixListener;
+    use tokio::task::{spawn_blocking, yield_now};
+    use treadle_core::ids::NodeId;
+    use treadle_core::member::Member;
+    use treadle_net::framing::Received;
+    use treadle_net::{ClusterKey, Endpoint, Hello, Welcome, connect_unix};
+
+    use super::super::inbox;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_queue_of_small_frames_does_not_keep_the_socket_from_its_turn() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
+        let path = folder.path().join("socket");
+        let (listener, endpoint) = (UnixListener::bind(&path).unwrap(), Endpoint::new(key.clone()));
+        let far_end = spawn_blocking(move || connect_unix(&path, &key, Hello::Admin, Duration::from_secs(60)).unwrap());
+        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
+        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
+        let arrival = endpoint.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
+        let link = arrival.welcome(&Welcome { member, owner: None }).await.unwrap();
+        let mut far_end = far_end.await.unwrap();
+
+        let ((outbox, mut outgoing), (inbox, _inputs)) = (outbox(), inbox::channel());
+        let (mut pump, mut arrived) = (Pump::new(link, id.into(), inbox), Vec::<Frame>::new());
+        let mut run = pin!(pump.run(Some(&mut outgoing)));
+        for _turn in 0..10 {
+            (0..1000).for_each(|_| outbox.send(Frame::Receiving));
+            poll_fn(|cx| Poll::Ready(run.as_mut().poll(cx).is_pending())).await;
+            yield_now().await;
+        }
+        while far_end.receiver.receive(&mut arrived).unwrap() == Received::Part {}
+        assert!(!arrived.is_empty());
     }
 }
