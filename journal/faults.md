@@ -113,7 +113,7 @@ right and the damage was noticed.
 ## A reader's clock
 
 A reader is told after 18 s of reads that miss. Four things were wrong with how those were counted. Each now has a test on real
-processes that failed before, and `owner/misses.rs` keeps the account for gets and tasks alike.
+processes that failed before, and `owner/faults/misses.rs` keeps the account for gets and tasks alike.
 
 | What happened | Before | Now |
 |---|---|---|
@@ -166,7 +166,7 @@ freed the object, or retired as unneeded, and after the heal the borrower got a 
 and a drill on three real nodes gave `ObjectFreedError` at the first try.
 
 No fixed wait can be right, and nor can watching particular peers, since only the dead process knew who has the ref. So whoever keeps
-something for the dead, as its owner or as an earlier lender, first calls the roll (`owner/grace.rs`). Every node names the job's
+something for the dead, as its owner or as an earlier lender, first calls the roll (`owner/borrowing/grace.rs`). Every node names the job's
 workers, and they and the driver answer once their own holds are confirmed. Two full calls in a row, both within the 30 s, free it.
 
 | | Before | Now |

@@ -38,7 +38,7 @@ Then:
 What is left above 371 is the arguments themselves: a piece is at least 32 bytes, and the allocator adds 16 to the row.
 
 Tasks that each had a different input shared nothing, and paid for a table too. Making tables smaller could not have been
-enough, so a task with up to eight inputs now has none until it is sent (`owner/loose.rs`). Bytes a task, the 32 that name
+enough, so a task with up to eight inputs now has none until it is sent (`owner/tasks/loose.rs`). Bytes a task, the 32 that name
 each input included:
 
 | | One input, shared | One each, pending | One each, ready | Two each | Five each |

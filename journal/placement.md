@@ -4,7 +4,7 @@
 of other jobs until a node says that it is full. A slow node, or forty owners at once, might make that picture wrong
 often enough that it would be better for idle nodes to ask for work. We built both.
 
-- **Placing** (`owner/placement.rs`, kept). A node is sent enough to cover the round trip: three long tasks a slot, or
+- **Placing** (`owner/placing/placement.rs`, kept). A node is sent enough to cover the round trip: three long tasks a slot, or
   hundreds of brief ones. Tasks that wait there are recalled when another node is idle.
 - **Asking** (commit `bb078b6`, removed by the next). An owner tells nodes that it has tasks. A node with an idle slot
   asks the job that is using least, and gets one long task or 3 ms of brief ones, those near their inputs first. A job

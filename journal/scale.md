@@ -96,8 +96,8 @@ reader costs a link to all of its column. The simulator's crowd (256 nodes, so 3
 
 | Cause | What is done now | Peers in the crowd, before and after |
 |---|---|---|
-| Readers were stolen or recalled by any idle node | A column shares out its own; others help only with work seen to be long, or after 20 s (`owner/columns.rs`) | 48.8, 44.7 (400 nodes) |
-| A silent node's stripes went to any of the row, and its leaving the roster moved everyone up the grid | It keeps its place, and its column stands in (`node/grid.rs`) | 74, 45 with eight nodes stuttering |
+| Readers were stolen or recalled by any idle node | A column shares out its own; others help only with work seen to be long, or after 20 s (`owner/placing/columns.rs`) | 48.8, 44.7 (400 nodes) |
+| A silent node's stripes went to any of the row, and its leaving the roster moved everyone up the grid | It keeps its place, and its column stands in (`node/copying/grid.rs`) | 74, 45 with eight nodes stuttering |
 | A starved driver suspected everyone, and its readers went anywhere | They wait in their column | 60, 42 |
 | A node whose copy was stuck dialled the roster | It asks 24 | 255, under 40 for that node |
 | A reader that suspected its column turned to every first copy | If a third of its peers are late they get 4 s, and a read stays for 8; if two thirds are suspect it dials no stranger | 255, under 64 for that node |
@@ -191,7 +191,7 @@ then its time ran out.
 more, and kept those to some drivers. The tunnels' own report said so. We had tested cuts that an owner sees, and made sure that
 one it does not see ends in an error; we had not asked whether it needed to. A reader on such a machine was passed over for one
 second, and then sent back there, since it was the idlest of its column. And a stripe with both copies on such machines looked
-well to its owner, so nothing was done about it. `owner/detours.rs` now does something about each. In the simulator's crowd the same
+well to its owner, so nothing was done about it. `owner/faults/detours.rs` now does something about each. In the simulator's crowd the same
 fault failed the job after 18 s, and now it ends in 8.5. **The second night does not prove that fix:** the tunnels mostly held.
 
 Our first two tries at it failed in the crowd. Sending a reader anywhere but to a shunned node had it try a hundred nodes in turn.

@@ -74,8 +74,8 @@ their speeds differ by a factor of two.
 | | 400 local nodes: owner's packets; all TCP segments; small gets | 40 x 4: release; owner's packets; small gets |
 |---|---|---|
 | Before | 93,499; 423,000; 1,613 ms | 20.3 s; 48,361; 770 ms |
-| Brief tasks keep to as many slots as their owner can feed (`owner/reach.rs`) | 13,692; 189,000; 199 ms | 11.3 s; 15,713; 596 ms |
-| Their results wait for each other while more are queued (`node/convoys.rs`) | 15,863; 158,000; 162 ms | 6.0 and 10.3 s; 12,348 in the first; 206 and 352 ms |
+| Brief tasks keep to as many slots as their owner can feed (`owner/placing/reach.rs`) | 13,692; 189,000; 199 ms | 11.3 s; 15,713; 596 ms |
+| Their results wait for each other while more are queued (`node/running/convoys.rs`) | 15,863; 158,000; 162 ms | 6.0 and 10.3 s; 12,348 in the first; 206 and 352 ms |
 | Lists of ids stay folded until their turn (`message/runs.rs`) | | 11.0 s; 14,548; 130 ms |
 
 The last run is in `bench/night/results/40x4`. No machine's heartbeats were over their limit in it. On 16 machines of one node, where the

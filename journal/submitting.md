@@ -13,8 +13,8 @@ that submits and the link's thread, which takes the results, each need the owner
 16,000 times in 200,000 tasks. A wake costs what the machine's other work makes it cost, which is why the rate wandered.
 
 A submission now goes into a queue, which whoever next takes the lock empties first (`session/intake.rs`). It needs an id
-and room in the backlog at once, so the owner hands out both ahead, for 1,024 tasks or a MiB at a time (`owner/permit.rs`).
-With that came a lookup that tries the last record found, and the one after it, before hashing (`owner/records.rs`).
+and room in the backlog at once, so the owner hands out both ahead, for 1,024 tasks or a MiB at a time (`owner/tasks/permit.rs`).
+With that came a lookup that tries the last record found, and the one after it, before hashing (`owner/objects/records.rs`).
 
 | 200,000 tasks, five runs | A second | Driver's CPU | Sleeps |
 |---|---|---|---|
@@ -55,7 +55,7 @@ each reducer's inputs. Building each list of refs at its full size, in one go, m
 
 With puts, every reducer is given a list of 2,000 refs, and each ref split a run of its record's counts: four times, since
 the list is held for the task and then for the worker. **A list of 16 spans or more now pins its records**, as inputs do
-(`owner/pins.rs`). It costs what inputs cost: no piece of those records is freed until the task ends.
+(`owner/objects/pins.rs`). It costs what inputs cost: no piece of those records is freed until the task ends.
 
 **Our wrong guess was that this would speed up the job.** On an idle machine the driver's CPU fell from 3.7 s to 2.2, and the
 job went from 4.0 s to 4.9. A reducer did not know that its inputs were saved, so it gave up its slot while it asked, and
@@ -71,7 +71,7 @@ The second broke a cycle: settling one task made its worker register the next ta
 settled too. **What remains:** refs to large puts or to tasks' results, when they arrive inside a result, are still asked
 after, and their readers still give up their slots meanwhile.
 
-The refs inside a result are now held 2,048 at a time (`owner/nested.rs`). With a million in one value
+The refs inside a result are now held 2,048 at a time (`owner/objects/nested.rs`). With a million in one value
 (`flood.py --waiters 1 --nodes 4`, one run each), the slowest small get went from 379 ms to 163.
 
 ## Refs dropped in no order
@@ -83,7 +83,7 @@ For 200,000 returns of one task (`footprint.py scattered`), a drop went from 383
 
 A node started the best task that fitted, so one that needed two CPUs never started while tasks of one CPU kept coming.
 Strict order would mend that, but would idle a node behind an hour-long task, or for good behind an actor. Instead it claims
-what comes free only while that looks like being enough (`node/claims.rs`). We did not build strict order to compare.
+what comes free only while that looks like being enough (`node/scheduling/claims.rs`). We did not build strict order to compare.
 
 ## On an idle machine
 

@@ -1,7 +1,7 @@
 //! Which part of the node each message is for.
 
 use super::Node;
-use super::gather::Purpose;
+use super::reading::gather::Purpose;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToNode, NodeToOwner, OwnerToNode};
 

@@ -1,73 +1,37 @@
 //! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
 //! It decides nothing about any future; all of that is its owner's business.
 //!
-//! | Part | Modules, in the order to read them |
-//! |---|---|
-//! | The machine | `event`, `inbox` |
-//! | The cluster | `roster`, `gossip`, `liveness`, `verdicts`, `drain` |
-//! | The way to others | `routing`, `layout`, `ways`, `transit` |
-//! | On behalf of its processes | `subscriptions`, `roll` |
-//! | A task's wait | `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding` |
-//! | Running it | `workers`, `grants`, `handfuls`, `execution`, `convoys`, `actors`, `crashes`, `reaping` |
-//! | Making copies | `sealing`, `grid`, `replicate`, `repairs` |
-//! | Keeping them | `store`, `upkeep`, `compaction`, `audit`, `chores`, `stall` |
-//! | Reading them | `gather`, `shelves`, `cache`, `errands`, `serve` |
-//! | For people | `history`, `shares`, `incidents` |
+//! The machine itself is `event` and `inbox`; `subscriptions` and `roll` act for its processes. Each folder lists its
+//! own modules.
+//!
+//! - `cluster`: who is in the cluster, and who is answering.
+//! - `routes`: the way to every other party.
+//! - `scheduling`: a task's wait for its inputs and a slot.
+//! - `running`: workers, and the tasks and actors in them.
+//! - `copying`: giving a result its second copy.
+//! - `storing`: keeping copies, in memory and on disk.
+//! - `reading`: finding pieces, for tasks, gets and other nodes.
+//! - `insight`: what people are told of jobs and faults.
 
-mod actors;
-mod audit;
-mod cache;
-mod chores;
-mod claims;
-mod clients;
-mod compaction;
-mod convoys;
-mod crashes;
-mod crowding;
-mod dispatch;
-mod drain;
-mod errands;
+mod cluster;
+mod copying;
 mod event;
-mod execution;
-mod gather;
-mod gossip;
-mod grants;
-mod grid;
-mod handfuls;
-mod history;
 mod inbox;
-mod incidents;
-mod inputs;
-mod layout;
-mod liveness;
-mod queues;
-mod reaping;
-mod repairs;
-mod replicate;
+mod insight;
+mod reading;
 mod roll;
-mod roster;
-mod routing;
-mod sealing;
-mod serve;
-mod shares;
-mod shelves;
-mod slots;
-mod stall;
-mod store;
+mod routes;
+mod running;
+mod scheduling;
+mod storing;
 mod subscriptions;
-mod tasks;
-mod transit;
-mod upkeep;
-mod verdicts;
-mod ways;
-mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::event::*;
-pub use self::incidents::Incident;
-pub use self::layout::ONE_ROW_UP_TO;
+pub use self::insight::incidents::Incident;
+pub use self::routes::layout::ONE_ROW_UP_TO;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::{Listing, Member};
@@ -97,36 +61,36 @@ pub struct Node {
     incidents: Vec<(Incident, u64)>,
 
     post: Post,
-    links: routing::Links,
-    ways: ways::Ways,
-    transit: transit::Transit,
-    roster: roster::Roster,
-    gossip: gossip::Gossip,
-    liveness: liveness::Liveness,
-    leaving: drain::Leaving,
+    links: routes::routing::Links,
+    ways: routes::ways::Ways,
+    transit: routes::transit::Transit,
+    roster: cluster::roster::Roster,
+    gossip: cluster::gossip::Gossip,
+    liveness: cluster::liveness::Liveness,
+    leaving: cluster::drain::Leaving,
 
-    store: store::Store,
-    upkeep: upkeep::Upkeep,
-    compaction: compaction::Compaction,
-    chores: Map<ChoreId, chores::Pending>,
-    stall: stall::Stall,
-    grid: grid::Grid,
-    sealing: sealing::Sealing,
-    pushes: replicate::Pushes,
-    gathering: gather::Gathering,
-    errands: errands::Errands,
-    cache: cache::Cache,
+    store: storing::store::Store,
+    upkeep: storing::upkeep::Upkeep,
+    compaction: storing::compaction::Compaction,
+    chores: Map<ChoreId, storing::chores::Pending>,
+    stall: storing::stall::Stall,
+    grid: copying::grid::Grid,
+    sealing: copying::sealing::Sealing,
+    pushes: copying::replicate::Pushes,
+    gathering: reading::gather::Gathering,
+    errands: reading::errands::Errands,
+    cache: reading::cache::Cache,
     subscriptions: subscriptions::Subscriptions,
 
-    clients: Map<OwnerId, clients::Client>,
-    tasks: SerialMap<Version, Box<tasks::Task>>,
-    jobs: Map<JobId, queues::JobQueues>,
-    dispatch: dispatch::Dispatch,
-    crowding: crowding::Crowding,
-    convoys: convoys::Convoys,
-    slots: slots::Slots,
-    workers: workers::Workers,
-    actors: actors::Actors,
+    clients: Map<OwnerId, scheduling::clients::Client>,
+    tasks: SerialMap<Version, Box<scheduling::tasks::Task>>,
+    jobs: Map<JobId, scheduling::queues::JobQueues>,
+    dispatch: scheduling::dispatch::Dispatch,
+    crowding: scheduling::crowding::Crowding,
+    convoys: running::convoys::Convoys,
+    slots: scheduling::slots::Slots,
+    workers: running::workers::Workers,
+    actors: running::actors::Actors,
 }
 
 impl Node {
@@ -147,7 +111,7 @@ impl Node {
             links: Default::default(),
             ways: Default::default(),
             transit: Default::default(),
-            roster: roster::Roster::new(me.clone()),
+            roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
             liveness: Default::default(),
             leaving: Default::default(),
@@ -161,7 +125,7 @@ impl Node {
             pushes: Default::default(),
             gathering: Default::default(),
             errands: Default::default(),
-            cache: cache::Cache::new(me.store_bytes / 4),
+            cache: reading::cache::Cache::new(me.store_bytes / 4),
             subscriptions: Default::default(),
             clients: Map::default(),
             tasks: SerialMap::default(),
@@ -169,7 +133,7 @@ impl Node {
             dispatch: Default::default(),
             crowding: Default::default(),
             convoys: Default::default(),
-            slots: slots::Slots::new(me.resources.clone()),
+            slots: scheduling::slots::Slots::new(me.resources.clone()),
             workers: Default::default(),
             actors: Default::default(),
             me,

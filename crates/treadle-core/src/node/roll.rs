@@ -1,4 +1,4 @@
-//! A node's part in a roll call (`owner/grace`): to say who else must answer.
+//! A node's part in a roll call (`owner/borrowing/grace`): to say who else must answer.
 
 use super::Node;
 use crate::ids::{JobId, NodeId, OwnerId, Party};

@@ -4,89 +4,42 @@
 //! Calls and frames only change state and fill worklists. `poll` works them off, a bounded amount at a time, so a
 //! cascade of any size, be it results, errors or frees, never recurses and never holds up anything else for long.
 //!
-//! | Part | Modules, in the order to read them |
-//! |---|---|
-//! | The machine | `api`, `poll`, `inbox`, `tray`, `link`, `view` |
-//! | Objects, and how long they live | `record`, `records`, `puts`, `lifetime`, `pins`, `nested`, `freeing`, `drops` |
-//! | Refs in other processes | `borrowers`, `holds`, `loans`, `grace` |
-//! | Waiting | `readiness`, `subscriptions`, `tickets`, `wait`, `get` |
-//! | A task and its inputs | `task`, `permit`, `submit`, `loose`, `tables`, `gates`, `review`, `cancel`, `ending` |
-//! | Choosing its node | `backlog`, `seating`, `placement`, `reach`, `locality`, `columns`, `estimates` |
-//! | Its attempts | `launch`, `flights`, `attempts`, `streams`, `retries`, `backups` |
-//! | Copies out of reach | `recovery`, `repair`, `misses`, `cuts`, `detours`, `stalls` |
-//! | Actors | `actors`, `names`, `callers`, `calls` |
-//! | In a worker | `work`, `interrupts`, `retirement` |
-//! | For people | `explain`, `printing`, `score`, `reports` |
+//! The machine itself is `api`, `poll`, `inbox`, `tray`, `link` and `view`. Each folder lists its own modules.
+//!
+//! - `objects`: records, and how long each lives.
+//! - `borrowing`: keeping an object alive while refs to it are in other processes, or on their way there.
+//! - `waiting`: whether a record is ready, and those who wait until it is.
+//! - `tasks`: a task and its inputs, from its submission to its end.
+//! - `placing`: choosing a node for a task that is ready.
+//! - `attempts`: sending an attempt, and what comes of it.
+//! - `faults`: copies that are lost or out of reach.
+//! - `actors`: the actors that this process created, and its calls to any.
+//! - `worker`: running tasks, in a worker.
+//! - `insight`: what people are told of a job.
 
 mod actors;
 mod api;
 mod attempts;
-mod backlog;
-mod backups;
-mod borrowers;
-mod callers;
-mod calls;
-mod cancel;
-mod columns;
-mod cuts;
-mod detours;
-mod drops;
-mod ending;
-mod estimates;
-mod explain;
-mod flights;
-mod freeing;
-mod gates;
-mod get;
-mod grace;
-mod holds;
+mod borrowing;
+mod faults;
 mod inbox;
-mod interrupts;
-mod launch;
-mod lifetime;
+mod insight;
 mod link;
-mod loans;
-mod locality;
-mod loose;
-mod misses;
-mod names;
-mod nested;
-mod permit;
-mod pins;
-mod placement;
+mod objects;
+mod placing;
 mod poll;
-mod printing;
-mod puts;
-mod reach;
-mod readiness;
-mod record;
-mod records;
-mod recovery;
-mod repair;
-mod reports;
-mod retirement;
-mod retries;
-mod review;
-mod score;
-mod seating;
-mod stalls;
-mod streams;
-mod submit;
-mod subscriptions;
-mod tables;
-mod task;
-mod tickets;
+mod tasks;
 mod tray;
 mod view;
-mod wait;
-mod work;
+mod waiting;
+mod worker;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::api::*;
-pub use self::misses::Misses;
-pub use self::permit::Permit;
+pub use self::faults::misses::Misses;
+pub use self::tasks::permit::Permit;
 use crate::Map;
 use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::member::Member;
@@ -116,40 +69,40 @@ pub struct Owner {
     link: link::Link,
     view: view::View,
 
-    records: records::Records,
-    lifetimes: lifetime::Lifetimes,
-    pins: pins::Pins,
-    nested: nested::Nested,
-    holds: holds::Holds,
-    borrowers: borrowers::Borrowers,
-    loans: loans::Loans,
-    grace: grace::Grace,
-    puts: puts::Puts,
-    readiness: readiness::Readiness,
-    subscriptions: subscriptions::Subscriptions,
-    tickets: tickets::Tickets,
-    recovery: recovery::Recovery,
-    stalls: stalls::Stalls,
-    cuts: cuts::Cuts,
-    repairs: repair::Repairs,
-    drops: drops::Drops,
-    detours: detours::Detours,
+    records: objects::records::Records,
+    lifetimes: objects::lifetime::Lifetimes,
+    pins: objects::pins::Pins,
+    nested: objects::nested::Nested,
+    holds: borrowing::holds::Holds,
+    borrowers: borrowing::borrowers::Borrowers,
+    loans: borrowing::loans::Loans,
+    grace: borrowing::grace::Grace,
+    puts: objects::puts::Puts,
+    readiness: waiting::readiness::Readiness,
+    subscriptions: waiting::subscriptions::Subscriptions,
+    tickets: waiting::tickets::Tickets,
+    recovery: faults::recovery::Recovery,
+    stalls: faults::stalls::Stalls,
+    cuts: faults::cuts::Cuts,
+    repairs: faults::repair::Repairs,
+    drops: objects::drops::Drops,
+    detours: faults::detours::Detours,
 
-    tasks: submit::Tasks,
-    tables: tables::Tables,
-    loose: loose::Loose,
-    shapes: backlog::Shapes,
-    launches: launch::Launches,
-    flights: flights::Flights,
-    estimates: estimates::Estimates,
-    streams: Map<u64, streams::Stream>,
-    actors: actors::Actors,
-    callers: callers::Callers,
-    names: names::Names,
-    work: work::Work,
-    retirement: retirement::Retirement,
-    printing: printing::Printing,
-    scoring: score::Scoring,
+    tasks: tasks::submit::Tasks,
+    tables: tasks::tables::Tables,
+    loose: tasks::loose::Loose,
+    shapes: placing::backlog::Shapes,
+    launches: attempts::launch::Launches,
+    flights: attempts::flights::Flights,
+    estimates: placing::estimates::Estimates,
+    streams: Map<u64, attempts::streams::Stream>,
+    actors: actors::lives::Actors,
+    callers: actors::callers::Callers,
+    names: actors::names::Names,
+    work: worker::work::Work,
+    retirement: worker::retirement::Retirement,
+    printing: insight::printing::Printing,
+    scoring: insight::score::Scoring,
 }
 
 impl Owner {

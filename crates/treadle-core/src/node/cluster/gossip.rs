@@ -1,0 +1,257 @@
+//! How the roster spreads. Each node picks a few neighbours at random and passes on to them whatever it learns, so an
+//! idle node's traffic does not grow with the cluster, and the node that others join through is nothing special.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::member::{Health, Listing, Member, Standing};
+use crate::message::{NodeToNode, NodeToOwner, Rumour};
+use crate::node::{Effect, Incident, Node};
+use crate::time::Time;
+use crate::{Map, Set};
+
+const NEIGHBOURS: usize = 3;
+/// A longer roster is not sent to each newcomer, which would cost the node that all join through the square of it.
+const WELCOME_UP_TO: usize = 128;
+const INTRODUCED: usize = 12;
+/// The first rumour goes at once. When a thousand nodes join together, the rest go in batches this far apart.
+const RUMOUR_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(crate) struct Gossip {
+    chosen: Set<NodeId>,
+    chosen_by: Set<NodeId>,
+    /// Until the roster comes we know only the node that we join through, and everyone would choose that one.
+    awaiting_welcome: bool,
+    /// Until our neighbours have told us the rest of the roster.
+    introduced_by: Option<NodeId>,
+    /// How far into the roster's changes each neighbour, and each local follower, has been told.
+    cursors: Map<Party, u64>,
+    /// All cursors were at this change, when last we looked.
+    told_up_to: Option<u64>,
+    /// Local followers do not wait for the gap, so that a process is never behind its own node.
+    followers_told_up_to: u64,
+    quiet_until: Time,
+}
+
+impl Gossip {
+    pub fn add_follower(&mut self, owner: OwnerId) {
+        self.cursors.insert(owner.into(), 0);
+        (self.told_up_to, self.quiet_until) = (None, Time(0));
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = OwnerId> {
+        self.cursors.keys().filter_map(|party| if let Party::Owner(owner) = party { Some(*owner) } else { None })
+    }
+
+    pub fn befriended_by(&mut self, node: NodeId) {
+        self.chosen_by.insert(node);
+        self.update_cursor(node);
+    }
+
+    pub fn unfriended_by(&mut self, node: NodeId) {
+        self.chosen_by.remove(&node);
+        self.update_cursor(node);
+    }
+
+    pub fn forget(&mut self, party: Party) {
+        self.cursors.remove(&party);
+        if let Party::Node(node) = party {
+            self.chosen.remove(&node);
+            self.chosen_by.remove(&node);
+        }
+    }
+
+    fn update_cursor(&mut self, node: NodeId) {
+        if self.chosen.contains(&node) || self.chosen_by.contains(&node) {
+            self.cursors.entry(node.into()).or_insert(0);
+            self.told_up_to = None;
+        } else {
+            self.cursors.remove(&node.into());
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn on_met(&mut self, member: Arc<Member>) {
+        self.hear(Rumour::Node(Listing { member, edition: 0, standing: Standing::Alive }), None);
+    }
+
+    pub(crate) fn join_through(&mut self, member: Arc<Member>) {
+        if member.id == self.me.id {
+            return self.effects.push(Effect::Joined);
+        }
+        self.gossip.awaiting_welcome = true;
+        self.tell_node(member.id, NodeToNode::Join(self.roster.own().clone()));
+        self.on_met(member);
+    }
+
+    pub(crate) fn on_join(&mut self, listing: Listing) {
+        let node = listing.member.id;
+        self.hear(Rumour::Node(listing), Some(node));
+        let answer = if self.roster.len() <= WELCOME_UP_TO {
+            NodeToNode::Welcome(self.roster.since(0, Some(node)).cloned().collect())
+        } else {
+            NodeToNode::Introduction(self.roster.sample(&mut self.rng, INTRODUCED))
+        };
+        self.tell_node(node, answer);
+    }
+
+    pub(crate) fn on_introduction(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        self.gossip.introduced_by = Some(node);
+        self.settle_in(node, rumours);
+    }
+
+    pub(crate) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        self.settle_in(node, rumours);
+        self.effects.push(Effect::Joined);
+    }
+
+    fn settle_in(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node)));
+        self.gossip.awaiting_welcome = false;
+        self.tend_neighbours();
+    }
+
+    pub(crate) fn on_follow_roster(&mut self, owner: OwnerId) {
+        if owner.is_driver() && self.links.drivers() <= self.cpus() {
+            self.tell_owner(owner, NodeToOwner::Uncrowded);
+        }
+        self.gossip.add_follower(owner);
+    }
+
+    /// A node that was cut off thinks everyone else silent, so when it comes back we do not take its word for that.
+    pub(crate) fn on_rumours(&mut self, from: NodeId, mut rumours: Vec<Rumour>) {
+        if self.liveness.was_lately_unwell(self.now, from.into()) {
+            let accuses_another = |it: &Listing| it.standing == Standing::Silent && it.member.id != self.me.id;
+            rumours.retain(|rumour| !rumour.listing().is_some_and(accuses_another));
+        }
+        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(from)));
+        if self.roster.len() > WELCOME_UP_TO / 2 && self.gossip.introduced_by.take().is_some() {
+            self.effects.push(Effect::Joined);
+        }
+    }
+
+    /// The accused is told directly, so that it can refute this however few others come to believe it.
+    pub(super) fn accuse(&mut self, node: NodeId) {
+        self.publish_standing(node, Standing::Silent);
+        if let Some(listing) = self.roster.listing(node).cloned() {
+            self.tell_node(node, NodeToNode::Rumours(vec![Rumour::Node(listing)]));
+        }
+    }
+
+    pub(crate) fn hear(&mut self, rumour: Rumour, from: Option<NodeId>) {
+        match rumour {
+            Rumour::Node(listing) if listing.member.id == self.me.id => {
+                // Only we can say how we are.
+                if listing.standing == Standing::Silent && listing.supersedes(self.roster.own()) {
+                    self.publish_own(self.roster.own().standing, listing.edition);
+                }
+            }
+            _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
+            Rumour::Node(listing) => {
+                self.grid.invalidate(self.now);
+                if listing.standing == Standing::Dead {
+                    self.on_death(listing.member.id.into());
+                }
+            }
+            Rumour::Driver { owner, moves, at: None } => {
+                if moves == Rumour::STOPPED && self.links.is_attached(owner) {
+                    self.dismiss_driver(owner);
+                }
+                self.on_death(owner.into());
+            }
+            Rumour::Driver { owner, moves, at } => {
+                self.links.moved_on(owner, moves);
+                if at != Some(self.me.id) {
+                    self.gossip.forget(owner.into());
+                }
+                self.post.resend(|peer| peer == owner.into());
+            }
+        }
+    }
+
+    pub(super) fn publish_own(&mut self, standing: Standing, after_edition: u32) {
+        let listing = Listing { member: self.me.clone(), edition: after_edition + 1, standing };
+        self.roster.merge(self.now, Rumour::Node(listing), None);
+        self.gossip.quiet_until = Time(0);
+    }
+
+    fn publish_standing(&mut self, node: NodeId, standing: Standing) {
+        if let Some(listing) = self.roster.listing(node) {
+            self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
+        }
+    }
+
+    pub(crate) fn publish_death(&mut self, node: NodeId) {
+        self.note_loss_of(node, Incident::NodeDied);
+        self.publish_standing(node, Standing::Dead);
+    }
+
+    /// Keeps enough neighbours that answer. One that does not is kept as well: it is the bridge when a cut heals.
+    pub(crate) fn tend_neighbours(&mut self) {
+        let answering = |node: &NodeId| self.health((*node).into()) < Health::GivenUp;
+        let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
+        if working.len() < NEIGHBOURS && !self.gossip.awaiting_welcome {
+            // A newcomer knows few nodes, and one of them is known to every newcomer.
+            let spared = self.gossip.introduced_by.filter(|_| self.gossip.chosen.is_empty() && self.roster.len() > 2);
+            let strangers =
+                self.roster.others().filter(|&node| !self.gossip.chosen.contains(&node) && Some(node) != spared);
+            let strangers: Vec<NodeId> = strangers.filter(answering).collect();
+            for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
+                self.gossip.chosen.insert(node);
+                self.gossip.update_cursor(node);
+                self.tell_node(node, NodeToNode::Befriend);
+            }
+        } else if working.len() > 2 * NEIGHBOURS {
+            let node = working[self.rng.usize(..working.len())];
+            self.gossip.chosen.remove(&node);
+            self.gossip.update_cursor(node);
+            self.tell_node(node, NodeToNode::Unfriend);
+        }
+        for node in self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied().collect::<Vec<_>>() {
+            self.keep_direct(node);
+            self.liveness.watch(self.now, node.into());
+        }
+    }
+
+    /// Returns when to try again, if something is left unsaid.
+    pub(crate) fn send_rumours(&mut self) -> Option<Time> {
+        let last_change = self.roster.last_change();
+        if self.gossip.told_up_to == Some(last_change) {
+            return None;
+        }
+        let followers_told_up_to = mem::replace(&mut self.gossip.followers_told_up_to, last_change);
+        if self.now < self.gossip.quiet_until {
+            if followers_told_up_to < last_change {
+                self.bring_up_to_date(|listener| matches!(listener, Party::Owner(_)));
+            }
+            return Some(self.gossip.quiet_until);
+        }
+        (self.gossip.told_up_to, self.gossip.quiet_until) = (Some(last_change), self.now + RUMOUR_GAP);
+        self.bring_up_to_date(|_| true);
+        None
+    }
+
+    fn bring_up_to_date(&mut self, whom: impl Fn(Party) -> bool) {
+        let last_change = self.roster.last_change();
+        let behind = self.gossip.cursors.iter().filter(|(listener, cursor)| **cursor < last_change && whom(**listener));
+        for (listener, cursor) in behind.map(|(listener, cursor)| (*listener, *cursor)).collect::<Vec<_>>() {
+            self.gossip.cursors.insert(listener, last_change);
+            match listener {
+                Party::Node(node) => {
+                    let rumours: Vec<Rumour> = self.roster.since(cursor, Some(node)).cloned().collect();
+                    if !rumours.is_empty() {
+                        self.tell_node(node, NodeToNode::Rumours(rumours));
+                    }
+                }
+                Party::Owner(owner) => {
+                    let listings = self.roster.since(cursor, None).filter_map(Rumour::listing).cloned().collect();
+                    self.tell_owner(owner, NodeToOwner::Roster(listings));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Who is in the cluster, and who is answering.
+//!
+//! In the order to read them: `roster`, `gossip`, `liveness`, `verdicts`, `drain`.
+
+pub(super) mod drain;
+pub(super) mod gossip;
+pub(super) mod liveness;
+pub(super) mod roster;
+pub(super) mod verdicts;

@@ -1,0 +1,150 @@
+//! The list of nodes, and of drivers that have moved. Merging is order-free, so every node ends with the same list.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::Map;
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::member::{Listing, Member, Standing};
+use crate::message::Rumour;
+use crate::time::{FORGET_AFTER, Time};
+
+#[derive(Debug)]
+pub(crate) struct Roster {
+    me: NodeId,
+    entries: Map<Party, Entry>,
+    /// Each entry once, in the order of its last change. A follower's place in this is all that is kept for it.
+    changes: BTreeMap<u64, Party>,
+    last_change: u64,
+}
+
+#[derive(Debug)]
+struct Entry {
+    rumour: Rumour,
+    change: u64,
+    heard_from: Option<NodeId>,
+    heard_at: Time,
+}
+
+impl Roster {
+    pub fn new(me: Arc<Member>) -> Self {
+        let mut roster = Self { me: me.id, entries: Map::default(), changes: BTreeMap::new(), last_change: 0 };
+        roster.merge(Time(0), Rumour::Node(Listing { member: me, edition: 0, standing: Standing::Alive }), None);
+        roster
+    }
+
+    /// Returns whether this was news.
+    pub fn merge(&mut self, now: Time, rumour: Rumour, heard_from: Option<NodeId>) -> bool {
+        let subject = match &rumour {
+            Rumour::Node(listing) => listing.member.id.into(),
+            Rumour::Driver { owner, .. } => Party::Owner(*owner),
+        };
+        if let Some(known) = self.entries.get(&subject) {
+            match (&rumour, &known.rumour) {
+                (Rumour::Node(new), Rumour::Node(old)) if new.supersedes(old) => {}
+                (Rumour::Driver { moves: new, .. }, Rumour::Driver { moves: old, .. }) if new > old => {}
+                _ => return false,
+            }
+            self.changes.remove(&known.change);
+        }
+        self.last_change += 1;
+        self.changes.insert(self.last_change, subject);
+        self.entries.insert(subject, Entry { rumour, change: self.last_change, heard_from, heard_at: now });
+        true
+    }
+
+    pub fn last_change(&self) -> u64 {
+        self.last_change
+    }
+
+    /// What changed after `cursor`, less what `listener` told us itself.
+    pub fn since(&self, cursor: u64, listener: Option<NodeId>) -> impl Iterator<Item = &Rumour> {
+        let entries = self.changes.range(cursor + 1..).map(|(_, subject)| &self.entries[subject]);
+        entries.filter(move |entry| listener.is_none() || entry.heard_from != listener).map(|entry| &entry.rumour)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Up to `count` nodes that are alive, found without a walk over all.
+    pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<Rumour> {
+        let is_alive = |rumour: &&Rumour| rumour.listing().is_some_and(|listing| listing.standing == Standing::Alive);
+        (0..count).filter_map(|_| self.since(rng.u64(..self.last_change), None).find(is_alive)).cloned().collect()
+    }
+
+    pub fn listing(&self, node: NodeId) -> Option<&Listing> {
+        self.entries.get(&node.into()).and_then(|entry| entry.rumour.listing())
+    }
+
+    pub fn own(&self) -> &Listing {
+        self.listing(self.me).expect("a node lists itself")
+    }
+
+    pub fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.entries.values().filter_map(|entry| entry.rumour.listing())
+    }
+
+    pub fn standing(&self, node: NodeId) -> Standing {
+        self.listing(node).map_or(Standing::Silent, |listing| listing.standing)
+    }
+
+    pub fn is_long_silent(&self, now: Time, node: NodeId) -> bool {
+        let is_old = |entry: &Entry| now - entry.heard_at >= FORGET_AFTER;
+        self.standing(node) == Standing::Silent && self.entries.get(&node.into()).is_some_and(is_old)
+    }
+
+    /// Every other node that has neither died nor begun to leave.
+    pub fn others(&self) -> impl Iterator<Item = NodeId> {
+        let staying = self.listings().filter(|listing| matches!(listing.standing, Standing::Alive | Standing::Silent));
+        staying.map(|listing| listing.member.id).filter(|&node| node != self.me)
+    }
+
+    pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
+        let known = self.entries.get(&owner.into()).map(|entry| &entry.rumour);
+        matches!(known, Some(Rumour::Driver { moves: later, .. }) if *later > moves)
+    }
+
+    /// Where a driver that has moved is now.
+    pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
+        match self.entries.get(&owner.into())?.rumour {
+            Rumour::Driver { at, .. } => at,
+            Rumour::Node(_) => None,
+        }
+    }
+
+    /// The node through which a process is reached.
+    pub fn node_of(&self, owner: OwnerId) -> NodeId {
+        self.driver(owner).unwrap_or(owner.home)
+    }
+
+    pub fn was_stopped(&self, driver: OwnerId) -> bool {
+        self.entries
+            .get(&driver.into())
+            .is_some_and(|entry| matches!(entry.rumour, Rumour::Driver { moves: Rumour::STOPPED, .. }))
+    }
+
+    pub fn forget_old_deaths(&mut self, now: Time) {
+        self.entries.retain(|&subject, entry| {
+            let dead = match &entry.rumour {
+                Rumour::Node(listing) => listing.standing == Standing::Dead && subject != self.me.into(),
+                Rumour::Driver { at, .. } => at.is_none(),
+            };
+            !(dead && now - entry.heard_at > FORGET_AFTER)
+        });
+        self.changes.retain(|_, subject| self.entries.contains_key(subject));
+    }
+}
+
+impl Rumour {
+    /// A driver's last two counts of moves, which supersede any other.
+    pub(crate) const ENDED: u32 = u32::MAX - 1;
+    pub(crate) const STOPPED: u32 = u32::MAX;
+
+    pub(crate) fn listing(&self) -> Option<&Listing> {
+        match self {
+            Rumour::Node(listing) => Some(listing),
+            Rumour::Driver { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a node does about silence and death, and how its processes learn of them.
+
+use super::liveness::Crossing;
+use crate::Set;
+use crate::frame::{Frame, Verdicts};
+use crate::ids::{JobId, OwnerId, Party};
+use crate::member::{Health, Standing};
+use crate::node::{Effect, Incident, Node};
+
+impl Node {
+    pub(crate) fn health(&self, party: Party) -> Health {
+        if self.post.is_dead(party) { Health::Dead } else { self.liveness.health(party) }
+    }
+
+    pub(crate) fn on_pulse(&mut self, owner: OwnerId, watching: Vec<Party>) {
+        let mut verdicts = self.verdicts();
+        for party in watching {
+            if self.post.is_dead(party) {
+                verdicts.push((party, Health::Dead));
+            } else if party != self.me.id.into() {
+                self.liveness.watch(self.now, party);
+            }
+        }
+        self.send_verdicts(owner, verdicts, Frame::Verdicts);
+    }
+
+    fn verdicts(&self) -> Verdicts {
+        self.liveness.unwell().collect()
+    }
+
+    fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
+        self.links.set_worried(owner, !verdicts.is_empty());
+        self.send_to_guest(owner, frame(verdicts));
+    }
+
+    pub(crate) fn tend_liveness(&mut self) {
+        for party in self.liveness.watched().collect::<Vec<_>>() {
+            let node = self.node_of(party);
+            let crossing = self
+                .crossing_to(node)
+                .map(|node_between| Crossing { node: node_between, vouches: !self.ways.is_in_doubt(node) });
+            self.liveness.reach_through(self.now, party, crossing);
+        }
+        for party in self.liveness.tick(self.now, |party| self.post.is_dead(party)) {
+            self.post.probe(party);
+        }
+        if let Some(nodes) = self.liveness.take_nodes_to_beat() {
+            let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
+            self.effects.push(Effect::Watch(members));
+        }
+    }
+
+    /// News of a death can be lost, and a machine that vanishes sends none.
+    pub(crate) fn ask_after_owners(&mut self) {
+        let remote = |party: &Party| matches!(party, Party::Owner(owner) if !self.workers.exists(*owner));
+        for party in self.post.peers().filter(remote).collect::<Vec<_>>() {
+            self.liveness.watch(self.now, party);
+        }
+    }
+
+    /// Opens a channel to an owner that we keep something for, so that we are told when it dies.
+    pub(crate) fn make_contact(&mut self, owner: OwnerId) {
+        if !self.post.knows(owner.into()) {
+            self.post.probe(owner.into());
+        }
+    }
+
+    pub(crate) fn act_on_verdicts(&mut self) {
+        let changes = self.liveness.take_changes();
+        if changes.is_empty() {
+            return;
+        }
+        for (party, health) in changes {
+            match (health, party) {
+                (Health::Fine, _) => {}
+                (Health::Suspect, _) => self.counters.peers_suspected += 1,
+                (Health::GivenUp, Party::Owner(_)) => self.counters.peers_given_up += 1,
+                (Health::GivenUp, Party::Node(node)) => {
+                    self.counters.peers_given_up += 1;
+                    if self.roster.standing(node) < Standing::Silent {
+                        self.note_loss_of(node, Incident::NodeSilent);
+                    }
+                    self.accuse(node);
+                }
+                // An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
+                (Health::Dead, _) => self.on_death(party),
+            }
+        }
+        self.route_around_the_unwell();
+        for owner in self.gossip.followers().chain(self.links.worried()).collect::<Set<_>>() {
+            self.send_verdicts(owner, self.verdicts(), Frame::Alert);
+        }
+    }
+
+    fn route_around_the_unwell(&mut self) {
+        self.tend_pushes();
+        self.tend_errands();
+    }
+
+    pub(crate) fn on_death(&mut self, party: Party) {
+        let lodgers: Vec<OwnerId> = match party {
+            _ if party == self.me.id.into() || self.post.is_dead(party) => return,
+            Party::Owner(owner) => vec![owner],
+            Party::Node(node) => {
+                self.effects.push(Effect::Forget(node));
+                self.subscriptions.remove_workers_of(node);
+                let worker = |peer| if let Party::Owner(owner) = peer { Some(owner) } else { None };
+                self.post.peers().filter_map(worker).filter(|owner| !owner.is_driver() && owner.home == node).collect()
+            }
+        };
+        self.post.bury(self.now, party);
+        self.gossip.forget(party);
+        for owner in lodgers {
+            self.announce_death(owner);
+            self.store.remove_owner(owner);
+            self.subscriptions.remove_owner(owner);
+            self.end_actors_of(owner);
+            self.close_score(owner);
+            self.drop_client(owner);
+            if owner.is_driver() {
+                self.end_job(JobId { driver: owner });
+            }
+        }
+        self.route_around_the_unwell();
+    }
+}

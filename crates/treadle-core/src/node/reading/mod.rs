@@ -1,0 +1,9 @@
+//! Finding pieces, for tasks, gets and other nodes.
+//!
+//! In the order to read them: `gather`, `shelves`, `cache`, `errands`, `serve`.
+
+pub(super) mod cache;
+pub(super) mod errands;
+pub(super) mod gather;
+pub(super) mod serve;
+pub(super) mod shelves;

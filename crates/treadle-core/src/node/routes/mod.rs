@@ -1,0 +1,8 @@
+//! The way to every other party.
+//!
+//! In the order to read them: `routing`, `layout`, `ways`, `transit`.
+
+pub(super) mod layout;
+pub(super) mod routing;
+pub(super) mod transit;
+pub(super) mod ways;

@@ -1,0 +1,269 @@
+//! Frames in and out: our own, and those that we relay for the processes attached to us.
+
+use std::time::Duration;
+
+use crate::frame::{Frame, Packet, Parcel};
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::message::Rumour;
+use crate::node::{Effect, Node};
+use crate::time::{SUSPECT_AFTER, Time};
+use crate::{Map, Set};
+
+/// A driver that closed its link has ended, unless it turns up somewhere within this long.
+const RETURN_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    /// The processes whose way into the cluster is, or last was, this node.
+    guests: Map<OwnerId, Guest>,
+}
+
+#[derive(Debug, Default)]
+struct Guest {
+    moves: u32,
+    attached: bool,
+    closed_at: Option<Time>,
+    /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
+    worried: bool,
+    /// When bytes of a long frame last crossed its link, in either direction.
+    transferring_at: Option<Time>,
+    /// Everyone it has exchanged packets with. They are told when it dies.
+    contacts: Set<Party>,
+}
+
+impl Links {
+    pub fn is_empty(&self) -> bool {
+        self.guests.is_empty()
+    }
+
+    pub fn is_attached(&self, owner: OwnerId) -> bool {
+        self.guests.get(&owner).is_some_and(|guest| guest.attached)
+    }
+
+    pub fn drivers(&self) -> usize {
+        self.guests.iter().filter(|(id, guest)| id.is_driver() && guest.attached).count()
+    }
+
+    pub fn set_worried(&mut self, owner: OwnerId, worried: bool) {
+        self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.worried = worried);
+    }
+
+    pub fn worried(&self) -> impl Iterator<Item = OwnerId> {
+        self.guests.iter().filter(|(_, guest)| guest.worried).map(|(id, _)| *id)
+    }
+
+    /// A driver has turned up at another node.
+    pub fn moved_on(&mut self, owner: OwnerId, moves: u32) {
+        if self.guests.get(&owner).is_some_and(|guest| guest.moves < moves) {
+            self.guests.remove(&owner);
+        }
+    }
+
+    fn note_transfer(&mut self, now: Time, owner: OwnerId) {
+        if let Some(guest) = self.guests.get_mut(&owner) {
+            guest.transferring_at = Some(now);
+        }
+    }
+
+    fn is_transferring(&self, now: Time, party: Party) -> bool {
+        let Party::Owner(owner) = party else { return false };
+        self.guests.get(&owner).and_then(|guest| guest.transferring_at).is_some_and(|at| now - at < SUSPECT_AFTER)
+    }
+
+    fn note_contact(&mut self, guest: Party, contact: Party) {
+        if let Party::Owner(owner) = guest
+            && let Some(guest) = self.guests.get_mut(&owner)
+        {
+            guest.contacts.insert(contact);
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn on_frame(&mut self, link: Party, frame: Frame) {
+        match (frame, link) {
+            // It may have found a node that has not heard of its death. It must not wait for us for ever.
+            (Frame::Packet(Packet { from: Party::Owner(owner), .. }), _)
+                if owner.is_driver() && self.post.is_dead(owner.into()) =>
+            {
+                self.disown(owner, link);
+            }
+            (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(packet),
+            (Frame::Packet(packet), _) => self.relay(packet),
+            (Frame::Gone { owner, to }, _) => {
+                self.send_gone(owner, to);
+                self.on_death(owner.into());
+            }
+            (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
+            (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
+            (Frame::Stranded, Party::Node(node)) => self.keep_direct(node),
+            (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
+            (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
+            (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
+            (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
+        }
+    }
+
+    pub(crate) fn on_mid_frame(&mut self, owner: OwnerId) {
+        if self.links.is_attached(owner) {
+            self.links.note_transfer(self.now, owner);
+            self.send_to_guest(owner, Frame::Receiving);
+        }
+    }
+
+    fn on_packet(&mut self, packet: Packet) {
+        let from = packet.from;
+        if let (Party::Node(node), Some(_)) = (from, &packet.messages) {
+            self.keep_direct(node);
+        }
+        let delivery = self.post.receive(self.now, packet);
+        if delivery.round_trip {
+            self.liveness.answered(self.now, from);
+        }
+        for message in delivery.messages {
+            self.on_message(from, message);
+        }
+    }
+
+    pub(crate) fn send_packets(&mut self) {
+        for packet in self.post.flush(self.now) {
+            if let (Party::Node(node), Some(_)) = (packet.to, &packet.messages) {
+                self.keep_direct(node);
+            }
+            self.relay(packet);
+        }
+    }
+
+    fn relay(&mut self, packet: Packet) {
+        if let Party::Owner(owner) = packet.to
+            && self.is_gone(owner)
+        {
+            self.on_death(packet.to);
+            return self.send_gone(owner, packet.from);
+        }
+        self.links.note_contact(packet.from, packet.to);
+        self.links.note_contact(packet.to, packet.from);
+        if packet.signals.probe && self.links.is_transferring(self.now, packet.to) {
+            self.answer_for_guest(&packet);
+        }
+        self.send_parcel(Parcel::Packet(packet));
+    }
+
+    /// The guest's own answer may be long in coming, but we can see that it is alive.
+    fn answer_for_guest(&mut self, probe: &Packet) {
+        if probe.from == self.me.id.into() {
+            self.liveness.answered(self.now, probe.to);
+        } else {
+            self.send_parcel(Parcel::Packet(probe.answer_by_proxy()));
+        }
+    }
+
+    fn is_gone(&self, owner: OwnerId) -> bool {
+        let should_be_here = || owner.home == self.me.id && self.roster.driver(owner).is_none();
+        let is_here = || self.links.guests.contains_key(&owner) || self.workers.exists(owner);
+        self.post.is_dead(owner.into()) || (should_be_here() && !is_here())
+    }
+
+    fn send_gone(&mut self, owner: OwnerId, to: Party) {
+        if let Party::Owner(guest) = to
+            && let Some(guest) = self.links.guests.get_mut(&guest)
+        {
+            guest.contacts.remove(&owner.into());
+        }
+        self.send_parcel(Parcel::Gone { owner, to });
+    }
+
+    /// Tells an owner that it has been taken for dead, on the link that it spoke on: no route leads to the dead.
+    fn disown(&mut self, owner: OwnerId, link: Party) {
+        self.effects.push(Effect::Send { link, frame: Frame::Gone { owner, to: owner.into() } });
+    }
+
+    pub(crate) fn send_to_guest(&mut self, owner: OwnerId, frame: Frame) {
+        if self.links.is_attached(owner) {
+            self.effects.push(Effect::Send { link: owner.into(), frame });
+        }
+    }
+
+    /// Drops the parcel if there is no way to its addressee just now.
+    fn send_parcel(&mut self, parcel: Parcel) {
+        let node = match parcel.addressee() {
+            Party::Owner(owner) if self.links.is_attached(owner) => return self.send_to_guest(owner, parcel.into()),
+            party => self.node_of(party),
+        };
+        match self.crossing_to(node) {
+            Some(crossing) if self.is_addressable(node) => {
+                self.ways.add_load(self.now, node, parcel.weight());
+                self.liveness.watch(self.now, crossing.into());
+                self.send_directly(crossing, Frame::Via { node, parcel });
+            }
+            _ => self.send_directly(node, parcel.into()),
+        }
+    }
+
+    pub(super) fn send_directly(&mut self, node: NodeId, frame: Frame) {
+        if self.is_addressable(node) {
+            self.effects.push(Effect::Send { link: node.into(), frame });
+        }
+    }
+
+    pub(super) fn is_addressable(&self, node: NodeId) -> bool {
+        node != self.me.id && self.member(node).is_some() && !self.post.is_dead(node.into())
+    }
+
+    pub(crate) fn node_of(&self, party: Party) -> NodeId {
+        match party {
+            Party::Owner(owner) => self.roster.node_of(owner),
+            Party::Node(node) => node,
+        }
+    }
+
+    pub(crate) fn on_attached(&mut self, owner: OwnerId, moves: u32) {
+        if self.roster.was_stopped(owner) {
+            return self.dismiss_driver(owner);
+        }
+        if self.post.is_dead(owner.into()) {
+            return self.disown(owner, owner.into());
+        }
+        // A call that the driver gave up on can arrive after it has settled elsewhere. Its closing means nothing.
+        if self.roster.has_moved_since(owner, moves) {
+            return;
+        }
+        let guest = self.links.guests.entry(owner).or_default();
+        (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);
+        if !owner.is_driver() {
+            self.on_worker_attached(owner);
+        } else if moves > 0 {
+            self.hear(Rumour::Driver { owner, moves, at: Some(self.me.id) }, None);
+        }
+    }
+
+    pub(crate) fn on_detached(&mut self, owner: OwnerId, closed: bool) {
+        if let Some(guest) = self.links.guests.get_mut(&owner) {
+            guest.attached = false;
+            guest.closed_at = closed.then_some(self.now);
+        }
+    }
+
+    pub(crate) fn on_exited(&mut self, owner: OwnerId, reason: &str) {
+        self.on_worker_exited(owner, reason);
+        if self.roster.driver(owner).is_some() {
+            self.hear(Rumour::Driver { owner, moves: Rumour::ENDED, at: None }, None);
+        }
+        self.on_death(owner.into());
+    }
+
+    /// Tells everyone who dealt with a dead guest.
+    pub(crate) fn announce_death(&mut self, owner: OwnerId) {
+        for contact in self.links.guests.remove(&owner).map(|guest| guest.contacts).unwrap_or_default() {
+            self.send_gone(owner, contact);
+        }
+    }
+
+    pub(crate) fn tend_links(&mut self) {
+        let ended = |guest: &Guest| guest.closed_at.is_some_and(|at| self.now - at > RETURN_WITHIN);
+        let ended: Vec<_> = self.links.guests.iter().filter(|(_, guest)| ended(guest)).map(|(id, _)| *id).collect();
+        for owner in ended {
+            self.on_exited(owner, "it closed its link");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Being a crossing (`ways`): passing parcels on to a node of our row or column, and watching it for those who send them.
+
+use std::mem;
+use std::time::Duration;
+
+use super::ways::REMEMBER_FOR;
+use crate::Map;
+use crate::frame::{Frame, Parcel, Way};
+use crate::ids::NodeId;
+use crate::node::Node;
+use crate::time::{BEAT, Time};
+
+/// Longer than the gap between the probes of a sender that relies on us.
+const WATCH_FOR: Duration = Duration::from_secs(5);
+/// A row or a column has a crossing in every node, so this many senders at each are a good part of the cluster.
+const POPULAR_FROM: usize = 3;
+/// Most packets are bare acknowledgements and probes. Held this long, those of many senders share one write.
+const HOLD_BARE_FOR: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(crate) struct Transit {
+    onward: Map<NodeId, Onward>,
+    held: Vec<(NodeId, Parcel)>,
+    release_at: Option<Time>,
+}
+
+/// The way on to one node.
+#[derive(Debug, Default)]
+struct Onward {
+    /// Who has sent parcels for it, and when last.
+    senders: Map<NodeId, Time>,
+    is_blocked: bool,
+}
+
+impl Node {
+    pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel) {
+        self.transit.onward.entry(node).or_default().senders.insert(sender, self.now);
+        // A bare packet that is overtaken shows no gap, so it may come late.
+        if matches!(&parcel, Parcel::Packet(packet) if packet.messages.is_none() && !packet.signals.resend) {
+            self.transit.release_at.get_or_insert(self.now + HOLD_BARE_FOR);
+            self.transit.held.push((node, parcel));
+        } else {
+            self.send_directly(node, parcel.into());
+        }
+    }
+
+    /// Returns when to look again.
+    pub(crate) fn release_held_parcels(&mut self) -> Option<Time> {
+        if self.transit.release_at.take_if(|at| *at <= self.now).is_some() {
+            for (node, parcel) in mem::take(&mut self.transit.held) {
+                self.send_directly(node, parcel.into());
+            }
+        }
+        self.transit.release_at
+    }
+
+    pub(crate) fn tend_transit(&mut self) {
+        let mut all = mem::take(&mut self.transit.onward);
+        all.retain(|&node, onward| {
+            self.tell_senders_of(node, onward);
+            let kept_for = if onward.is_blocked { REMEMBER_FOR } else { WATCH_FOR };
+            onward.senders.retain(|_, at| self.now - *at < kept_for);
+            !onward.senders.is_empty()
+        });
+        self.transit.onward = all;
+    }
+
+    /// They take our silence to mean that nothing has changed. One that goes on sending has bad news repeated.
+    fn tell_senders_of(&mut self, node: NodeId, onward: &mut Onward) {
+        if self.is_addressable(node) {
+            self.keep_direct(node);
+            self.liveness.watch(self.now, node.into());
+        }
+        let is_blocked = !self.is_addressable(node) || self.liveness.is_late(self.now, node.into());
+        let is_news = mem::replace(&mut onward.is_blocked, is_blocked) != is_blocked;
+        let way = if is_blocked { Way::Blocked { popular: onward.senders.len() >= POPULAR_FROM } } else { Way::Open };
+        for (&sender, &at) in &onward.senders {
+            if is_news || (is_blocked && self.now - at <= BEAT) {
+                self.send_directly(sender, Frame::Way { node, way });
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The way to another node: a link of its own, or through a crossing of the grid.
+//!
+//! A driver deals with every node that it uses, and borrowers with every owner. In a large cluster a link and a
+//! heartbeat for each such pair would swamp a small machine. So what processes say to a far node goes through the node
+//! where our row meets its column (`transit`), over the links that the grid has anyway. Channels are end to end, so a
+//! change of way costs at most a resend.
+
+use std::mem;
+use std::time::Duration;
+
+use super::layout::{Crossings, Layout, ONE_ROW_UP_TO};
+use crate::frame::{Frame, Way};
+use crate::ids::NodeId;
+use crate::member::{Health, Standing};
+use crate::node::Node;
+use crate::time::{SUSPECT_AFTER, TICK, Time};
+use crate::{Map, Set};
+
+/// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
+pub(super) const REMEMBER_FOR: Duration = Duration::from_secs(30);
+/// When no crossing is open, one end is most likely slow, and will soon catch up.
+const DIAL_AFTER: Duration = Duration::from_secs(3);
+/// A slow node is finished off by a link to everyone. This still leaves time to get through before anyone is given up on.
+const DIAL_IN_A_CROWD_AFTER: Duration = Duration::from_secs(7);
+/// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
+const BUSY_LOAD: usize = 8 << 20;
+const PACKET_LOAD: usize = 64 << 10;
+
+#[derive(Debug)]
+pub(crate) struct Ways {
+    one_row_up_to: usize,
+    layout: Layout,
+    /// The roster's last change that the layout shows, and when it was made.
+    laid_out: Option<(u64, Time)>,
+    routes: Map<NodeId, Route>,
+    /// Those for whom we have lacked a crossing since the last tick. The way back is most likely blocked too.
+    to_warn: Set<NodeId>,
+}
+
+#[derive(Debug, Default)]
+struct Route {
+    used_at: Time,
+    direct_until: Time,
+    /// What was lately sent through a crossing. It halves at each tick.
+    load: usize,
+    /// The crossings that have said that they cannot reach it, and when.
+    blocked: Vec<(NodeId, Time)>,
+    /// Many others were trying to reach it through the last of those.
+    is_popular: bool,
+    stranded: Option<Stranded>,
+}
+
+/// A spell with no crossing to use.
+#[derive(Debug)]
+struct Stranded {
+    since: Time,
+    last: Time,
+    has_dialled: bool,
+}
+
+impl Default for Ways {
+    fn default() -> Self {
+        Self {
+            one_row_up_to: ONE_ROW_UP_TO,
+            layout: Layout::default(),
+            laid_out: None,
+            routes: Map::default(),
+            to_warn: Set::default(),
+        }
+    }
+}
+
+impl Ways {
+    fn route(&mut self, now: Time, node: NodeId) -> &mut Route {
+        let route = self.routes.entry(node).or_default();
+        route.used_at = now;
+        route
+    }
+
+    pub fn add_load(&mut self, now: Time, node: NodeId, bytes: usize) {
+        let route = self.route(now, node);
+        route.load += PACKET_LOAD + bytes;
+        if route.load > BUSY_LOAD {
+            route.direct_until = now + REMEMBER_FOR;
+        }
+    }
+
+    /// Whether a crossing has lately failed to reach it. The other may not have had time to notice.
+    pub fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.routes.get(&node).is_some_and(|route| !route.blocked.is_empty())
+    }
+}
+
+impl Node {
+    /// Has clusters of more than `nodes` use crossings, so that a simulation need not be large to try them.
+    pub fn with_crossings_above(mut self, nodes: usize) -> Self {
+        self.ways.one_row_up_to = nodes;
+        self
+    }
+
+    fn has_crossings(&self) -> bool {
+        self.roster.len() > self.ways.one_row_up_to
+    }
+
+    /// For a node that this one has business with itself, such as copies or gossip. A newcomer has that before it
+    /// knows how large the cluster is.
+    pub(crate) fn keep_direct(&mut self, node: NodeId) {
+        self.ways.route(self.now, node).direct_until = self.now + REMEMBER_FOR;
+    }
+
+    /// The node to send through, or `None` to use a link to `node` itself.
+    pub(crate) fn crossing_to(&mut self, node: NodeId) -> Option<NodeId> {
+        let now = self.now;
+        if !self.has_crossings()
+            || node.machine() == self.me.id.machine()
+            || now < self.ways.route(now, node).direct_until
+        {
+            return None;
+        }
+        let crossings = Some(self.crossings(node)).filter(|crossings| !crossings.is_empty())?;
+        let chosen = self.choose_crossing(node, crossings);
+        match chosen {
+            // If the layout changed, it would need a crossing of its own while we still watch it, and so would that one.
+            Some(crossing) => self.keep_direct(crossing),
+            None => _ = self.ways.to_warn.insert(node),
+        }
+        chosen
+    }
+
+    /// One that is open, or for a little while one that may open again.
+    fn choose_crossing(&mut self, node: NodeId, mut crossings: Crossings) -> Option<NodeId> {
+        let now = self.now;
+        crossings.retain(|&mut it| {
+            self.roster.standing(it) == Standing::Alive && self.liveness.is_worth_waiting_for(now, it.into())
+        });
+        let (first, route) = (*crossings.first()?, self.ways.route(now, node));
+        let is_blocked = |crossing: NodeId| route.blocked.iter().any(|(it, _)| *it == crossing);
+        let open = crossings.into_iter().find(|&it| !is_blocked(it) && !self.liveness.is_late(now, it.into()));
+        if open.is_some() {
+            // Short spells must not add up. A long one outlasts this, for we may only have forgotten that it is blocked.
+            route.stranded.take_if(|stranded| !stranded.has_dialled);
+            return open;
+        }
+        let stranded = route.stranded.get_or_insert(Stranded { since: now, last: now, has_dialled: false });
+        let in_a_crowd = route.is_popular || self.liveness.many_are_late();
+        stranded.last = now;
+        stranded.has_dialled = now - stranded.since >= if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER };
+        (!stranded.has_dialled).then_some(first)
+    }
+
+    fn crossings(&mut self, node: NodeId) -> Crossings {
+        let change = self.roster.last_change();
+        if self.ways.laid_out.is_none_or(|(shown, at)| shown != change && self.now - at >= TICK) {
+            let nodes = self.roster.others().chain([self.me.id]).collect();
+            self.ways.layout = Layout::new(self.me.id, nodes, self.ways.one_row_up_to);
+            self.ways.laid_out = Some((change, self.now));
+        }
+        self.ways.layout.crossings(node)
+    }
+
+    pub(super) fn on_way(&mut self, crossing: NodeId, node: NodeId, way: Way) {
+        let route = self.ways.route(self.now, node);
+        route.blocked.retain(|(it, _)| *it != crossing);
+        match way {
+            Way::Open => route.stranded = None,
+            Way::Blocked { popular } => {
+                route.blocked.push((crossing, self.now));
+                route.is_popular = popular;
+            }
+        }
+    }
+
+    pub(crate) fn tend_ways(&mut self) {
+        mem::take(&mut self.ways.to_warn).into_iter().for_each(|node| self.send_directly(node, Frame::Stranded));
+        let now = self.now;
+        self.ways.routes.retain(|&node, route| {
+            route.load /= 2;
+            route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
+            route.stranded.take_if(|stranded| now - stranded.last > DIAL_IN_A_CROWD_AFTER);
+            // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
+            // It is not for long, because a node that is slow for having too many links must be able to shed them.
+            if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
+                route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
+            }
+            now - route.used_at < REMEMBER_FOR
+        });
+    }
+}

@@ -1,0 +1,208 @@
+//! The actors that live here: each caller's calls go to the worker in order, and the worker runs them under a lease.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use crate::ids::{Attempt, OwnerId, RecordId, Version};
+use crate::message::{Call, Children, Fate, NodeToOwner};
+use crate::node::Node;
+use crate::node::scheduling::inputs::Inputs;
+use crate::node::scheduling::tasks::Task;
+use crate::serial_map::SerialMap;
+use crate::time::{LEASE, Time};
+use crate::{Map, Set};
+
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// How long an actor that was asked to exit may take over it.
+const EXIT_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(crate) struct Actors {
+    hosted: Map<RecordId, Actor>,
+    leases: Map<OwnerId, Lease>,
+    /// Actors, and callers of theirs whose next call may now be ready.
+    stirred: Vec<(RecordId, OwnerId)>,
+}
+
+#[derive(Debug)]
+struct Actor {
+    epoch: Attempt,
+    worker: OwnerId,
+    callers: Map<OwnerId, Caller>,
+}
+
+#[derive(Debug, Default)]
+struct Caller {
+    /// May name calls that have since been cancelled.
+    calls: VecDeque<Version>,
+    first_valid_round: u32,
+}
+
+impl Caller {
+    /// The calls up to the first that lacks its inputs.
+    fn take_ready(&mut self, tasks: &SerialMap<Version, Box<Task>>) -> Vec<Version> {
+        let mut ready = Vec::new();
+        while let Some(&version) = self.calls.front() {
+            match tasks.get(&version) {
+                Some(task) if task.has_inputs() => ready.push(version),
+                Some(_) => break,
+                None => {}
+            }
+            self.calls.pop_front();
+        }
+        ready
+    }
+}
+
+/// Covers all of one owner's actors here. Its times count pauses: a lease must run out even while we are frozen.
+#[derive(Debug, Default)]
+struct Lease {
+    until: Time,
+    asked_at: Option<Time>,
+}
+
+impl Actors {
+    pub fn stir(&mut self, actor: RecordId, caller: OwnerId) {
+        if self.stirred.last() != Some(&(actor, caller)) {
+            self.stirred.push((actor, caller));
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn host_actor(&mut self, constructor: Version, worker: OwnerId) {
+        let (actor, epoch) = (constructor.record, constructor.attempt);
+        if let Some(earlier) = self.actors.hosted.get(&actor) {
+            self.stop_actor(actor, earlier.epoch, true);
+        }
+        self.workers.all.get_mut(&worker).expect("it is being fed").actor = Some(actor);
+        self.actors.hosted.insert(actor, Actor { epoch, worker, callers: Map::default() });
+        let until = self.actors.leases.entry(actor.owner).or_default().until;
+        self.tell_owner(worker, NodeToOwner::LeaseUntil(until));
+        self.renew_leases();
+    }
+
+    pub(crate) fn queue_call(&mut self, call: Call, version: Version) {
+        let Some(actor) = self.actors.hosted.get_mut(&call.actor).filter(|actor| actor.epoch == call.epoch) else {
+            return self.end_task(version, Fate::ActorGone { may_have_run: false });
+        };
+        let caller = actor.callers.entry(version.record.owner).or_default();
+        if call.round < caller.first_valid_round {
+            self.remove_task(version);
+        } else {
+            caller.calls.push_back(version);
+            self.actors.stir(call.actor, version.record.owner);
+        }
+    }
+
+    pub(crate) fn feed_actors(&mut self) {
+        while let Some((actor, caller)) = self.actors.stirred.pop() {
+            self.feed_actor(actor, caller);
+        }
+    }
+
+    fn feed_actor(&mut self, id: RecordId, caller: OwnerId) {
+        let Some(actor) = self.actors.hosted.get_mut(&id) else { return };
+        let Some(queue) = actor.callers.get_mut(&caller) else { return };
+        let (worker, ready) = (actor.worker, queue.take_ready(&self.tasks));
+        if let Some(&next) = queue.calls.front() {
+            let task = &self.tasks[&next];
+            if let (&Inputs::Missing(miss), Some(call)) = (&task.inputs, task.batch.call) {
+                // Later calls must not overtake it, so their caller sends them again, in a new round.
+                queue.first_valid_round = call.round + 1;
+                let dropped = mem::take(&mut queue.calls);
+                self.end_task(next, Fate::InputMissing(miss));
+                dropped.into_iter().for_each(|version| _ = self.remove_task(version));
+            } else {
+                self.fetch_inputs(next);
+            }
+        }
+        self.execute(worker, &ready);
+    }
+
+    /// Takes no more calls for the actor, and hands back those that are waiting.
+    fn unhost(&mut self, id: RecordId) -> Option<Actor> {
+        let mut actor = self.actors.hosted.remove(&id)?;
+        for version in mem::take(&mut actor.callers).into_values().flat_map(|caller| caller.calls) {
+            self.end_task(version, Fate::ActorGone { may_have_run: false });
+        }
+        Some(actor)
+    }
+
+    pub(crate) fn stop_actor(&mut self, id: RecordId, epoch: Attempt, force: bool) {
+        match self.actors.hosted.get(&id).filter(|actor| actor.epoch == epoch).map(|actor| actor.worker) {
+            Some(worker) if force => {
+                self.unhost(id);
+                self.kill_worker(worker);
+            }
+            Some(worker) => self.dismiss_actor(worker, None),
+            None => self.on_cancel(Version { record: id, attempt: epoch }, true, Children::Unwanted),
+        }
+    }
+
+    pub(crate) fn crash_actor(&mut self, id: RecordId, epoch: Attempt) {
+        if let Some(actor) = self.actors.hosted.get(&id).filter(|actor| actor.epoch == epoch) {
+            self.kill_worker(actor.worker);
+        }
+    }
+
+    /// Lets an actor's worker exit in good order. With a `reason`, its owner does not know yet.
+    pub(super) fn dismiss_actor(&mut self, worker: OwnerId, reason: Option<&str>) {
+        let hosted = |id: &RecordId| self.actors.hosted.get(id).is_some_and(|actor| actor.worker == worker);
+        let Some(id) = self.workers.all.get(&worker).and_then(|worker| worker.actor).filter(hosted) else { return };
+        let epoch = self.unhost(id).expect("it is hosted").epoch;
+        if let Some(reason) = reason.map(str::to_owned) {
+            self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: false });
+        }
+        self.retire(worker, true);
+        self.workers.set_deadline(worker, Some(self.now + EXIT_WITHIN));
+    }
+
+    pub(super) fn on_actor_exited(&mut self, id: RecordId, worker: OwnerId, reason: &str) {
+        if self.actors.hosted.get(&id).is_some_and(|actor| actor.worker == worker) {
+            let epoch = self.unhost(id).expect("it is hosted").epoch;
+            let reason = format!("its process ended: {reason}");
+            self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: true });
+        }
+    }
+
+    pub(crate) fn end_actors_of(&mut self, owner: OwnerId) {
+        if self.actors.leases.remove(&owner).is_some() {
+            let owned = self.actors.hosted.iter().filter(|(id, _)| id.owner == owner);
+            for (id, epoch) in owned.map(|(id, actor)| (*id, actor.epoch)).collect::<Vec<_>>() {
+                self.stop_actor(id, epoch, true);
+            }
+        }
+    }
+
+    pub(crate) fn tend_leases(&mut self) {
+        let owners: Set<OwnerId> = self.actors.hosted.keys().map(|id| id.owner).collect();
+        self.actors.leases.retain(|owner, _| owners.contains(owner));
+        for actor in self.actors.hosted.values_mut() {
+            actor.callers.retain(|caller, queue| !queue.calls.is_empty() || !self.post.is_dead((*caller).into()));
+        }
+        self.renew_leases();
+    }
+
+    fn renew_leases(&mut self) {
+        let (asked, mut due) = (self.clock.real(), Vec::new());
+        for (owner, lease) in &mut self.actors.leases {
+            if lease.asked_at.is_none_or(|at| asked - at >= RENEW_EVERY) {
+                lease.asked_at = Some(asked);
+                due.push(*owner);
+            }
+        }
+        due.into_iter().for_each(|owner| self.tell_owner(owner, NodeToOwner::RenewLease { asked }));
+    }
+
+    /// A lease runs from when it was asked for, so however late it comes, it ends before its owner thinks so.
+    pub(crate) fn on_lease(&mut self, owner: OwnerId, asked: Time) {
+        let Some(lease) = self.actors.leases.get_mut(&owner) else { return };
+        lease.until = asked + LEASE;
+        let owned = self.actors.hosted.iter().filter(|(id, _)| id.owner == owner);
+        for worker in owned.map(|(_, actor)| actor.worker).collect::<Vec<_>>() {
+            self.tell_owner(worker, NodeToOwner::LeaseUntil(asked + LEASE));
+        }
+    }
+}

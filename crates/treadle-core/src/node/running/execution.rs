@@ -1,0 +1,130 @@
+//! Sending tasks to a worker, and what is done with its reports.
+
+use std::mem;
+
+use crate::failure::{Failure, Loss};
+use crate::ids::{OwnerId, Version};
+use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces};
+use crate::node::Node;
+use crate::node::copying::sealing::Storage;
+use crate::node::scheduling::inputs::Inputs;
+use crate::node::scheduling::tasks::Stage;
+use crate::task::{Kind, Template};
+
+/// A worker is told to forget its functions when it has this many, or this much of them.
+const MOST_FUNCTIONS: usize = 1024;
+const MOST_FUNCTION_BYTES: usize = 256 << 20;
+
+impl Node {
+    pub(crate) fn feed_workers(&mut self) {
+        while let Some(id) = self.workers.stirred.pop() {
+            let Some(worker) = self.workers.all.get_mut(&id) else { continue };
+            let ready = |version: &Version| self.tasks[version].has_inputs();
+            // A worker whose job ended as it started has not been told of that job, and is about to be killed.
+            let able = worker.attached && self.jobs.contains_key(&worker.job);
+            if able && !worker.unsent.is_empty() && worker.unsent.iter().all(ready) {
+                let tasks = mem::take(&mut worker.unsent);
+                self.prepare(id, tasks[0]);
+                self.execute(id, &tasks);
+            }
+        }
+    }
+
+    /// Does what must come before a function or a constructor runs.
+    fn prepare(&mut self, id: OwnerId, version: Version) {
+        let (task, worker) = (&self.tasks[&version], self.workers.all.get_mut(&id).expect("it is being fed"));
+        let (template, function) = (task.batch.template.clone(), task.function.clone());
+        let function = function.expect("an owner defines a function before it runs it");
+        if !worker.functions.contains(&function.id) {
+            let overfull = worker.functions.len() >= MOST_FUNCTIONS || worker.function_bytes >= MOST_FUNCTION_BYTES;
+            if overfull {
+                (worker.functions, worker.function_bytes) = Default::default();
+            }
+            worker.functions.insert(function.id);
+            worker.function_bytes += function.code.len();
+            if overfull {
+                self.tell_owner(id, NodeToOwner::ForgetFunctions);
+            }
+            self.tell_owner(id, NodeToOwner::Define(function));
+        }
+        if let Some(timeout) = template.timeout {
+            self.workers.set_deadline(id, Some(self.now + timeout));
+        }
+        if template.kind == Kind::Actor {
+            self.host_actor(version, id);
+        }
+    }
+
+    pub(super) fn execute(&mut self, id: OwnerId, tasks: &[Version]) {
+        let worker = self.workers.all.get_mut(&id).expect("it is being fed");
+        worker.sent.extend(tasks);
+        if worker.sent.len() == 1 && tasks.first().is_some_and(|task| self.tasks[task].may_share_a_worker()) {
+            self.workers.on_last_task.insert(id);
+        } else {
+            self.workers.on_last_task.remove(&id);
+        }
+        let gpus = worker.grant.as_ref().map(|grant| grant.gpus.clone()).unwrap_or_default();
+        let mut messages = Vec::new();
+        for &version in tasks {
+            let task = self.tasks.get_mut(&version).expect("it is being sent");
+            self.last_id += 1;
+            (task.stage, task.sent_as) = (Stage::Sent(id), self.last_id);
+            let inputs = match mem::replace(&mut task.inputs, Inputs::NotAskedFor) {
+                Inputs::Here(pieces) => pieces,
+                _ => Pieces::default(),
+            };
+            let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
+            let execution = Execution { version, depth, arguments, inputs, gpus: gpus.clone() };
+            match messages.last_mut() {
+                Some(NodeToOwner::Execute { batch, executions }) if *batch == task.batch => executions.push(execution),
+                _ => messages.push(NodeToOwner::Execute { batch: task.batch.clone(), executions: vec![execution] }),
+            }
+        }
+        messages.into_iter().for_each(|message| self.tell_owner(id, message));
+    }
+
+    pub(crate) fn on_worker_report(&mut self, id: OwnerId, mut ended: Ended) {
+        let version = ended.version.task();
+        let Some(task) = self.tasks.get(&version).filter(|task| task.stage == Stage::Sent(id)) else { return };
+        let (batch, job) = (task.batch.clone(), task.job);
+        let template = &batch.template;
+        let storage = Storage { inline_bytes: batch.inline_bytes, second_copy: template.second_copy, job: Some(job) };
+        if ended.version != version {
+            return self.report_result(ended, storage);
+        }
+        match (&ended.fate, template.kind) {
+            (Fate::Unstarted | Fate::NoWorker, _) => return self.requeue(id, version),
+            (Fate::Made(_), _) | (Fate::Failed { .. }, Kind::Method) | (_, Kind::Function) => {}
+            (_, Kind::Actor) => self.dismiss_actor(id, None),
+            (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),
+            // Later calls may have run by now, so this one cannot be tried again in its turn.
+            (&Fate::InputMissing(Miss { object, .. }), Kind::Method) => {
+                ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
+            }
+        }
+        self.count_call(id, template);
+        self.counters.tasks_finished += 1;
+        self.note_fate(version, &ended.fate);
+        self.remember_run(job, id, &template.name, &mut ended);
+        self.remove_task(version);
+        self.report_in_convoy(job, &batch, ended, storage);
+    }
+
+    /// Retires the worker if it has run this function as often as one may.
+    fn count_call(&mut self, id: OwnerId, template: &Template) {
+        if template.max_calls > 0 {
+            let worker = self.workers.all.get_mut(&id).expect("it has a task");
+            let calls = worker.calls.entry(template.function).or_default();
+            *calls += 1;
+            if *calls >= template.max_calls {
+                self.retire(id, false);
+            }
+        }
+    }
+
+    pub(super) fn requeue(&mut self, worker: OwnerId, version: Version) {
+        self.unassign(worker, version);
+        self.enqueue(version);
+        self.crowding.time_the_wait_of(self.now, version);
+    }
+}

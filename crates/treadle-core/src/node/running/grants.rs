@@ -1,0 +1,68 @@
+//! A worker holds a slot from when it is assigned a task until it has none left, and lends it out while it is blocked.
+
+use super::workers::Worker;
+use crate::ids::{JobId, OwnerId, Version};
+use crate::message::NodeToOwner;
+use crate::node::Node;
+use crate::node::scheduling::slots::Grant;
+use crate::node::scheduling::tasks::Stage;
+
+impl Node {
+    pub(crate) fn assign(&mut self, id: OwnerId, grant: Grant, tasks: Vec<Version>) {
+        for version in &tasks {
+            self.tasks.get_mut(version).expect("it was just queued").stage = Stage::Assigned(id);
+        }
+        let worker = self.workers.all.get_mut(&id).expect("it is idle or new");
+        (worker.grant, worker.unsent) = (Some(grant), tasks);
+        self.workers.stir(Some(id));
+    }
+
+    /// The worker no longer has this task. If that was its last, its slot is free.
+    pub(crate) fn unassign(&mut self, id: OwnerId, version: Version) {
+        // A worker that hands a task back is busy with a long one, and would hand back the next as well.
+        let handed_back = self.tasks.contains_key(&version);
+        let Some(worker) = self.workers.all.get_mut(&id) else { return };
+        if !worker.sent.remove(&version) {
+            worker.unsent.retain(|&unsent| unsent != version);
+            self.workers.stirred.push(id);
+        }
+        if worker.sent.len() == 1 && worker.actor.is_none() && !handed_back {
+            self.workers.on_last_task.insert(id);
+        } else {
+            self.workers.on_last_task.remove(&id);
+        }
+        if worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty() {
+            return;
+        }
+        worker.idle_since = self.now;
+        let (job, grant) = (worker.job, worker.grant.take());
+        if let Some(job) = self.jobs.get_mut(&job).filter(|_| !worker.retiring) {
+            job.idle_workers.push(id);
+        }
+        self.workers.set_deadline(id, None);
+        self.give_back(job, grant);
+    }
+
+    pub(crate) fn give_back(&mut self, job: JobId, grant: Option<Grant>) {
+        let change = grant.map_or(0, |grant| self.slots.give_back(grant));
+        self.count_cpus(job, change);
+    }
+
+    pub(crate) fn on_blocked(&mut self, id: OwnerId, blocked: bool) {
+        let Some(Worker { job, grant: Some(grant), actor: None, sent, .. }) = self.workers.all.get_mut(&id) else {
+            return;
+        };
+        let (job, change, task) = (*job, self.slots.lend(grant, blocked), sent.iter().next().copied());
+        self.count_cpus(job, change);
+        if let Some(version) = task.filter(|_| blocked) {
+            self.tell_owner(version.record.owner, NodeToOwner::Blocked(version));
+        }
+    }
+
+    fn count_cpus(&mut self, job: JobId, change: i64) {
+        if let Some(job) = self.jobs.get_mut(&job) {
+            job.cpu_used = job.cpu_used.strict_add_signed(change);
+        }
+        self.dispatch.stir();
+    }
+}

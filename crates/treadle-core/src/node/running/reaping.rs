@@ -1,0 +1,85 @@
+//! Ending workers: asking those that are idle to retire, and killing those that must stop now.
+
+use std::time::Duration;
+
+use crate::failure::Failure;
+use crate::ids::{JobId, OwnerId, Version};
+use crate::message::NodeToOwner;
+use crate::node::{Effect, Node};
+use crate::time::TICK;
+
+/// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
+const KEEP_IDLE: Duration = Duration::from_secs(60);
+const KEEP_SURPLUS: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Gives the worker no more tasks.
+    pub(super) fn stop_using(&mut self, id: OwnerId) {
+        let Some(worker) = self.workers.all.get_mut(&id) else { return };
+        worker.retiring = true;
+        if let Some(job) = self.jobs.get_mut(&worker.job) {
+            job.idle_workers.retain(|&idle| idle != id);
+        }
+    }
+
+    pub(super) fn retire(&mut self, id: OwnerId, now: bool) {
+        self.stop_using(id);
+        self.tell_owner(id, NodeToOwner::Retire { now });
+    }
+
+    pub(super) fn retire_long_idle_workers(&mut self) {
+        let mut unneeded = Vec::new();
+        for job in self.jobs.values() {
+            for (recency, id) in job.idle_workers.iter().rev().enumerate() {
+                let keep = if recency < self.cpus() { KEEP_IDLE } else { KEEP_SURPLUS };
+                let worker = &self.workers.all[id];
+                if worker.attached && self.now - worker.idle_since > keep {
+                    unneeded.push(*id);
+                }
+            }
+        }
+        unneeded.into_iter().for_each(|id| self.retire(id, false));
+    }
+
+    pub(crate) fn retire_idle_workers(&mut self) {
+        let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied());
+        for id in idle.filter(|id| self.workers.all[id].attached).collect::<Vec<_>>() {
+            self.retire(id, false);
+        }
+    }
+
+    pub(crate) fn relieve_memory(&mut self) {
+        self.retire_idle_workers();
+        self.cache.drop_unused(self.now, TICK);
+    }
+
+    pub(super) fn kill_worker(&mut self, id: OwnerId) {
+        self.stop_using(id);
+        self.effects.push(Effect::KillWorker(id));
+    }
+
+    pub(crate) fn kill_worker_for(&mut self, id: OwnerId, task: Version, failure: Failure) {
+        if let Some(worker) = self.workers.all.get_mut(&id) {
+            worker.killed_for.get_or_insert((task, failure));
+            self.kill_worker(id);
+        }
+    }
+
+    pub(crate) fn kill_workers_of(&mut self, job: JobId) {
+        let doomed: Vec<_> =
+            self.workers.all.iter().filter(|(_, worker)| worker.job == job).map(|(id, _)| *id).collect();
+        doomed.into_iter().for_each(|id| self.kill_worker(id));
+    }
+
+    /// A deadline is a task's timeout, or the time that an actor was given to exit.
+    pub(crate) fn kill_overdue_workers(&mut self) {
+        while let Some(id) = self.workers.first_overdue(self.now) {
+            self.workers.set_deadline(id, None);
+            let timeout = |version: &Version| Some((*version, self.tasks[version].batch.template.timeout?));
+            match self.workers.all[&id].sent.iter().find_map(timeout) {
+                Some((version, timeout)) => self.kill_worker_for(id, version, Failure::TimedOut(timeout)),
+                None => self.kill_worker(id),
+            }
+        }
+    }
+}

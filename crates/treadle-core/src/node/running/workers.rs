@@ -1,0 +1,170 @@
+//! The worker processes: what each is holding, and starting them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::failure::Failure;
+use crate::ids::{FunctionId, JobId, OwnerId, RecordId, Version};
+use crate::message::{Fate, NodeToOwner};
+use crate::node::scheduling::inputs::Inputs;
+use crate::node::scheduling::slots::Grant;
+use crate::node::scheduling::tasks::Task;
+use crate::node::{Effect, Node};
+use crate::resources::UNIT;
+use crate::task::{Kind, Strategy};
+use crate::time::Time;
+use crate::{Map, Set};
+
+const MOST_WORKERS: usize = 8192;
+/// With no worker starting for this long, as on a stalled disk, the tasks that wait for one are better off elsewhere.
+const START_WITHIN: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(crate) struct Workers {
+    pub all: Map<OwnerId, Worker>,
+    started: u32,
+    starting: usize,
+    /// When a worker last attached, or was started with no other on its way.
+    progress_at: Time,
+    /// Those that may now have something to be sent.
+    pub stirred: Vec<OwnerId>,
+    /// Those that are running a short task, and have not been sent the next.
+    pub on_last_task: Set<OwnerId>,
+    /// When each is to be killed, soonest first.
+    deadlines: BTreeSet<(Time, OwnerId)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Worker {
+    pub job: JobId,
+    pub attached: bool,
+    pub grant: Option<Grant>,
+    /// Assigned, and waiting to be sent.
+    pub unsent: Vec<Version>,
+    pub sent: Set<Version>,
+    pub functions: Set<FunctionId>,
+    pub function_bytes: usize,
+    /// Counted only for functions that have a `max_calls`.
+    pub calls: Map<FunctionId, u32>,
+    pub actor: Option<RecordId>,
+    pub retiring: bool,
+    /// The task that it was killed to stop, and what its owner is told.
+    pub killed_for: Option<(Version, Failure)>,
+    deadline: Option<Time>,
+    pub idle_since: Time,
+}
+
+impl Worker {
+    fn new(job: JobId, now: Time) -> Self {
+        Self {
+            job,
+            attached: false,
+            grant: None,
+            unsent: Vec::new(),
+            sent: Set::default(),
+            functions: Set::default(),
+            function_bytes: 0,
+            calls: Map::default(),
+            actor: None,
+            retiring: false,
+            killed_for: None,
+            deadline: None,
+            idle_since: now,
+        }
+    }
+}
+
+impl Workers {
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn exists(&self, worker: OwnerId) -> bool {
+        self.all.contains_key(&worker)
+    }
+
+    pub fn stir(&mut self, worker: Option<OwnerId>) {
+        self.stirred.extend(worker);
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.deadlines.first().map(|(at, _)| *at)
+    }
+
+    pub fn first_overdue(&self, now: Time) -> Option<OwnerId> {
+        self.deadlines.first().filter(|(at, _)| *at <= now).map(|&(_, id)| id)
+    }
+
+    pub fn set_deadline(&mut self, id: OwnerId, deadline: Option<Time>) {
+        let Some(worker) = self.all.get_mut(&id) else { return };
+        if let Some(old) = std::mem::replace(&mut worker.deadline, deadline) {
+            self.deadlines.remove(&(old, id));
+        }
+        self.deadlines.extend(deadline.map(|at| (at, id)));
+    }
+
+    pub fn remove(&mut self, id: OwnerId) -> Option<Worker> {
+        self.set_deadline(id, None);
+        self.on_last_task.remove(&id);
+        let worker = self.all.remove(&id)?;
+        self.starting -= usize::from(!worker.attached);
+        Some(worker)
+    }
+}
+
+impl Node {
+    pub(crate) fn cpus(&self) -> usize {
+        self.me.resources.cpu.div_ceil(UNIT) as usize
+    }
+
+    pub(crate) fn may_start_worker(&self) -> bool {
+        self.workers.starting < self.cpus() + 8 && self.workers.count() < MOST_WORKERS
+    }
+
+    pub(crate) fn start_worker(&mut self, job: JobId) -> OwnerId {
+        if self.workers.starting == 0 {
+            self.workers.progress_at = self.now;
+        }
+        self.workers.started += 1;
+        self.workers.starting += 1;
+        self.counters.workers_started += 1;
+        let id = OwnerId::worker(self.me.id, self.workers.started);
+        self.workers.all.insert(id, Worker::new(job, self.now));
+        self.effects.push(Effect::StartWorker(id));
+        id
+    }
+
+    pub(crate) fn on_worker_attached(&mut self, id: OwnerId) {
+        let Some(worker) = self.workers.all.get_mut(&id) else { return };
+        worker.attached = true;
+        self.workers.starting -= 1;
+        self.workers.progress_at = self.now;
+        if let Some(job) = self.jobs.get(&worker.job) {
+            self.tell_owner(id, NodeToOwner::Job(job.job.clone()));
+        }
+        self.workers.stir(Some(id));
+        self.dispatch.stir();
+    }
+
+    pub(crate) fn tend_workers(&mut self) {
+        self.retire_long_idle_workers();
+        if self.workers.starting > 0 && self.now - self.workers.progress_at >= START_WITHIN {
+            self.hand_back_tasks_with_no_worker();
+        }
+    }
+
+    /// One whose inputs are still coming is left, so that a miss is reported as one.
+    fn hand_back_tasks_with_no_worker(&mut self) {
+        let may_move = |task: &Task| {
+            let template = &task.batch.template;
+            template.kind == Kind::Function
+                && !matches!(template.strategy, Strategy::OnNode { .. })
+                && !matches!(task.inputs, Inputs::Coming(_))
+                && self.now - task.arrived_at >= START_WITHIN
+        };
+        let waiting = self.workers.all.values().filter(|worker| !worker.attached).flat_map(|worker| &worker.unsent);
+        for version in waiting.copied().filter(|version| may_move(&self.tasks[version])).collect::<Vec<_>>() {
+            self.end_task(version, Fate::NoWorker);
+        }
+    }
+}

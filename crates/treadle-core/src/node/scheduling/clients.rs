@@ -1,0 +1,96 @@
+//! The owners that place tasks here and the jobs that they belong to, from their first message to their death.
+
+use std::sync::Arc;
+
+use super::queues::JobQueues;
+use crate::Map;
+use crate::ids::{FunctionId, JobId, OwnerId, TableId};
+use crate::message::{Children, Sources};
+use crate::node::Node;
+use crate::task::{Function, Job};
+use crate::wire::{self};
+
+/// What one owner has sent ahead of its tasks.
+#[derive(Debug, Default)]
+pub(crate) struct Client {
+    job: Option<JobId>,
+    functions: Map<FunctionId, Arc<Function>>,
+    tables: Map<TableId, Arc<Table>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Table {
+    pub id: TableId,
+    pub sources: Sources,
+    pub expected_bytes: u64,
+}
+
+impl Client {
+    pub fn job(&self) -> Option<JobId> {
+        self.job
+    }
+
+    pub fn function(&self, id: FunctionId) -> Option<Arc<Function>> {
+        self.functions.get(&id).cloned()
+    }
+
+    pub fn table(&self, id: TableId) -> Arc<Table> {
+        self.tables[&id].clone()
+    }
+
+    pub fn define(&mut self, function: Arc<Function>) {
+        self.functions.insert(function.id, function);
+    }
+
+    pub fn undefine(&mut self, id: FunctionId) {
+        self.functions.remove(&id);
+    }
+
+    pub fn set_table(&mut self, id: TableId, encoded: &[u8]) {
+        let sources: Sources = wire::from_bytes(encoded).expect("an owner of our own version encoded it");
+        self.tables.insert(id, Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources }));
+    }
+
+    pub fn forget_table(&mut self, id: TableId) {
+        self.tables.remove(&id);
+    }
+}
+
+impl Node {
+    pub(crate) fn client(&mut self, owner: OwnerId) -> &mut Client {
+        self.clients.entry(owner).or_default()
+    }
+
+    pub(crate) fn on_job(&mut self, owner: OwnerId, job: Arc<Job>) {
+        self.client(owner).job = Some(job.id);
+        if !self.post.is_dead(job.id.driver.into()) {
+            self.make_contact(job.id.driver);
+            let amend = |known: &mut JobQueues| known.job = job.clone();
+            self.jobs.entry(job.id).and_modify(amend).or_insert_with(|| JobQueues::new(job));
+        }
+    }
+
+    /// Nobody is left to hear how a dead owner's tasks went. Calls that it made to actors still run, if they can.
+    pub(crate) fn drop_client(&mut self, owner: OwnerId) {
+        if self.clients.remove(&owner).is_some() {
+            let orphans = self.tasks.iter().filter(|(id, task)| id.record.owner == owner && task.batch.call.is_none());
+            for version in orphans.map(|(version, _)| *version).collect::<Vec<_>>() {
+                self.on_cancel(version, false, Children::Unwanted);
+            }
+        }
+    }
+
+    pub(crate) fn end_job(&mut self, job: JobId) {
+        if self.jobs.remove(&job).is_some() {
+            self.kill_workers_of(job);
+            let waiting = self.tasks.iter().filter(|(_, task)| task.job == job && task.worker().is_none());
+            for version in waiting.map(|(version, _)| *version).collect::<Vec<_>>() {
+                self.remove_task(version);
+            }
+            if self.jobs.is_empty() {
+                self.cache.drop_unused(self.now, Default::default());
+                self.tasks.shrink_to_fit();
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Getting a task its inputs: ahead of its slot if there is room for them, and otherwise once it has one.
+
+use std::time::Duration;
+
+use super::tasks::Task;
+use crate::ids::{ObjectId, OwnerId, Party, Version};
+use crate::member::Health;
+use crate::message::{Fate, Miss, Pieces, RequestId};
+use crate::node::Node;
+use crate::node::reading::gather::Purpose;
+use crate::time::Time;
+
+/// The most input that is fetched ahead for tasks that have no slot yet.
+const PREFETCH_BYTES: u64 = 256 << 20;
+
+#[derive(Debug)]
+pub(crate) enum Inputs {
+    NotAskedFor,
+    /// Since then.
+    Coming(Time),
+    Here(Pieces),
+    /// Only an actor's call waits in this state, for its turn to be handed back.
+    Missing(Miss),
+}
+
+impl Node {
+    pub(super) fn prefetch(&mut self, version: Version) {
+        let Some(task) = self.tasks.get_mut(&version) else { return };
+        let Some((table, _)) = &task.table else { return };
+        if self.dispatch.prefetched_bytes + table.expected_bytes <= PREFETCH_BYTES.min(self.me.store_bytes / 4) {
+            task.prefetched_bytes = table.expected_bytes;
+            self.dispatch.prefetched_bytes += table.expected_bytes;
+            self.fetch_inputs(version);
+        }
+    }
+
+    pub(crate) fn fetch_inputs(&mut self, version: Version) {
+        if let Some(task) = self.tasks.get_mut(&version)
+            && let (Some((table, picks)), Inputs::NotAskedFor) = (&task.table, &task.inputs)
+        {
+            let (table, picks) = (table.clone(), picks.clone());
+            task.inputs = Inputs::Coming(self.now);
+            match self.pick_from_shelf((version.record.owner, table.id), &table.sources, &picks) {
+                Some(column) => self.on_inputs(version, Ok(column)),
+                None => self.gather(Purpose::Task(version), &table.sources, &picks, false),
+            }
+        }
+    }
+
+    pub(crate) fn on_inputs(&mut self, version: Version, result: Result<Pieces, ObjectId>) {
+        let Some(task) = self.tasks.get(&version) else { return };
+        let result = result.map_err(|object| self.miss(task, object));
+        let task = self.tasks.get_mut(&version).expect("it was just seen");
+        match (result, task.batch.call) {
+            (result, Some(call)) => {
+                task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
+                self.actors.stir(call.actor, version.record.owner);
+            }
+            (Ok(pieces), None) => {
+                task.inputs = Inputs::Here(pieces);
+                self.workers.stir(task.worker());
+            }
+            (Err(miss), None) => self.end_task(version, Fate::InputMissing(miss)),
+        }
+    }
+
+    fn miss(&self, task: &Task, object: ObjectId) -> Miss {
+        let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
+        let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
+        let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
+        let is_silent = |keeper: &Party| self.health(*keeper) != Health::Fine;
+        Miss {
+            object,
+            sought_for,
+            may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
+            cut_off: outcome.is_some_and(|it| it.keepers(object).iter().all(is_silent)),
+            isolated: self.liveness.misses_many(),
+        }
+    }
+
+    pub(crate) fn on_reread(&mut self, worker: OwnerId, id: RequestId, version: Version) {
+        match self.tasks.get(&version).and_then(|task| task.table.clone()) {
+            Some((table, picks)) => self.gather(Purpose::Read(worker, id), &table.sources, &picks, true),
+            None => self.deliver(Purpose::Read(worker, id), Err(version.record.object(0))),
+        }
+    }
+}

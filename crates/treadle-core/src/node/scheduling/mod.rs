@@ -1,0 +1,12 @@
+//! A task's wait for its inputs and a slot.
+//!
+//! In the order to read them: `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding`.
+
+pub(super) mod claims;
+pub(super) mod clients;
+pub(super) mod crowding;
+pub(super) mod dispatch;
+pub(super) mod inputs;
+pub(super) mod queues;
+pub(super) mod slots;
+pub(super) mod tasks;

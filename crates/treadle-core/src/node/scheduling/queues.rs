@@ -1,0 +1,73 @@
+//! One job's share of this node: its waiting tasks, by what they need, and its idle workers.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::ids::{OwnerId, Version};
+use crate::node::insight::history::History;
+use crate::node::insight::shares::Scores;
+use crate::resources::Resources;
+use crate::task::Job;
+
+/// Deepest first, and then oldest. A blocked task keeps its process, so a tree must be walked depth first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub depth: Reverse<u16>,
+    pub arrival: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct JobQueues {
+    pub job: Arc<Job>,
+    /// None is empty.
+    pub queues: Vec<(Resources, BTreeMap<Rank, Version>)>,
+    /// The most recently used last.
+    pub idle_workers: Vec<OwnerId>,
+    pub cpu_used: u64,
+    pub unsealed_bytes: u64,
+    /// Orders jobs by when they last got a slot.
+    pub last_turn: u64,
+    pub history: History,
+    pub scores: Scores,
+}
+
+impl JobQueues {
+    pub fn new(job: Arc<Job>) -> Self {
+        Self {
+            job,
+            queues: Vec::new(),
+            idle_workers: Vec::new(),
+            cpu_used: 0,
+            unsealed_bytes: 0,
+            last_turn: 0,
+            history: History::default(),
+            scores: Scores::default(),
+        }
+    }
+
+    pub fn queue(&self, demand: &Resources) -> Option<&BTreeMap<Rank, Version>> {
+        self.queues.iter().find(|(needs, _)| needs == demand).map(|(_, queue)| queue)
+    }
+
+    /// The first task of each queue.
+    pub fn heads(&self) -> impl Iterator<Item = Version> {
+        self.queues.iter().filter_map(|(_, queue)| queue.values().next().copied())
+    }
+
+    pub fn insert(&mut self, demand: &Resources, rank: Rank, version: Version) {
+        match self.queues.iter_mut().find(|(needs, _)| needs == demand) {
+            Some((_, queue)) => _ = queue.insert(rank, version),
+            None => self.queues.push((demand.clone(), BTreeMap::from([(rank, version)]))),
+        }
+    }
+
+    pub fn remove(&mut self, demand: &Resources, rank: Rank) {
+        self.queues.retain_mut(|(needs, queue)| {
+            if needs == demand {
+                queue.remove(&rank);
+            }
+            !queue.is_empty()
+        });
+    }
+}

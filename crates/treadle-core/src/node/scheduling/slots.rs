@@ -1,0 +1,97 @@
+//! The node's resources, and which of them are in use. Only CPUs can be overdrawn.
+
+use crate::resources::{GPU, Resources, UNIT};
+use crate::time::Time;
+
+#[derive(Debug)]
+pub(crate) struct Slots {
+    total: Resources,
+    used: Resources,
+    /// What is left of each GPU.
+    gpus: Vec<u64>,
+}
+
+/// What one worker holds.
+#[derive(Debug)]
+pub(crate) struct Grant {
+    pub demand: Resources,
+    pub gpus: Vec<u32>,
+    /// The task is blocked, and has given up its CPUs meanwhile.
+    pub lent: bool,
+    pub since: Time,
+}
+
+impl Grant {
+    pub fn in_use(&self) -> Resources {
+        let mut in_use = self.demand.clone();
+        in_use.cpu *= u64::from(!self.lent);
+        in_use
+    }
+}
+
+impl Slots {
+    pub fn new(total: Resources) -> Self {
+        Self { gpus: vec![UNIT; total.get(GPU).div_ceil(UNIT) as usize], total, used: Resources::default() }
+    }
+
+    pub fn available(&self) -> Resources {
+        let mut available = self.total.clone();
+        available.subtract(&self.used);
+        available
+    }
+
+    /// How many more tasks the idle CPUs could run.
+    pub fn cpu_room(&self, demand: &Resources) -> u64 {
+        self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
+    }
+
+    /// Whether there are two tasks for every CPU, and one more.
+    pub fn is_crowded(&self) -> bool {
+        self.used.cpu > 2 * self.total.cpu
+    }
+
+    pub fn fits(&self, demand: &Resources) -> bool {
+        self.cpu_room(demand) > 0 && self.fits_but_for_cpus(demand)
+    }
+
+    pub fn fits_but_for_cpus(&self, demand: &Resources) -> bool {
+        demand.named().all(|(name, amount)| self.used.get(name) + amount <= self.total.get(name))
+            && self.choose_gpus(demand).is_some()
+    }
+
+    /// A fraction comes from one GPU, the fullest that has it.
+    fn choose_gpus(&self, demand: &Resources) -> Option<Vec<u32>> {
+        let wanted = demand.get(GPU);
+        if wanted == 0 {
+            return Some(Vec::new());
+        }
+        let mut able: Vec<u32> = (0..self.gpus.len() as u32).collect();
+        able.retain(|&gpu| self.gpus[gpu as usize] >= wanted.min(UNIT));
+        able.sort_by_key(|&gpu| self.gpus[gpu as usize]);
+        able.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
+    }
+
+    pub fn take(&mut self, now: Time, demand: &Resources) -> Grant {
+        let gpus = self.choose_gpus(demand).expect("the caller checked that it fits");
+        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
+        self.used.add(demand);
+        Grant { demand: demand.clone(), gpus, lent: false, since: now }
+    }
+
+    /// Returns the change in the CPUs that the grant is using. A task that wakes does not wait for its CPUs.
+    pub fn lend(&mut self, grant: &mut Grant, lent: bool) -> i64 {
+        let change = grant.demand.cpu as i64 * (i64::from(grant.lent) - i64::from(lent));
+        grant.lent = lent;
+        self.used.cpu = self.used.cpu.strict_add_signed(change);
+        change
+    }
+
+    /// Returns the change in the CPUs that the grant is using.
+    pub fn give_back(&mut self, mut grant: Grant) -> i64 {
+        let change = self.lend(&mut grant, true);
+        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));
+        grant.demand.cpu = 0;
+        self.used.subtract(&grant.demand);
+        change
+    }
+}

@@ -1,0 +1,33 @@
+//! Finding the copies that a crash has left behind, by asking their owners which they still want.
+
+use crate::Map;
+use crate::ids::{OwnerId, Version};
+use crate::message::{LIST_LIMIT, NodeToOwner};
+use crate::node::Node;
+use crate::time::TICK;
+
+/// Copies are audited when they are this many ticks old, and then less and less often.
+const AUDIT_TICKS: u64 = 32;
+
+impl Node {
+    pub(super) fn audit_copies(&mut self) {
+        if !self.ticks.is_multiple_of(AUDIT_TICKS) {
+            return;
+        }
+        let (round, round_length) = (self.ticks / AUDIT_TICKS, TICK * AUDIT_TICKS as u32);
+        let mut due = Map::<OwnerId, Vec<Version>>::default();
+        for (version, part) in self.store.iter() {
+            let age = (self.now - part.stored_at).as_secs() / round_length.as_secs();
+            if age > 0 && (self.is_leaving() || round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
+                due.entry(version.record.owner).or_default().push(version);
+            }
+        }
+        due.retain(|&owner, _| self.post.has_credit(owner.into()));
+        let stamp = self.store.last_stamp();
+        for (owner, versions) in due {
+            for versions in versions.chunks(LIST_LIMIT) {
+                self.tell_owner(owner, NodeToOwner::Audit { stamp, versions: versions.to_vec() });
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The copies that this node keeps, in memory or on disk. It keeps them until their owner says otherwise, or dies.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::Map;
+use crate::ids::{OwnerId, Version};
+use crate::node::reading::shelves::Shelves;
+use crate::node::{Extent, FileId};
+use crate::segment::{self, Contents, Segment};
+use crate::time::Time;
+
+/// Names one part for good: a part that is dropped and stored again has a new, larger stamp.
+pub(crate) type Stamp = u64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Store {
+    parts: Map<Version, SmallVec<[Part; 1]>>,
+    parts_by_owner: Map<OwnerId, usize>,
+    /// The parts in memory, oldest first.
+    in_memory: BTreeMap<Stamp, Version>,
+    last_stamp: Stamp,
+    dead_files: Vec<FileId>,
+    pub shelves: Shelves,
+    pub memory_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// A whole segment or one stripe.
+#[derive(Debug)]
+pub(crate) struct Part {
+    pub stamp: Stamp,
+    pub stored_at: Time,
+    /// What it was given. After compaction, `contents` has fewer.
+    pub indices: Range<u32>,
+    pub contents: Contents,
+    pub place: Place,
+}
+
+#[derive(Debug)]
+pub(crate) enum Place {
+    Memory(Bytes),
+    Disk(FileId),
+}
+
+impl Part {
+    pub fn extent(&self, range: Range<u64>) -> Extent {
+        match &self.place {
+            Place::Memory(data) => Extent::Memory(segment::slice(data, range)),
+            Place::Disk(file) => Extent::Disk { file: *file, range },
+        }
+    }
+}
+
+impl Store {
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    pub fn parts(&self) -> usize {
+        self.parts_by_owner.values().sum()
+    }
+
+    pub fn last_stamp(&self) -> Stamp {
+        self.last_stamp
+    }
+
+    pub fn insert(&mut self, now: Time, version: Version, indices: Range<u32>, segment: Segment) -> Stamp {
+        self.last_stamp += 1;
+        let Segment { contents, data } = segment;
+        let part = Part { stamp: self.last_stamp, stored_at: now, indices, contents, place: Place::Memory(data.0) };
+        self.put(version, part);
+        self.last_stamp
+    }
+
+    pub fn parts_of(&self, version: Version) -> &[Part] {
+        self.parts.get(&version).map_or(&[], |parts| parts)
+    }
+
+    pub fn part(&self, version: Version, stamp: Stamp) -> Option<&Part> {
+        self.parts_of(version).iter().find(|part| part.stamp == stamp)
+    }
+
+    pub fn find(&self, version: Version, index: u32) -> Option<Extent> {
+        self.parts_of(version).iter().find_map(|part| Some(part.extent(part.contents.find(index)?)))
+    }
+
+    pub fn oldest_in_memory(&self, after: Stamp) -> Option<(Version, &Part)> {
+        let (&stamp, &version) = self.in_memory.range(after + 1..).next()?;
+        Some((version, self.part(version, stamp)?))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Version, &Part)> {
+        self.parts.iter().flat_map(|(version, parts)| parts.iter().map(|part| (*version, part)))
+    }
+
+    /// Moves a part, or packs it anew.
+    pub fn replace(&mut self, version: Version, stamp: Stamp, contents: Contents, place: Place) {
+        let old = self.take(version, stamp).expect("the caller has seen the part");
+        self.put(version, Part { contents, place, ..old });
+    }
+
+    pub fn remove(&mut self, version: Version) {
+        self.remove_where(version, |_| true);
+    }
+
+    pub fn remove_part(&mut self, version: Version, stamp: Stamp) {
+        self.take(version, stamp);
+    }
+
+    pub fn remove_older(&mut self, stamp: Stamp, versions: &[Version]) {
+        versions.iter().for_each(|&version| self.remove_where(version, |part| part.stamp <= stamp));
+    }
+
+    fn remove_where(&mut self, version: Version, unwanted: impl Fn(&Part) -> bool) {
+        while let Some(part) = self.parts_of(version).iter().find(|part| unwanted(part)) {
+            self.take(version, part.stamp);
+        }
+    }
+
+    pub fn remove_owner(&mut self, owner: OwnerId) {
+        if self.parts_by_owner.contains_key(&owner) {
+            let owned: Vec<_> = self.parts.keys().copied().filter(|version| version.record.owner == owner).collect();
+            owned.into_iter().for_each(|version| self.remove(version));
+        }
+    }
+
+    pub fn take_dead_files(&mut self) -> Vec<FileId> {
+        mem::take(&mut self.dead_files)
+    }
+
+    fn put(&mut self, version: Version, part: Part) {
+        match part.place {
+            Place::Memory(_) => {
+                self.memory_bytes += part.contents.bytes();
+                self.in_memory.insert(part.stamp, version);
+            }
+            Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
+        }
+        *self.parts_by_owner.entry(version.record.owner).or_default() += 1;
+        self.parts.entry(version).or_default().push(part);
+    }
+
+    fn take(&mut self, version: Version, stamp: Stamp) -> Option<Part> {
+        let parts = self.parts.get_mut(&version)?;
+        let part = parts.swap_remove(parts.iter().position(|part| part.stamp == stamp)?);
+        if parts.is_empty() {
+            self.parts.remove(&version);
+        }
+        if self.parts.is_empty() {
+            self.parts.shrink_to(1024);
+        }
+        self.shelves.remove_those_with(version);
+        match part.place {
+            Place::Memory(_) => {
+                self.memory_bytes -= part.contents.bytes();
+                self.in_memory.remove(&stamp);
+            }
+            Place::Disk(file) => {
+                self.spilled_bytes -= part.contents.bytes();
+                self.dead_files.push(file);
+            }
+        }
+        crate::count_down(&mut self.parts_by_owner, version.record.owner);
+        Some(part)
+    }
+}

@@ -1,0 +1,125 @@
+//! Keeping the store within its size: taking in copies, and spilling the oldest to disk.
+//!
+//! A new copy is already in memory when we hear of it. If that overfills the store, it is not acknowledged until
+//! spilling has made room, which slows whoever made it; and if the disk cannot help, it is refused.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::chores::{CHORES_AT_ONCE, Pending, Rewrite, disk_patience};
+use super::store::{Place, Stamp};
+use crate::ids::{NodeId, Version};
+use crate::message::{NodeToNode, Reception, RequestId};
+use crate::node::{Chore, Effect, FileId, Incident, Node};
+use crate::segment::Segment;
+use crate::time::Time;
+
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Upkeep {
+    spills: usize,
+    spilling_bytes: u64,
+    /// Parts up to this one are being spilled, or have been.
+    spilled_up_to: Stamp,
+    /// When the disk last finished a write, or was given one while idle.
+    disk_moved_at: Time,
+    disk_failed_at: Option<Time>,
+    awaiting_room: VecDeque<(Version, Stamp, Depositor)>,
+}
+
+/// Who is told whether a new copy is kept.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Depositor {
+    Ourselves,
+    Peer(NodeId, RequestId),
+}
+
+impl Node {
+    pub(crate) fn deposit(&mut self, version: Version, indices: Range<u32>, segment: Segment, from: Depositor) {
+        self.make_contact(version.record.owner);
+        let stamp = self.store.insert(self.now, version, indices, segment);
+        self.upkeep.awaiting_room.push_back((version, stamp, from));
+    }
+
+    pub(crate) fn make_room(&mut self) {
+        self.start_spills();
+        self.start_compactions();
+        self.answer_depositors();
+        self.effects.extend(self.store.take_dead_files().into_iter().map(Effect::Delete));
+    }
+
+    /// The oldest copies are kept once all fit. If they never will, the newest are refused until the rest do.
+    fn answer_depositors(&mut self) {
+        while !self.upkeep.awaiting_room.is_empty() {
+            let fits = self.store.memory_bytes <= self.me.store_bytes;
+            let waiting = match fits {
+                true => self.upkeep.awaiting_room.pop_front(),
+                false if self.disk_is_useless() => self.upkeep.awaiting_room.pop_back(),
+                false => None,
+            };
+            let Some((version, stamp, depositor)) = waiting else { break };
+            if !fits {
+                self.store.remove_part(version, stamp);
+            }
+            let kept = self.store.part(version, stamp).is_some();
+            match depositor {
+                Depositor::Ourselves => self.on_first_copy(version, kept),
+                Depositor::Peer(node, id) => {
+                    let reception = if kept { Reception::Kept } else { Reception::NoRoom };
+                    self.tell_node(node, NodeToNode::Pushed { id, reception });
+                }
+            }
+        }
+    }
+
+    fn disk_is_useless(&self) -> bool {
+        let Upkeep { spills, spilling_bytes, disk_moved_at, disk_failed_at, .. } = self.upkeep;
+        let stalled = spills > 0 && self.now - disk_moved_at > disk_patience(spilling_bytes);
+        stalled || (spills == 0 && disk_failed_at.is_some_and(|at| self.now - at < RETRY_DISK_AFTER))
+    }
+
+    fn start_spills(&mut self) {
+        let comfortable = self.me.store_bytes / 5 * 4;
+        while self.store.memory_bytes.saturating_sub(self.upkeep.spilling_bytes) > comfortable
+            && self.upkeep.spills < CHORES_AT_ONCE
+            && self.upkeep.disk_failed_at.is_none_or(|at| self.now - at >= RETRY_DISK_AFTER)
+        {
+            if self.upkeep.spills == 0 {
+                (self.upkeep.spilled_up_to, self.upkeep.disk_moved_at) = (0, self.now);
+            }
+            let Some((version, part)) = self.store.oldest_in_memory(self.upkeep.spilled_up_to) else { break };
+            let Place::Memory(data) = &part.place else { unreachable!("it is listed as in memory") };
+            let (stamp, contents, data) = (part.stamp, part.contents.clone(), data.clone());
+            let file = FileId(self.new_id());
+            self.upkeep.spilled_up_to = stamp;
+            self.upkeep.spills += 1;
+            self.upkeep.spilling_bytes += contents.bytes();
+            self.start_chore(Chore::Spill { file, data }, Pending::Spill(Rewrite { version, stamp, contents }, file));
+        }
+    }
+
+    /// `file` is `None` if the disk refused.
+    pub(super) fn on_spilled(&mut self, Rewrite { version, stamp, contents }: Rewrite, file: Option<FileId>) {
+        self.upkeep.spills -= 1;
+        self.upkeep.spilling_bytes -= contents.bytes();
+        self.upkeep.disk_moved_at = self.now;
+        let unchanged = self.store.part(version, stamp).is_some_and(|part| part.contents == contents);
+        match file {
+            Some(file) if unchanged => self.store.replace(version, stamp, contents, Place::Disk(file)),
+            Some(file) => self.effects.push(Effect::Delete(file)),
+            None => {
+                self.upkeep.disk_failed_at = Some(self.now);
+                self.counters.spills_failed += 1;
+                self.note(Incident::SpillFailed);
+            }
+        }
+    }
+
+    pub(crate) fn tend_store(&mut self) {
+        self.cache.expire(self.now);
+        self.store.shelves.remove_unused();
+        self.audit_copies();
+    }
+}

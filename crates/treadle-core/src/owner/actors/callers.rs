@@ -1,0 +1,184 @@
+//! What this process knows of each actor that it calls, its own or another's, and where its calls to it stand.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use super::lives::died;
+use crate::ids::{Attempt, NodeId, RecordId};
+use crate::message::{OwnerToOwner, Whereabouts};
+use crate::owner::Owner;
+use crate::time::Time;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct Callers {
+    all: Map<RecordId, Caller>,
+    stirred: Set<RecordId>,
+    /// Shared, so that a caller that is dropped and made again does not go back to a round that has been voided.
+    round: u32,
+}
+
+#[derive(Debug)]
+pub(crate) struct Caller {
+    pub whereabouts: Whereabouts,
+    /// An instance that we know has ended, though its owner has not said so yet.
+    pub ended_epoch: Option<Attempt>,
+    /// The instance that the calls that are out were sent to.
+    pub sent_to: Option<Attempt>,
+    /// See [`Call::round`](crate::message::Call::round).
+    pub round: u32,
+    /// While there are any, we hold the actor.
+    unfinished: usize,
+    /// Serials, as are the rest. Those that have finished are skipped.
+    pub queue: VecDeque<u64>,
+    /// In the order sent.
+    pub sent: VecDeque<u64>,
+    pub out: usize,
+    /// Came back unanswered, and whether each may have run.
+    pub limbo: Vec<(u64, bool)>,
+    /// Since when the calls that are out have been waited for, the actor not being where they were sent.
+    pub interrupted_at: Option<Time>,
+}
+
+impl Callers {
+    pub fn has_work(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    pub fn stir(&mut self, actor: RecordId) {
+        self.stirred.insert(actor);
+    }
+
+    pub fn stir_all(&mut self) {
+        self.stirred.extend(self.all.iter().filter(|(_, caller)| caller.unfinished > 0).map(|(id, _)| id));
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.all.values().filter(|caller| caller.unfinished > 0).filter_map(Caller::host)
+    }
+
+    pub fn host_of(&self, actor: RecordId) -> Option<NodeId> {
+        self.all.get(&actor)?.host()
+    }
+
+    /// Our calls to an actor that is running, oldest first. Some may have finished.
+    pub fn calls_to_living(&self, actor: RecordId) -> impl Iterator<Item = u64> {
+        let caller = self.all.get(&actor).filter(|caller| caller.host().is_some());
+        caller.into_iter().flat_map(|caller| caller.sent.iter().chain(&caller.queue)).copied()
+    }
+
+    pub fn forget(&mut self, actor: RecordId) {
+        if !self.all.is_empty() {
+            self.all.remove(&actor);
+        }
+    }
+
+    pub fn update(&mut self, actor: RecordId, whereabouts: Whereabouts) {
+        if let Some(caller) = self.all.get_mut(&actor).filter(|it| !matches!(it.whereabouts, Whereabouts::Dead(_))) {
+            caller.whereabouts = whereabouts;
+            self.stir(actor);
+        }
+    }
+
+    pub fn get_mut(&mut self, actor: RecordId) -> &mut Caller {
+        self.all.get_mut(&actor).expect("an unfinished call holds its actor")
+    }
+
+    /// For a change that may let more be sent.
+    fn stirred_mut(&mut self, actor: RecordId) -> &mut Caller {
+        self.stir(actor);
+        self.get_mut(actor)
+    }
+
+    pub fn take_stirred(&mut self) -> Set<RecordId> {
+        mem::take(&mut self.stirred)
+    }
+
+    pub fn with_unfinished_calls(&self, actor: RecordId) -> Option<&Caller> {
+        self.all.get(&actor).filter(|caller| caller.unfinished > 0)
+    }
+
+    pub fn landed(&mut self, actor: RecordId) {
+        self.stirred_mut(actor).out -= 1;
+    }
+
+    pub fn requeue(&mut self, actor: RecordId, serial: u64) {
+        let queue = &mut self.stirred_mut(actor).queue;
+        queue.insert(queue.partition_point(|&queued| queued < serial), serial);
+    }
+}
+
+impl Caller {
+    fn host(&self) -> Option<NodeId> {
+        if let Whereabouts::At { node, .. } = self.whereabouts { Some(node) } else { None }
+    }
+}
+
+impl Owner {
+    fn follow_actor(&mut self, actor: RecordId) -> &mut Caller {
+        if !self.callers.all.contains_key(&actor) {
+            self.tell_owner(actor.owner, OwnerToOwner::FollowActor(actor));
+        }
+        self.callers.all.entry(actor).or_insert_with(|| Caller {
+            whereabouts: Whereabouts::Starting,
+            ended_epoch: None,
+            sent_to: None,
+            round: self.callers.round,
+            unfinished: 0,
+            queue: VecDeque::new(),
+            sent: VecDeque::new(),
+            out: 0,
+            limbo: Vec::new(),
+            interrupted_at: None,
+        })
+    }
+
+    pub(crate) fn queue_call(&mut self, actor: RecordId, serial: u64) {
+        let caller = self.follow_actor(actor);
+        caller.queue.push_back(serial);
+        caller.unfinished += 1;
+        if caller.unfinished == 1 {
+            self.hold(&[actor.span(0..1)]);
+        }
+    }
+
+    pub(crate) fn end_call(&mut self, actor: RecordId) {
+        let caller = self.callers.stirred_mut(actor);
+        caller.unfinished -= 1;
+        if caller.unfinished == 0 {
+            caller.interrupted_at = None;
+            self.release(actor.span(0..1));
+        }
+    }
+
+    /// We have asked for the actor to be killed, so our later calls must not reach the instance that is running.
+    pub(super) fn expect_death(&mut self, actor: RecordId, restart: bool) {
+        let caller = self.follow_actor(actor);
+        match caller.whereabouts {
+            Whereabouts::At { epoch, .. } if restart => caller.ended_epoch = Some(epoch),
+            _ if restart => {}
+            _ => self.callers.update(actor, Whereabouts::Dead(died(actor, "it was killed by `kill`"))),
+        }
+    }
+
+    pub(crate) fn on_actor_gone(&mut self, actor: RecordId, serial: u64, may_have_run: bool) {
+        let caller = self.callers.stirred_mut(actor);
+        caller.ended_epoch = caller.ended_epoch.max(caller.sent_to);
+        caller.limbo.push((serial, may_have_run));
+    }
+
+    /// The node has dropped every call that was sent after this one, unrun.
+    pub(crate) fn take_back_calls_after(&mut self, actor: RecordId, serial: u64) {
+        self.callers.round += 1;
+        let round = self.callers.round;
+        let caller = self.callers.stirred_mut(actor);
+        caller.round = round;
+        let position = caller.sent.iter().rposition(|&sent| sent == serial).expect("it was out until now");
+        for later in caller.sent.split_off(position + 1).into_iter().rev() {
+            if let Some(version) = self.oldest_attempt_out(later) {
+                self.land(version, None);
+                self.try_again(version.record);
+            }
+        }
+    }
+}

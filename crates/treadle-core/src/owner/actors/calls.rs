@@ -1,0 +1,142 @@
+//! Sending calls: in order, and straight to the actor's node.
+//!
+//! A call that may have run is never sent again, unless its options allow it. While the actor is not where we thought,
+//! nothing more is sent until every call that is out has come back or been written off, so order survives a restart.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::callers::Caller;
+use super::lives::died;
+use crate::BUDGET;
+use crate::failure::Failure;
+use crate::ids::{Attempt, NodeId, RecordId};
+use crate::member::Health;
+use crate::message::{Call, Whereabouts};
+use crate::owner::Owner;
+use crate::owner::tasks::task::Stage;
+
+/// An async actor's calls may wait for each other, so this is far more than a round trip needs.
+const MOST_OUT: usize = 1 << 16;
+/// How long answers, or news from the actor's owner, are waited for once the actor is not where it was.
+const STRAGGLERS_TAKE: Duration = Duration::from_secs(4);
+
+enum Outlook {
+    Send(NodeId, Attempt),
+    /// It has ended or cannot be reached, and its owner has yet to say what follows.
+    AwaitNews,
+    AwaitStart,
+    Fail(Arc<Failure>),
+}
+
+fn unavailable(actor: RecordId, reason: &str) -> Arc<Failure> {
+    Arc::new(Failure::ActorUnavailable { actor, reason: reason.to_owned() })
+}
+
+impl Owner {
+    fn outlook(&self, actor: RecordId, caller: &Caller) -> Outlook {
+        match (&caller.whereabouts, self.health(actor.owner)) {
+            (Whereabouts::Dead(failure), _) => Outlook::Fail(failure.clone()),
+            (_, Health::Dead) => Outlook::Fail(died(actor, "the process that created it died")),
+            (_, Health::GivenUp) => Outlook::Fail(unavailable(actor, "the process that created it does not answer")),
+            (Whereabouts::Unavailable, _) => Outlook::Fail(unavailable(actor, "its node does not answer")),
+            (Whereabouts::Starting, _) => Outlook::AwaitStart,
+            (&Whereabouts::At { node, .. }, _) if self.health(node) >= Health::GivenUp => {
+                let waited = caller.interrupted_at.is_some_and(|at| self.now - at >= STRAGGLERS_TAKE);
+                if waited { Outlook::Fail(unavailable(actor, "its node does not answer")) } else { Outlook::AwaitNews }
+            }
+            (&Whereabouts::At { epoch, .. }, _) if caller.ended_epoch >= Some(epoch) => Outlook::AwaitNews,
+            (&Whereabouts::At { node, epoch }, _) => Outlook::Send(node, epoch),
+        }
+    }
+
+    pub(crate) fn send_calls(&mut self) {
+        for actor in self.callers.take_stirred() {
+            let Some(caller) = self.callers.with_unfinished_calls(actor) else { continue };
+            let outlook = self.outlook(actor, caller);
+            // Failing the last call lets go of the actor, which may be the end of the caller.
+            self.hold(&[actor.span(0..1)]);
+            if self.await_stragglers(actor, &outlook) {
+                self.empty_limbo(actor, &outlook);
+                self.work_off_queue(actor, &outlook);
+            }
+            self.release(actor.span(0..1));
+        }
+    }
+
+    /// Returns whether nothing is out to an instance that is no longer the one to call.
+    fn await_stragglers(&mut self, actor: RecordId, outlook: &Outlook) -> bool {
+        let Owner { callers, flights, now, .. } = self;
+        let caller = callers.get_mut(actor);
+        while caller.sent.pop_front_if(|serial| !flights.has_any(*serial)).is_some() {}
+        if caller.sent.len() > 2 * caller.out + BUDGET {
+            caller.sent.retain(|&serial| flights.has_any(serial));
+        }
+        let is_undisturbed = match *outlook {
+            Outlook::Send(_, epoch) => caller.out == 0 || caller.sent_to == Some(epoch),
+            Outlook::AwaitStart => caller.out == 0,
+            Outlook::AwaitNews | Outlook::Fail(_) => false,
+        };
+        if is_undisturbed {
+            caller.interrupted_at = None;
+            return true;
+        }
+        let waited = *now - *caller.interrupted_at.get_or_insert(*now) >= STRAGGLERS_TAKE;
+        let Some(node) = caller.sent.front().and_then(|&serial| Some(flights.of(serial).last()?.node)) else {
+            return true;
+        };
+        let awaiting_news = matches!(outlook, Outlook::AwaitNews);
+        if (!waited || awaiting_news) && self.health(node) < Health::GivenUp {
+            return false;
+        }
+        for serial in mem::take(&mut self.callers.get_mut(actor).sent) {
+            if let Some(version) = self.oldest_attempt_out(serial) {
+                self.abandon(version);
+                self.callers.get_mut(actor).limbo.push((serial, true));
+            }
+        }
+        true
+    }
+
+    fn empty_limbo(&mut self, actor: RecordId, outlook: &Outlook) {
+        if matches!(outlook, Outlook::AwaitNews) {
+            return;
+        }
+        let mut limbo = mem::take(&mut self.callers.get_mut(actor).limbo);
+        limbo.sort_unstable();
+        for (serial, may_have_run) in limbo.into_iter().rev() {
+            let id = self.own_record(serial);
+            match outlook {
+                _ if self.task(id).is_none() => {}
+                Outlook::Fail(failure) => self.fail(id, failure.clone()),
+                _ if !may_have_run || self.task_mut(id).take_retry() => self.try_again(id),
+                _ => self.fail(id, unavailable(actor, "it was interrupted with this call outstanding")),
+            }
+        }
+    }
+
+    fn work_off_queue(&mut self, actor: RecordId, outlook: &Outlook) {
+        for _ in 0..BUDGET {
+            let caller = self.callers.get_mut(actor);
+            let (Some(&serial), round, has_room) = (caller.queue.front(), caller.round, caller.out < MOST_OUT) else {
+                return;
+            };
+            let id = self.own_record(serial);
+            match *outlook {
+                _ if self.task(id).is_none() => {}
+                Outlook::Fail(ref failure) => self.fail(id, failure.clone()),
+                Outlook::Send(node, epoch) if has_room && self.may_launch(id) => {
+                    self.send_attempt(id, node, None, false, Some(Call { actor, epoch, round }));
+                    let caller = self.callers.get_mut(actor);
+                    (caller.sent_to, caller.out) = (Some(epoch), caller.out + 1);
+                    caller.sent.push_back(serial);
+                    debug_assert_eq!(self.task_mut(id).stage, Stage::Placed);
+                }
+                _ => return,
+            }
+            self.callers.get_mut(actor).queue.pop_front();
+        }
+        self.callers.stir(actor);
+    }
+}

@@ -1,0 +1,243 @@
+//! The actors that this process created. It alone says where each is, whether it is restarted, and when it ends.
+//! Calls do not pass through here: callers follow an actor's whereabouts, and go to its node themselves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::failure::Failure;
+use crate::ids::{Attempt, NodeId, OwnerId, RecordId, Version};
+use crate::member::Health;
+use crate::message::{Fate, OwnerToNode, OwnerToOwner, Product, Whereabouts};
+use crate::owner::objects::record::State;
+use crate::owner::tasks::task::Stage;
+use crate::owner::{Owner, Submission};
+use crate::time::{LEASE, Time};
+use crate::wire::Blob;
+use crate::{Map, Set};
+
+/// For clocks that run at slightly different rates.
+const LEASE_SLACK: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Actors {
+    all: Map<RecordId, Actor>,
+    /// When each node was last granted a lease, by the clock that counts pauses.
+    granted_at: Map<NodeId, Time>,
+    /// Requests from nodes that were suspect when they came.
+    ungranted: Map<NodeId, Time>,
+}
+
+#[derive(Debug)]
+struct Actor {
+    whereabouts: Whereabouts,
+    host: Option<(NodeId, Attempt)>,
+    followers: Set<OwnerId>,
+    named: bool,
+    has_run: bool,
+}
+
+impl Actors {
+    pub fn is_alive(&self, id: RecordId) -> bool {
+        !self.all.is_empty() && self.all.get(&id).is_some_and(|it| !matches!(it.whereabouts, Whereabouts::Dead(_)))
+    }
+
+    pub fn has_run(&self, id: RecordId) -> bool {
+        self.all.get(&id).is_some_and(|actor| actor.has_run)
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.all.values().filter_map(|actor| Some(actor.host?.0))
+    }
+
+    pub fn forget(&mut self, id: RecordId) {
+        if !self.all.is_empty() {
+            self.all.remove(&id);
+        }
+    }
+}
+
+pub(super) fn died(actor: RecordId, reason: &str) -> Arc<Failure> {
+    Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
+}
+
+impl Owner {
+    /// Sets aside the id of the next actor, so that a name can be claimed before any constructor runs.
+    pub fn reserve_actor(&mut self) -> RecordId {
+        self.new_record_id()
+    }
+
+    /// The caller gets one count on object zero of `actor`, and the actor ends when no counts or calls are left.
+    pub fn create_actor(&mut self, actor: RecordId, submission: Submission, named: bool) {
+        if !self.records.contains_key(&actor) {
+            self.conceive(actor, named);
+        }
+        // Whoever found it by its name may have killed it already.
+        if self.actors.is_alive(actor) {
+            self.start(actor, submission);
+        }
+    }
+
+    /// Makes the record, so that those who find the actor's name can hold it and follow it.
+    pub(super) fn conceive(&mut self, id: RecordId, named: bool) {
+        self.create(id, 1);
+        let actor =
+            Actor { whereabouts: Whereabouts::Starting, host: None, followers: Set::default(), named, has_run: false };
+        self.actors.all.insert(id, actor);
+    }
+
+    pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
+        self.expect_death(actor, restart);
+        if !restart {
+            // From here too, so that it reaches the driver before our next claim of the name.
+            self.unname(actor);
+        }
+        self.tell_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
+    }
+
+    pub(crate) fn on_kill_actor(&mut self, id: RecordId, restart: bool) {
+        let reason = "it was killed by `kill`".to_owned();
+        match self.actors.all.get(&id) {
+            _ if !self.actors.is_alive(id) => {}
+            // The next instance starts only once this one is known to have stopped.
+            Some(&Actor { host, .. }) if restart && self.task(id).is_some_and(|task| task.retries_left > 0) => {
+                if let Some((node, epoch)) = host {
+                    self.tell_node(node, OwnerToNode::CrashActor { actor: id, epoch });
+                }
+            }
+            _ => self.end_actor(id, reason, None),
+        }
+    }
+
+    pub(crate) fn on_follow_actor(&mut self, follower: OwnerId, id: RecordId) {
+        let whereabouts = match self.actors.all.get_mut(&id) {
+            Some(actor) => {
+                actor.followers.insert(follower);
+                actor.whereabouts.clone()
+            }
+            None => Whereabouts::Dead(died(id, "every handle to it was dropped")),
+        };
+        self.tell_owner(follower, OwnerToOwner::Actor { actor: id, whereabouts });
+    }
+
+    fn publish(&mut self, id: RecordId, whereabouts: Whereabouts) {
+        let actor = self.actors.all.get_mut(&id).expect("only a known actor has news");
+        if actor.whereabouts != whereabouts {
+            actor.whereabouts = whereabouts.clone();
+            actor.followers.retain(|&follower| !self.post.is_dead(follower.into()));
+            for follower in actor.followers.clone() {
+                self.tell_owner(follower, OwnerToOwner::Actor { actor: id, whereabouts: whereabouts.clone() });
+            }
+        }
+    }
+
+    pub(crate) fn on_constructed(&mut self, node: NodeId, version: Version, product: Product) {
+        let id = version.record;
+        if self.records[&id].is_pending() {
+            self.take_fate(version, Fate::Made(product));
+        } else {
+            self.discard(version, Fate::Made(product));
+        }
+        let task = self.task_mut(id);
+        task.stage = Stage::Living;
+        if task.retries_left == 0 {
+            self.shed_arguments(id);
+        }
+        let actor = self.actors.all.get_mut(&id).expect("a constructor is out only while its actor lives");
+        (actor.host, actor.has_run) = (Some((node, version.attempt)), true);
+        self.publish(id, Whereabouts::At { node, epoch: version.attempt });
+    }
+
+    pub(crate) fn on_constructor_failed(&mut self, id: RecordId, failure: &Arc<Failure>) {
+        let (reason, cause) = match &**failure {
+            Failure::Unschedulable { reason, .. } => {
+                let failure = Failure::Unschedulable { actor: Some(id), reason: reason.clone() };
+                return self.bury_actor(id, Arc::new(failure), true);
+            }
+            Failure::Raised(error) => ("its constructor raised an exception".to_owned(), Some(error.clone())),
+            Failure::WorkerCrashed { reason } => (format!("its process ended in the constructor: {reason}"), None),
+            Failure::NodeDied(node) => (format!("node {node} was lost while it was starting"), None),
+            Failure::Lost { object, .. } => (format!("its constructor's argument {object} was lost"), None),
+            _ => ("its constructor, or a task that made one of its arguments, did not finish".to_owned(), None),
+        };
+        self.end_actor(id, reason, cause);
+    }
+
+    pub(crate) fn on_actor_ended(&mut self, id: RecordId, epoch: Attempt, reason: String, may_restart: bool) {
+        if self.actors.all.get(&id).and_then(|actor| actor.host).is_some_and(|(_, hosted)| hosted == epoch) {
+            if may_restart { self.restart_or_end(id, reason) } else { self.end_actor(id, reason, None) }
+        }
+    }
+
+    fn restart_or_end(&mut self, id: RecordId, reason: String) {
+        if self.task(id).is_none() || !self.task_mut(id).take_retry() {
+            return self.end_actor(id, reason, None);
+        }
+        self.stop_instance(id, true);
+        self.publish(id, Whereabouts::Starting);
+        self.task_mut(id).stage = Stage::Waiting;
+        self.review(id);
+    }
+
+    fn stop_instance(&mut self, id: RecordId, force: bool) {
+        if let Some((node, epoch)) = self.actors.all.get_mut(&id).and_then(|actor| actor.host.take()) {
+            self.tell_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
+        }
+    }
+
+    pub(crate) fn end_unwanted_actor(&mut self, id: RecordId) {
+        self.bury_actor(id, died(id, "every handle to it was dropped"), false);
+    }
+
+    pub(crate) fn end_actor(&mut self, id: RecordId, reason: String, cause: Option<Blob>) {
+        self.bury_actor(id, Arc::new(Failure::ActorDied { actor: id, reason, cause }), true);
+    }
+
+    fn bury_actor(&mut self, id: RecordId, failure: Arc<Failure>, force: bool) {
+        self.stop_instance(id, force);
+        self.publish(id, Whereabouts::Dead(failure.clone()));
+        if self.actors.all[&id].named {
+            self.unname(id);
+        }
+        if self.records[&id].is_pending() {
+            self.resolve(id, State::Failed(failure));
+        }
+        if self.task(id).is_some() {
+            self.conclude(id, false);
+        }
+        self.lifetimes.unsettle(id);
+    }
+
+    /// A suspect node is granted nothing, so that its lease has run out by the time we give up on it.
+    pub(crate) fn on_renew_lease(&mut self, node: NodeId, asked: Time) {
+        match self.health(node) {
+            Health::Fine => {
+                self.actors.granted_at.insert(node, self.clock.real());
+                self.tell_node(node, OwnerToNode::Lease { asked });
+            }
+            Health::Suspect | Health::GivenUp => _ = self.actors.ungranted.insert(node, asked),
+            Health::Dead => _ = self.actors.granted_at.remove(&node),
+        }
+    }
+
+    pub(crate) fn tend_actors(&mut self) {
+        let hosted = self.actors.all.iter().filter_map(|(id, actor)| Some((*id, actor.host?, &actor.whereabouts)));
+        let changed = hosted.filter(|(_, (node, _), at)| {
+            self.health(*node) >= Health::GivenUp || !matches!(at, Whereabouts::At { .. })
+        });
+        for (id, (node, epoch)) in changed.map(|(id, host, _)| (id, host)).collect::<Vec<_>>() {
+            let lease_over =
+                self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
+            match self.health(node) {
+                Health::Fine | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
+                Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
+                // Callers that heard nothing would give up on it before it could be restarted.
+                Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
+                Health::GivenUp => self.restart_or_end(id, format!("node {node} does not answer")),
+                Health::Dead => self.restart_or_end(id, format!("node {node} died")),
+            }
+        }
+        for (node, asked) in std::mem::take(&mut self.actors.ungranted) {
+            self.on_renew_lease(node, asked);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Attempts on nodes that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
+
+use crate::failure::Failure;
+use crate::ids::Version;
+use crate::member::Health;
+use crate::message::{Body, Fate, Product};
+use crate::owner::{Owner, Target};
+use crate::task::Kind;
+
+impl Owner {
+    /// Backs up the attempts on suspect nodes, and writes off those on nodes that we have given up on.
+    pub(crate) fn reconsider_attempts(&mut self) {
+        if self.has_no_node() || self.flights.busy_nodes().all(|node| self.health(node) == Health::Fine) {
+            return;
+        }
+        let mut unwell: Vec<_> =
+            self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Fine).collect();
+        // Each goes to the front of its queue, so the latest go first.
+        unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
+        for (serial, flight) in unwell {
+            let version = flight.version(self.own_record(serial));
+            let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
+            match (self.health(flight.node), task.template.kind) {
+                // Calls are written off together, by their caller.
+                (_, Kind::Method) => {}
+                (Health::GivenUp | Health::Dead, _) => {
+                    self.abandon(version);
+                    self.retry_or_fail(version.record, Failure::NodeDied(flight.node), true);
+                }
+                (_, Kind::Function) if task.retries_left > 0 && !task.cancelled && !flight.backed_up => {
+                    self.back_up(version);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn back_up(&mut self, version: Version) {
+        self.flights.get_mut(version).expect("it is out").backed_up = true;
+        self.flights.backups += 1;
+        self.try_again(version.record);
+    }
+
+    /// A node that is cut off one way can still report a result, of which it has the only copy. A backup is better.
+    pub(super) fn is_stranded(&self, version: Version, fate: &Fate) -> bool {
+        let Fate::Made(Product { body: Body::Stored(seal), .. }) = fate else { return false };
+        let out_of_reach = |stripe| seal.holders(stripe).iter().all(|&node| self.health(node) != Health::Fine);
+        self.flights.get(version).is_some_and(|flight| flight.backed_up) && (0..seal.stripes()).any(out_of_reach)
+    }
+
+    /// With no backup, such a result is a failed attempt: its node found nobody to take a copy, and is silent itself.
+    pub(super) fn refuse_if_unsaved(&mut self, version: Version, fate: Fate) -> Fate {
+        let Fate::Made(Product { body: Body::Stored(seal), .. }) = &fate else { return fate };
+        let (node, alone) = (seal.home, seal.moved.iter().any(|(_, holders)| holders[..] == [seal.home]));
+        if !alone || self.health(node) == Health::Fine || !self.flights.is_out(version) {
+            return fate;
+        }
+        self.discard(version, fate);
+        match self.task_mut(version.record.task()).target {
+            Target::Actor(actor) => {
+                Fate::failed(Failure::ActorUnavailable { actor, reason: "its node was cut off".to_owned() })
+            }
+            Target::Function(_) => Fate::Failed { failure: Failure::NodeDied(node), retryable: true },
+        }
+    }
+}

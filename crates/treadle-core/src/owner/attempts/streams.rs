@@ -1,0 +1,98 @@
+//! Generators. Each item is a record of its own, so it is ready, stored and freed by itself.
+
+use std::sync::Arc;
+
+use crate::failure::{Failure, Loss, lost};
+use crate::ids::{ObjectId, RecordId, Version};
+use crate::message::Fate;
+use crate::owner::Owner;
+use crate::owner::objects::record::State;
+
+/// Items count from one. The stream itself holds those that have arrived and have not been taken.
+#[derive(Debug, Default)]
+pub(crate) struct Stream {
+    arrived: u32,
+    taken: u32,
+    ended: bool,
+    closed: bool,
+}
+
+impl Owner {
+    /// The next item of a stream whose record the caller holds. It fails with `EndOfStream` if there is none; if the
+    /// task fails, the first item that it did not yield carries the failure, and the one after is the end.
+    /// The caller gets one count on it.
+    pub fn next_item(&mut self, task: RecordId) -> ObjectId {
+        let stream = self.streams.get_mut(&task.serial).expect("the stream is open");
+        stream.taken += 1;
+        let (id, arrived, ended) = (RecordId { item: stream.taken, ..task }, stream.arrived, stream.ended);
+        if id.item > arrived {
+            self.create(id, 1);
+            if ended {
+                self.resolve_unyielded(id, arrived);
+            }
+        }
+        id.object(0)
+    }
+
+    /// The generator is gone: items not yet taken are dropped. Call before releasing the task's own record.
+    pub fn close_stream(&mut self, task: RecordId) {
+        let Some(stream) = self.streams.get_mut(&task.serial) else { return };
+        let untaken = stream.taken + 1..=stream.arrived;
+        // Items that were taken early and are still to come must find the stream.
+        stream.closed = true;
+        if stream.ended {
+            self.streams.remove(&task.serial);
+        }
+        untaken.for_each(|item| self.release(RecordId { item, ..task }.span(0..1)));
+    }
+
+    pub(super) fn on_item(&mut self, version: Version, fate: Fate) {
+        let id = version.record;
+        // A retry yields again what an earlier attempt already has.
+        let next = |stream: &&mut Stream| id.item == stream.arrived + 1 && self.flights.is_out(version);
+        let Some(stream) = self.streams.get_mut(&id.serial).filter(next) else { return self.discard(version, fate) };
+        stream.arrived = id.item;
+        if id.item > stream.taken && !stream.closed {
+            self.create(id, 1);
+        }
+        if self.task(id.task()).is_some_and(|task| !task.template.second_copy)
+            && let Some(record) = self.records.get_mut(&id)
+        {
+            record.rare().one_copy = true;
+        }
+        self.take_fate(version, fate);
+    }
+
+    /// A reader cannot be told that an item is out of reach without being handed it. So with no node, streams end.
+    pub(crate) fn tend_streams(&mut self) {
+        if !self.has_no_node() {
+            return;
+        }
+        let read = self.streams.iter().filter(|(_, stream)| !stream.ended && stream.taken > stream.arrived);
+        for task in read.map(|(serial, _)| self.own_record(*serial)).collect::<Vec<_>>() {
+            self.fail(task, lost(task.object(0), Loss::Unreachable));
+        }
+    }
+
+    pub(crate) fn end_stream(&mut self, task: RecordId) {
+        let Some(stream) = self.streams.get_mut(&task.serial) else { return };
+        stream.ended = true;
+        let (arrived, taken) = (stream.arrived, stream.taken);
+        if stream.closed {
+            self.streams.remove(&task.serial);
+        }
+        for id in (arrived + 1..=taken).map(|item| RecordId { item, ..task }) {
+            if self.records.contains_key(&id) {
+                self.resolve_unyielded(id, arrived);
+            }
+        }
+    }
+
+    fn resolve_unyielded(&mut self, id: RecordId, yielded: u32) {
+        let failure = match &self.records[&id.task()].state {
+            State::Failed(failure) if id.item == yielded + 1 => failure.clone(),
+            _ => Arc::new(Failure::EndOfStream),
+        };
+        self.resolve(id, State::Failed(failure));
+    }
+}

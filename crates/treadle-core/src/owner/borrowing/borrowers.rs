@@ -1,0 +1,92 @@
+//! The owner's side of lifetimes: which other processes hold refs to its objects. Each hold counts as one of its own refs.
+
+use std::collections::hash_map;
+
+use crate::Map;
+use crate::ids::{OwnerId, RecordId, Span};
+use crate::message::{OwnerToOwner, RequestId};
+use crate::owner::Owner;
+use crate::tally::Tally;
+use crate::time::Time;
+
+#[derive(Debug, Default)]
+pub(crate) struct Borrowers {
+    all: Map<OwnerId, Borrower>,
+    /// What borrowers had when they died, now that their grace is over.
+    dead_holds: Vec<hash_map::IntoIter<RecordId, Tally>>,
+}
+
+#[derive(Debug, Default)]
+struct Borrower {
+    holds: Map<RecordId, Tally>,
+    died_at: Option<Time>,
+}
+
+impl Borrowers {
+    pub fn has_work(&self) -> bool {
+        !self.dead_holds.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = OwnerId> {
+        self.all.keys().copied()
+    }
+
+    pub fn in_grace_since(&self) -> impl Iterator<Item = Time> {
+        self.all.values().filter_map(|borrower| borrower.died_at)
+    }
+
+    pub fn of(&self, record: RecordId) -> impl Iterator<Item = OwnerId> {
+        self.all.iter().filter(move |(_, borrower)| borrower.holds.contains_key(&record)).map(|(id, _)| *id)
+    }
+}
+
+impl Owner {
+    pub(crate) fn on_hold(&mut self, from: OwnerId, id: RequestId, spans: &[Span]) {
+        self.hold(spans);
+        let borrower = self.borrowers.all.entry(from).or_default();
+        spans.iter().for_each(|span| borrower.holds.entry(span.record).or_default().add(span.indices()));
+        self.tell_owner(from, OwnerToOwner::Held(id));
+        for span in spans {
+            if let Some(cause) = self.recovery.loss(span.record) {
+                self.tell_owner(from, OwnerToOwner::Lost { record: span.record, cause });
+            }
+        }
+    }
+
+    pub(crate) fn on_release(&mut self, from: OwnerId, spans: &[Span]) {
+        let Some(borrower) = self.borrowers.all.get_mut(&from) else { return };
+        for span in spans {
+            let held = borrower.holds.entry(span.record).or_default();
+            held.subtract(span.indices(), 1);
+            if held.is_empty() {
+                borrower.holds.remove(&span.record);
+            }
+        }
+        if borrower.holds.is_empty() {
+            self.borrowers.all.remove(&from);
+        }
+        self.release_all(spans);
+    }
+
+    /// A dead borrower may have passed a ref on just before it died, so its holds outlast it by a grace period.
+    pub(super) fn bury_dead_borrowers(&mut self) {
+        let expired = |id: &OwnerId, borrower: &mut Borrower| {
+            self.post.is_dead((*id).into()) && self.grace.is_over(self.now, *borrower.died_at.get_or_insert(self.now))
+        };
+        let Borrowers { all, dead_holds } = &mut self.borrowers;
+        dead_holds.extend(all.extract_if(expired).map(|(_, borrower)| borrower.holds.into_iter()));
+    }
+
+    pub(crate) fn release_one_dead_hold(&mut self) -> bool {
+        let Some(holds) = self.borrowers.dead_holds.last_mut() else { return false };
+        let Some((record, held)) = holds.next() else { return self.borrowers.dead_holds.pop().is_some() };
+        for (indices, count) in held.runs() {
+            (0..count).for_each(|_| self.release(record.span(indices.clone())));
+        }
+        true
+    }
+}

@@ -1,0 +1,190 @@
+//! The borrower's side of lifetimes. One rule keeps an object from being freed early: **a process lets go of nothing
+//! until the holds that it took before then are confirmed.** Whatever a ref came from, be it a task's arguments or
+//! another object, is kept alive by someone until we let go of it, and so the ref is never uncovered.
+//!
+//! Holds are registered late, so a ref that a task uses and drops costs no message at all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use crate::ids::{OwnerId, RecordId, Span};
+use crate::message::{OwnerToOwner, RequestId, Runs};
+use crate::owner::Owner;
+use crate::time::Time;
+use crate::{BUDGET, Map, Set};
+
+/// Registering with this many owners costs more than reading from them, so it waits, in the hope that it is not needed.
+const MANY_LENDERS: usize = 16;
+const WAIT_WITH_MANY_LENDERS: Duration = Duration::from_secs(10);
+
+type Letter = (OwnerId, OwnerToOwner);
+
+#[derive(Debug, Default)]
+pub(crate) struct Holds {
+    /// How many records we borrow from each owner.
+    lenders: Map<OwnerId, usize>,
+    /// Borrowed records whose owners' count of us may be out of date.
+    changed: Vec<RecordId>,
+    /// The first tick to find any there, and whether some have lost refs, which their owners wait to hear.
+    changed_since: Option<Time>,
+    has_dropped: bool,
+    /// Letters that let go of something, and wait for the next round of registering.
+    letting_go: Vec<Letter>,
+    round_due: bool,
+    /// The round under way: the records still to register, and the letters that wait for it.
+    round: Option<(Vec<RecordId>, Vec<Letter>)>,
+    unconfirmed: BTreeMap<RequestId, OwnerId>,
+    /// Letters that wait for every hold up to that one.
+    gated: VecDeque<(RequestId, Vec<Letter>)>,
+}
+
+impl Holds {
+    pub fn note(&mut self, record: RecordId, new: bool) {
+        if new {
+            *self.lenders.entry(record.owner).or_default() += 1;
+        }
+        if self.changed.last() != Some(&record) {
+            self.changed.push(record);
+        }
+    }
+
+    pub fn once_registered(&mut self, to: OwnerId, message: OwnerToOwner) {
+        self.letting_go.push((to, message));
+        self.round_due = true;
+    }
+
+    pub fn confirm(&mut self, id: RequestId) {
+        self.unconfirmed.remove(&id);
+    }
+
+    pub fn lenders(&self) -> impl Iterator<Item = OwnerId> {
+        self.lenders.keys().chain(self.unconfirmed.values()).copied()
+    }
+
+    pub fn borrows_from(&self, owner: OwnerId) -> bool {
+        self.lenders.contains_key(&owner)
+    }
+
+    pub fn borrowed_records(&self) -> usize {
+        self.lenders.values().sum()
+    }
+
+    fn have_waited_enough(&mut self, now: Time) -> bool {
+        self.changed_since = (!self.changed.is_empty()).then(|| self.changed_since.unwrap_or(now));
+        let may_wait = !self.has_dropped && self.lenders.len() >= MANY_LENDERS;
+        self.changed_since.is_some_and(|since| !may_wait || now - since >= WAIT_WITH_MANY_LENDERS)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.round_due || self.round.is_some()
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.has_work() || !self.unconfirmed.is_empty()
+    }
+}
+
+impl Owner {
+    /// Whether we hold anything that its owner may not know of.
+    pub(crate) fn has_unconfirmed_holds(&mut self) -> bool {
+        self.holds.changed.retain(|record| self.records.contains_key(record));
+        self.holds.round_due |= !self.holds.changed.is_empty();
+        self.holds.changed_since = None;
+        self.holds.needs_ticks() && self.has_borrowed_refs()
+    }
+
+    /// A record outlasts its last ref until its owner has been told, and is among the changed meanwhile.
+    fn has_borrowed_refs(&self) -> bool {
+        let is_dropped = |id: &&RecordId| self.records[id].refs.is_empty() && self.records[id].pins == 0;
+        self.holds.changed.iter().filter(is_dropped).collect::<Set<_>>().len() < self.holds.borrowed_records()
+    }
+
+    pub(crate) fn settle_borrowed(&mut self, id: RecordId) {
+        let record = &self.records[&id];
+        if record.refs.is_empty() && record.pins == 0 && record.rare.as_ref().is_none_or(|it| it.registered.is_empty())
+        {
+            crate::count_down(&mut self.holds.lenders, id.owner);
+            self.recovery.forget(id);
+            self.remove_record(id);
+        } else {
+            self.holds.note(id, false);
+            self.holds.has_dropped = true;
+        }
+    }
+
+    pub(crate) fn tend_holds(&mut self) {
+        self.holds.round_due |= self.holds.have_waited_enough(self.now);
+        // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
+        let Holds { unconfirmed, lenders, .. } = &mut self.holds;
+        unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.post.is_dead((*owner).into()));
+        self.bury_dead_borrowers();
+    }
+
+    pub(crate) fn register_holds(&mut self) {
+        if self.holds.round.is_none() && mem::take(&mut self.holds.round_due) {
+            self.holds.round = Some((mem::take(&mut self.holds.changed), mem::take(&mut self.holds.letting_go)));
+            (self.holds.changed_since, self.holds.has_dropped) = (None, false);
+        }
+        if let Some((mut records, letters)) = self.holds.round.take() {
+            self.register(records.split_off(records.len().saturating_sub(BUDGET)));
+            if !records.is_empty() {
+                self.holds.round = Some((records, letters));
+            } else if !letters.is_empty() {
+                self.holds.gated.push_back((RequestId(self.last_request), letters));
+            }
+        }
+        let oldest = self.holds.unconfirmed.keys().next().copied();
+        while let Some((_, letters)) = self.holds.gated.pop_front_if(|(last, _)| oldest.is_none_or(|id| id > *last)) {
+            letters.into_iter().for_each(|(to, message)| self.tell_owner(to, message));
+        }
+    }
+
+    /// Owners count holds, so a hold may safely overtake an earlier release of the same object.
+    fn register(&mut self, records: Vec<RecordId>) {
+        let mut changes = Map::<OwnerId, (Vec<Span>, Vec<Span>)>::default();
+        for id in records {
+            let Some(record) = self.records.get_mut(&id) else { continue };
+            let registered = &mut record.rare.get_or_insert_default().registered;
+            let (gained, lost) = changes.entry(id.owner).or_default();
+            for indices in record.refs.without(registered) {
+                registered.add(indices.clone());
+                gained.push(id.span(indices));
+            }
+            for indices in registered.without(&record.refs) {
+                registered.subtract(indices.clone(), 1);
+                lost.push(id.span(indices));
+            }
+            if record.refs.is_empty() && record.pins == 0 {
+                self.settle_borrowed(id);
+            }
+        }
+        for (owner, (gained, lost)) in changes {
+            if !gained.is_empty() {
+                let id = self.new_request();
+                self.holds.unconfirmed.insert(id, owner);
+                self.tell_owner(owner, OwnerToOwner::Hold { id, spans: Runs::of(&gained) });
+            }
+            if !lost.is_empty() {
+                self.holds.once_registered(owner, OwnerToOwner::Release(Runs::of(&lost)));
+            }
+        }
+    }
+
+    /// For a process that is ending with nothing on loan, so that its holds need not wait out the grace period.
+    pub(crate) fn release_all_holds(&mut self) {
+        let mut held = Map::<OwnerId, Vec<Span>>::default();
+        for (id, record) in self.records.iter_mut() {
+            let registered = record.rare.as_mut().map(|rare| mem::take(&mut rare.registered)).unwrap_or_default();
+            for indices in registered.support() {
+                held.entry(id.owner).or_default().push(id.span(indices));
+            }
+        }
+        let Holds { letting_go, round, gated, .. } = &mut self.holds;
+        let waiting = gated.drain(..).map(|(_, letters)| letters).chain(round.take().map(|(_, letters)| letters));
+        let letters: Vec<Letter> = waiting.flatten().chain(letting_go.drain(..)).collect();
+        self.holds.changed.clear();
+        let releases = held.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::Release(Runs::of(&spans))));
+        letters.into_iter().chain(releases).for_each(|(to, message)| self.tell_owner(to, message));
+    }
+}

@@ -1,0 +1,108 @@
+//! The sender's side of lifetimes: refs that were handed to another process stay pinned here until it has registered
+//! them, or has been dead for the grace period.
+
+use std::mem;
+
+use crate::Map;
+use crate::ids::{Party, Span, TableId, Version};
+use crate::member::Health;
+use crate::message::OwnerToOwner;
+use crate::owner::Owner;
+use crate::time::Time;
+
+#[derive(Debug, Default)]
+pub(crate) struct Loans(Map<Subject, Loan>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Arguments(Version),
+    Result(Version),
+}
+
+#[derive(Debug)]
+struct Loan {
+    /// A worker, or the node that an abandoned attempt was sent to, if we never learned who ran it.
+    to: Party,
+    spans: Vec<Span>,
+    table: Option<TableId>,
+    in_grace_since: Option<Time>,
+}
+
+impl Loans {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn in_grace_since(&self) -> impl Iterator<Item = Time> {
+        self.0.values().filter_map(|loan| loan.in_grace_since)
+    }
+
+    pub fn borrowers(&self) -> impl Iterator<Item = Party> {
+        self.0.values().map(|loan| loan.to)
+    }
+}
+
+impl Owner {
+    /// Keeps what an attempt was given beyond its end, if it could have taken refs from it.
+    pub(crate) fn lend_arguments(&mut self, version: Version, to: Party) {
+        let Some(needs) = self.task(version.record).and_then(|task| task.needs.as_ref()) else { return };
+        let may_hold_refs =
+            |id| !self.owns(id) || self.records[&id].rare.as_ref().is_some_and(|it| !it.nested.is_empty());
+        let table = needs.table().filter(|&table| self.tables.records(table).iter().copied().any(may_hold_refs));
+        let spans = needs.nested.clone();
+        if table.is_none() && spans.is_empty() {
+            return;
+        }
+        table.into_iter().for_each(|table| self.use_table(table));
+        self.lend(Subject::Arguments(version), Loan { to, spans, table, in_grace_since: None });
+        if let Party::Owner(worker) = to {
+            self.tell_owner(worker, OwnerToOwner::Settle(version));
+        }
+    }
+
+    pub(crate) fn lend_result(&mut self, version: Version, spans: Vec<Span>) {
+        self.lend(
+            Subject::Result(version),
+            Loan { to: version.record.owner.into(), spans, table: None, in_grace_since: None },
+        );
+    }
+
+    fn lend(&mut self, subject: Subject, loan: Loan) {
+        self.keep_alive(&loan.spans);
+        self.end_loan(subject);
+        self.loans.0.insert(subject, loan);
+    }
+
+    pub(crate) fn end_argument_loan(&mut self, version: Version) {
+        self.end_loan(Subject::Arguments(version));
+    }
+
+    pub(crate) fn end_result_loan(&mut self, version: Version) {
+        self.end_loan(Subject::Result(version));
+    }
+
+    fn end_loan(&mut self, subject: Subject) {
+        if let Some(loan) = self.loans.0.remove(&subject) {
+            self.let_go(&loan.spans);
+            loan.table.into_iter().for_each(|table| self.stop_using_table(table));
+        }
+    }
+
+    pub(crate) fn tend_loans(&mut self) {
+        let (mut loans, mut expired) = (mem::take(&mut self.loans.0), Vec::new());
+        for (subject, loan) in &mut loans {
+            // A worker on a silent node cannot register anything, and may yet come back.
+            let in_grace =
+                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
+            loan.in_grace_since = in_grace.then(|| loan.in_grace_since.unwrap_or(self.now));
+            let is_over = loan.in_grace_since.is_some_and(|since| self.grace.is_over(self.now, since));
+            expired.extend(is_over.then_some(*subject));
+        }
+        self.loans.0 = loans;
+        expired.into_iter().for_each(|subject| self.end_loan(subject));
+    }
+}

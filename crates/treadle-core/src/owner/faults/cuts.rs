@@ -1,0 +1,120 @@
+//! Cuts between a reader's node and a holder, which the object's owner may not see. The account of misses is kept with
+//! the pair, so a task that has had no turn is told with those that had, if no node that could run it can reach its input.
+
+use std::time::Duration;
+
+use crate::ids::{NodeId, ObjectId, Party, RecordId, Span};
+use crate::member::Health;
+use crate::message::Miss;
+use crate::owner::tasks::task::Task;
+use crate::owner::waiting::readiness::Readability;
+use crate::owner::{Misses, Owner, Target};
+use crate::time::Time;
+use crate::{Map, Set};
+
+/// A cut is believed in only for this long after a read has met it, so nothing has to announce that it has healed.
+const BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// While tasks wait to cross a cut, one tries every second. A longer gap ends the run of misses.
+const LONGEST_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(crate) struct Cuts {
+    /// By reader and keeper.
+    all: Map<(NodeId, Party), Cut>,
+    /// Borrowed inputs whose owners have been asked where they are, since what we knew may be out of date.
+    asked_after: Set<RecordId>,
+    /// The holders of borrowed objects that a get has yet to read, and when it last said so.
+    ahead: Map<NodeId, Time>,
+}
+
+#[derive(Debug, Default)]
+struct Cut {
+    misses: Misses,
+    met_at: Time,
+    has_lasted: bool,
+}
+
+impl Cut {
+    fn stands(&self, now: Time) -> bool {
+        self.has_lasted && now - self.met_at <= BELIEVED_FOR
+    }
+}
+
+impl Cuts {
+    pub fn holders_ahead(&self) -> impl Iterator<Item = NodeId> {
+        self.ahead.keys().copied()
+    }
+
+    /// Whether this reader has lately found this keeper silent.
+    pub fn lies_between(&self, reader: NodeId, keeper: Party) -> bool {
+        self.all.contains_key(&(reader, keeper))
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.all.retain(|_, cut| now - cut.met_at <= LONGEST_GAP);
+        self.ahead.retain(|_, at| now - *at <= LONGEST_GAP);
+        if self.all.is_empty() {
+            self.asked_after = Set::default();
+        }
+    }
+}
+
+impl Owner {
+    /// The node heard from none of those who have the object.
+    pub(crate) fn note_cut(&mut self, node: NodeId, miss: Miss) {
+        for keeper in self.outcome_of(miss.object.record).keepers(miss.object) {
+            let cut = self.cuts.all.entry((node, keeper)).or_default();
+            let stood = cut.stands(self.now);
+            (cut.has_lasted, cut.met_at) = (cut.misses.add(self.now, miss.sought_for, miss.may_pass), self.now);
+            if cut.has_lasted && !stood {
+                self.recovery.sweep_soon();
+            }
+        }
+    }
+
+    /// For a task whose inputs are all readable, as far as their owners know.
+    pub(crate) fn input_beyond_cuts(&mut self, id: RecordId) -> Option<ObjectId> {
+        if self.cuts.all.is_empty() || !self.records[&id].is_pending() {
+            return None;
+        }
+        let task = self.task(id)?;
+        let nodes = self.nodes_for(task);
+        let stands = |node, keeper| self.cuts.all.get(&(node, keeper)).is_some_and(|cut| cut.stands(self.now));
+        let is_beyond = |input: &ObjectId| {
+            let keepers = self.outcome_of(input.record).keepers(*input);
+            let cut_off = !keepers.is_empty() && nodes.iter().all(|&node| keepers.iter().all(|&it| stands(node, it)));
+            cut_off && !nodes.is_empty() && !self.has_suspect_keeper(*input)
+        };
+        let input = self.inputs(task).find(is_beyond)?;
+        if !self.owns(input.record) && self.cuts.asked_after.insert(input.record) {
+            self.doubt(input);
+        }
+        matches!(self.readability_as_input(input), Readability::Readable).then_some(input)
+    }
+
+    /// Those that could run it just now.
+    fn nodes_for(&self, task: &Task) -> Vec<NodeId> {
+        if let Target::Actor(actor) = task.target {
+            return self.callers.host_of(actor).into_iter().collect();
+        }
+        let seats = self.shapes.of(&task.template).into_iter().flat_map(|shape| &shape.seats);
+        seats.filter(|(_, seat)| seat.slots > 0).map(|(&node, _)| node).collect()
+    }
+
+    /// For a get that has been held up, about objects that it has yet to read: whether to read these now, because they
+    /// have failed or no holder of theirs answers. Asking every few seconds keeps our node listening for the holders.
+    pub fn looks_unreadable(&mut self, span: Span) -> bool {
+        match self.readability(span.first()) {
+            Readability::Failed(_) => return true,
+            Readability::Readable if !self.owns(span.record) => {}
+            _ => return false,
+        }
+        let Some(seal) = self.records[&span.record].seal().cloned() else { return false };
+        let mut is_silent = false;
+        for holders in (seal.stripe_of(span.start)..=seal.stripe_of(span.end - 1)).map(|stripe| seal.holders(stripe)) {
+            self.cuts.ahead.extend(holders.iter().map(|&node| (node, self.now)));
+            is_silent |= holders.iter().all(|&node| self.health(node) != Health::Fine);
+        }
+        is_silent
+    }
+}

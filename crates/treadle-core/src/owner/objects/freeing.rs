@@ -1,0 +1,106 @@
+//! Freeing the records that have no refs left, and the unheld pieces of those that have some.
+
+use std::mem;
+
+use bytes::Bytes;
+
+use super::record::{Record, State};
+use crate::ids::{RecordId, Span};
+use crate::message::OwnerToNode;
+use crate::owner::Owner;
+use crate::tally::Tally;
+
+impl Owner {
+    pub(crate) fn settle_one(&mut self) -> bool {
+        let Some(id) = self.lifetimes.unsettled.pop_front() else { return false };
+        match self.records.get(&id) {
+            None => {}
+            Some(_) if !self.owns(id) => self.settle_borrowed(id),
+            Some(record) if record.pins > 0 => {}
+            Some(record) if !record.refs.is_empty() => _ = self.lifetimes.thinned.insert(id),
+            Some(_) if self.actors.is_alive(id) => self.end_unwanted_actor(id),
+            // A task runs whether or not anyone wants its result.
+            Some(record) if record.task.as_ref().is_some_and(|task| task.is_active()) => {}
+            Some(_) => self.free(id),
+        }
+        true
+    }
+
+    fn free(&mut self, id: RecordId) {
+        let record = self.records.get_mut(&id).expect("it was just looked at");
+        let nested = record.rare.as_mut().map(|rare| mem::take(&mut rare.nested)).unwrap_or_default();
+        let (mentioned, stored) = (record.mentions > 0, record.seal().is_some());
+        self.release_nested(nested);
+        self.recovery.forget(id);
+        // A small value is kept for reruns, since nothing could make it again.
+        if stored || !mentioned {
+            self.set_state(id, State::Freed);
+        }
+        if !mentioned {
+            self.forget_task(id);
+            self.actors.forget(id);
+            self.remove_record(id);
+        }
+    }
+
+    fn release_nested(&mut self, by_piece: Vec<(u32, Vec<Span>)>) {
+        self.lifetimes.to_release.extend(by_piece.into_iter().flat_map(|(_, spans)| spans));
+    }
+
+    pub(crate) fn remove_record(&mut self, id: RecordId) {
+        self.fire_watchers(id);
+        self.callers.forget(id);
+        self.records.remove(&id);
+    }
+
+    /// The one place where our own records take on and let go of values and copies.
+    pub(crate) fn set_state(&mut self, id: RecordId, state: State) {
+        self.lifetimes.held_bytes += state.bytes();
+        if let State::Stored(seal) = &state {
+            self.repairs.count_in(seal);
+        }
+        let old = mem::replace(&mut self.records[&id].state, state);
+        self.lifetimes.held_bytes -= old.bytes();
+        if let State::Stored(seal) = old {
+            self.repairs.count_out();
+            self.drop_copies(id, seal);
+        }
+    }
+
+    /// Lets go of the pieces that nobody holds, in records that are still partly held.
+    pub(crate) fn trim_records(&mut self) {
+        for id in mem::take(&mut self.lifetimes.thinned) {
+            let Some(record) = self.records.get_mut(&id).filter(|record| !record.refs.is_empty()) else { continue };
+            let Record { refs, state, mentions, rare, .. } = record;
+            let unheld = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
+            let nested: Vec<_> = rare.iter_mut().flat_map(|rare| rare.nested.extract_if(.., unheld)).collect();
+            match state {
+                State::Pieces(pieces) if *mentions == 0 => self.lifetimes.held_bytes -= trim(pieces, refs),
+                State::Stored(seal) if seal.pieces > 1 => {
+                    let (seal, live) = (seal.clone(), refs.support());
+                    let trimmed = &mut rare.get_or_insert_default().trimmed;
+                    trimmed.add(0..seal.pieces);
+                    live.iter().for_each(|indices| trimmed.subtract(indices.clone(), 1));
+                    for node in seal.all_holders() {
+                        self.tell_node(node, OwnerToNode::Keep { version: seal.version(id), live: live.clone() });
+                    }
+                }
+                _ => {}
+            }
+            self.release_nested(nested);
+            if self.recovery.is_troubled(id) {
+                self.recovery.examine_soon(id);
+            }
+        }
+    }
+}
+
+/// Returns the bytes let go. The pieces may be slices of one buffer, so when most go, the rest are copied out of it.
+fn trim(pieces: &mut [Bytes], held: &Tally) -> usize {
+    let unheld = pieces.iter_mut().zip(0..).filter(|(_, index)| !held.contains(*index));
+    let freed: usize = unheld.map(|(piece, _)| mem::take(piece).len()).sum();
+    if freed > pieces.iter().map(Bytes::len).sum::<usize>() / 4 {
+        pieces.iter_mut().for_each(|piece| *piece = Bytes::copy_from_slice(piece));
+    }
+    freed
+}

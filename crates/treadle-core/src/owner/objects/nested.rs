@@ -1,0 +1,62 @@
+//! Taking hold of the refs inside a task's result. One value may have millions, so it is done a part at a time. The
+//! worker that made the value keeps them alive until all are held and registered.
+
+use std::collections::VecDeque;
+
+use crate::BUDGET;
+use crate::ids::{OwnerId, Span, Version};
+use crate::message::OwnerToOwner;
+use crate::owner::Owner;
+
+#[derive(Debug, Default)]
+pub(crate) struct Nested {
+    unheld: VecDeque<Unheld>,
+}
+
+#[derive(Debug)]
+struct Unheld {
+    version: Version,
+    worker: OwnerId,
+    by_piece: Vec<(u32, Vec<Span>)>,
+    /// How many of the last piece's are held already.
+    held: usize,
+}
+
+impl Nested {
+    pub fn has_work(&self) -> bool {
+        !self.unheld.is_empty()
+    }
+}
+
+impl Owner {
+    /// The first part is held at once, so that the record is known to have refs inside.
+    pub(crate) fn take_nested(&mut self, version: Version, worker: OwnerId, by_piece: Vec<(u32, Vec<Span>)>) {
+        self.hold_part_of(Unheld { version, worker, by_piece, held: 0 });
+    }
+
+    pub(crate) fn hold_more_nested(&mut self) {
+        if let Some(unheld) = self.nested.unheld.pop_front() {
+            // Some or all of the record may have been let go since the last part.
+            self.lifetimes.unsettle(unheld.version.record);
+            self.hold_part_of(unheld);
+        }
+    }
+
+    fn hold_part_of(&mut self, mut unheld: Unheld) {
+        let (id, mut budget) = (unheld.version.record, BUDGET);
+        while let Some((index, spans)) = unheld.by_piece.last().filter(|_| self.records.contains_key(&id)) {
+            if budget == 0 {
+                return self.nested.unheld.push_back(unheld);
+            }
+            let part = &spans[unheld.held..spans.len().min(unheld.held + budget)];
+            self.hold(part);
+            self.records[&id].rare().nested.push((*index, part.to_vec()));
+            (budget, unheld.held) = (budget - part.len(), unheld.held + part.len());
+            if unheld.held == spans.len() {
+                unheld.by_piece.pop();
+                unheld.held = 0;
+            }
+        }
+        self.holds.once_registered(unheld.worker, OwnerToOwner::Unpin(unheld.version));
+    }
+}

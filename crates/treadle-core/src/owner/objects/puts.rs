@@ -1,0 +1,120 @@
+//! `put`. A small value stays in its owner's memory, which is as safe as anything can be, since it is lost only with
+//! its owner; and a run of them shares one record. A large one goes to the store, like a task's result.
+
+use bytes::Bytes;
+
+use super::record::{Record, State};
+use crate::Map;
+use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Version};
+use crate::message::{Fate, OwnerToNode, RequestId};
+use crate::owner::Owner;
+use crate::segment::Segment;
+use crate::wire::Blobs;
+
+const SMALL_BYTES: usize = 64 << 10;
+/// Beyond this much in the owner's memory, small values go to the store too, where they can spill.
+pub(crate) const HELD_BYTES: usize = 512 << 20;
+const RUN_PIECES: usize = 2048;
+const RUN_BYTES: usize = 4 << 20;
+
+#[derive(Debug, Default)]
+pub(crate) struct Puts {
+    /// The record that the next small value joins, and its bytes so far.
+    run: Option<(RecordId, usize)>,
+    storing: Map<RecordId, Storing>,
+}
+
+#[derive(Debug)]
+struct Storing {
+    attempt: Attempt,
+    piece: Bytes,
+    second_copy: bool,
+}
+
+impl Puts {
+    pub fn is_storing(&self, version: Version) -> bool {
+        self.storing.get(&version.record).is_some_and(|storing| storing.attempt == version.attempt)
+    }
+}
+
+impl Owner {
+    /// A small value is saved on return. A large one is pending until it is stored, and fails if there is no room.
+    /// The caller gets one count on the object.
+    pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
+        let object = if piece.len() <= SMALL_BYTES && self.lifetimes.held_bytes < HELD_BYTES {
+            self.keep(piece, nested.is_empty())
+        } else {
+            let id = self.new_record_id();
+            self.create(id, 1).rare().one_copy = !second_copy;
+            self.follow_roster();
+            self.store(id, Storing { attempt: Attempt::default(), piece, second_copy });
+            id.object(0)
+        };
+        if !nested.is_empty() {
+            self.hold(&nested);
+            self.records[&object.record].rare().nested.push((object.index, nested));
+        }
+        object
+    }
+
+    /// A value with refs inside stays alone, so that a neighbour never keeps those alive.
+    fn keep(&mut self, piece: Bytes, may_join_a_run: bool) -> ObjectId {
+        let bytes = piece.len();
+        if let Some((id, run_bytes)) = self.puts.run.as_mut().filter(|_| may_join_a_run)
+            && let Some(Record { refs, state: State::Pieces(pieces), pins: 0, mentions: 0, .. }) =
+                self.records.get_mut(id)
+            && pieces.len() < RUN_PIECES
+            && *run_bytes < RUN_BYTES
+        {
+            let index = pieces.len() as u32;
+            pieces.push(piece);
+            refs.add(index..index + 1);
+            *run_bytes += bytes;
+            self.lifetimes.held_bytes += bytes;
+            return id.object(index);
+        }
+        let id = RecordId { item: if may_join_a_run { RecordId::RUN_OF_PUTS } else { 0 }, ..self.new_record_id() };
+        self.create(id, 1);
+        if may_join_a_run {
+            self.puts.run = Some((id, bytes));
+        }
+        self.set_state(id, if may_join_a_run { State::Pieces(vec![piece]) } else { State::Value(piece) });
+        id.object(0)
+    }
+
+    fn store(&mut self, record: RecordId, storing: Storing) {
+        let (version, segment) = (Version { record, attempt: storing.attempt }, Segment::single(storing.piece.clone()));
+        self.tell_own_node(OwnerToNode::Put { version, segment, second_copy: storing.second_copy });
+        self.puts.storing.insert(record, storing);
+        if self.has_no_node() {
+            self.keep_unstored_puts();
+        }
+    }
+
+    /// After a move: the old node may never answer.
+    pub(crate) fn put_again(&mut self) {
+        for (record, storing) in std::mem::take(&mut self.puts.storing) {
+            self.store(record, Storing { attempt: Attempt(storing.attempt.0 + 1), ..storing });
+        }
+    }
+
+    /// With no node to take them, values on their way to the store stay here instead, and are saved all the same.
+    pub(crate) fn keep_unstored_puts(&mut self) {
+        for (record, storing) in std::mem::take(&mut self.puts.storing) {
+            if self.records.contains_key(&record) {
+                self.resolve(record, State::Pieces(vec![storing.piece]));
+            }
+        }
+    }
+
+    pub(crate) fn on_put_ended(&mut self, version: Version, fate: Fate) {
+        self.puts.storing.remove(&version.record);
+        self.take_fate(version, fate);
+    }
+
+    pub(crate) fn on_fetch(&mut self, node: NodeId, id: RequestId, objects: &[ObjectId]) {
+        let piece = |object: &ObjectId| self.records.get(&object.record)?.piece(object.index).cloned();
+        let pieces = Blobs(objects.iter().map(|object| piece(object).unwrap_or_default()).collect());
+        self.tell_node(node, OwnerToNode::Fetched { id, pieces });
+    }
+}

@@ -1,0 +1,147 @@
+//! What is known of one record, owned or borrowed. There may be a million, so what is rare is kept out of line.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::failure::Failure;
+use crate::ids::{NodeId, Span, TableId, Ticket};
+use crate::outcome::Outcome;
+use crate::owner::tasks::task::Task;
+use crate::seal::Seal;
+use crate::tally::Tally;
+
+#[derive(Debug, Default)]
+pub(crate) struct Record {
+    /// Refs in this process and, if it is ours, in its borrowers.
+    pub refs: Tally,
+    /// One for each table in use, loose input and long list of refs that names it. While there are any, no ref is
+    /// taken off.
+    pub pins: u32,
+    /// Tables that name it, if only for a rerun. While there are any, it is not forgotten, though its copies may go.
+    pub mentions: u32,
+    pub state: State,
+    /// Each is fired once, when the record can be used or has failed.
+    pub watchers: SmallVec<[Watcher; 1]>,
+    /// Until it ends, and then for as long as it could be run again.
+    pub task: Option<Box<Task>>,
+    pub rare: Option<Box<Rare>>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Rare {
+    /// Refs that were dropped while it was pinned.
+    pub dropped: Tally,
+    /// The refs inside each piece, which are held for as long as that piece is.
+    pub nested: Vec<(u32, Vec<Span>)>,
+    /// The pieces that the holders of its copies were told to drop.
+    pub trimmed: Tally,
+    pub one_copy: bool,
+    /// If it is borrowed, what its owner has been told that we hold.
+    pub registered: Tally,
+}
+
+#[derive(Debug, Default)]
+pub(crate) enum State {
+    #[default]
+    Pending,
+    /// Borrowed, and our node will tell us when it is ready.
+    Watched,
+    Value(Bytes),
+    /// Ours, in our own memory. A piece that nobody holds is empty.
+    Pieces(Vec<Bytes>),
+    WithOwner,
+    Stored(Arc<Seal>),
+    Failed(Arc<Failure>),
+    /// Its copies are gone. Only a rerun of something made from it could want it again.
+    Freed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Watcher {
+    Table(TableId),
+    /// One whose inputs are loose, by its serial.
+    Task(u64),
+    /// A wait or a get, and how many of its objects are in this record.
+    Ticket(Ticket, u32),
+    Feed {
+        feed: u32,
+        token: u64,
+    },
+    Subscriber(NodeId),
+}
+
+impl Record {
+    pub fn rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self.state, State::Pending | State::Watched)
+    }
+
+    pub fn seal(&self) -> Option<&Arc<Seal>> {
+        if let State::Stored(seal) = &self.state { Some(seal) } else { None }
+    }
+
+    pub fn wants_one_copy(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.one_copy)
+    }
+
+    pub fn lacks_wanted_pieces(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| self.refs.overlaps(gone)))
+    }
+
+    /// Whether anyone holds a piece in this range that has not been trimmed.
+    pub fn wants_kept_pieces(&self, indices: Range<u32>) -> bool {
+        match self.rare.as_ref().filter(|_| self.lacks_wanted_pieces()) {
+            Some(rare) => {
+                self.refs.without(&rare.trimmed).iter().any(|kept| kept.start < indices.end && indices.start < kept.end)
+            }
+            None => self.refs.overlaps(indices),
+        }
+    }
+
+    /// The piece, if it is in this process.
+    pub fn piece(&self, index: u32) -> Option<&Bytes> {
+        match &self.state {
+            State::Value(piece) => Some(piece),
+            State::Pieces(pieces) => pieces.get(index as usize).filter(|piece| !piece.is_empty()),
+            _ => None,
+        }
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match &self.state {
+            State::Pending | State::Watched | State::Freed => None,
+            State::Value(piece) => Some(Outcome::Value(piece.clone().into())),
+            State::Pieces(_) | State::WithOwner => Some(Outcome::WithOwner),
+            State::Stored(seal) => Some(Outcome::Stored(seal.clone())),
+            State::Failed(failure) => Some(Outcome::Failed(failure.clone())),
+        }
+    }
+}
+
+impl State {
+    /// The bytes of values that it keeps in this process.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Value(piece) => piece.len(),
+            Self::Pieces(pieces) => pieces.iter().map(Bytes::len).sum(),
+            _ => 0,
+        }
+    }
+}
+
+impl From<Outcome> for State {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Value(piece) => Self::Value(piece.0),
+            Outcome::WithOwner => Self::WithOwner,
+            Outcome::Stored(seal) => Self::Stored(seal),
+            Outcome::Failed(failure) => Self::Failed(failure),
+        }
+    }
+}

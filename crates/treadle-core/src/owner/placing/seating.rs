@@ -1,0 +1,150 @@
+//! Which nodes can take each shape of task, and what becomes of the tasks that none can.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::backlog::{Key, Seat, Shape};
+use crate::Set;
+use crate::failure::Failure;
+use crate::ids::NodeId;
+use crate::member::{Health, Standing};
+use crate::owner::Owner;
+use crate::owner::tasks::task::Stage;
+use crate::resources::Resources;
+use crate::task::Strategy;
+
+/// Even tasks that need nothing need a process each.
+const MOST_SLOTS: u64 = 1024;
+/// How long news of a node that has just joined may take to reach us.
+const NEWS_TAKES: Duration = Duration::from_secs(2);
+const FORGET_SHAPE_AFTER: Duration = Duration::from_secs(30);
+
+impl Owner {
+    pub(super) fn add_shape(&mut self, key: Key) -> usize {
+        let (index, _) = self.shapes.all.insert_full(key, Shape::default());
+        self.reseat_shape(index);
+        index
+    }
+
+    pub(crate) fn reseat(&mut self) {
+        (0..self.shapes.all.len()).for_each(|index| self.reseat_shape(index));
+    }
+
+    /// The nodes that could run such a task, were they well, and how many at once.
+    fn candidates(&self, Key { demand, strategy }: &Key) -> Vec<(NodeId, u32)> {
+        // A worker's children must reach its node before it blocks, or the node will start something shallower.
+        let may_guess = !self.id.is_driver() && *strategy == Strategy::Default;
+        if !self.view.has_roster && !may_guess {
+            return Vec::new();
+        }
+        let mut able = self.view.members();
+        able.retain(|member| member.resources.fits(demand) > 0 && self.health(member.id) != Health::Dead);
+        match *strategy {
+            Strategy::OnNode { node, soft }
+                if !soft || (self.is_usable(node) && able.iter().any(|it| it.id == node)) =>
+            {
+                able.retain(|member| member.id == node);
+            }
+            // A node with no CPUs was started to keep work off it.
+            _ if *demand == Resources::default() && able.iter().any(|member| member.resources.cpu > 0) => {
+                able.retain(|member| member.resources.cpu > 0);
+            }
+            _ => {}
+        }
+        able.iter().map(|member| (member.id, member.resources.fits(demand).min(MOST_SLOTS) as u32)).collect()
+    }
+
+    fn reseat_shape(&mut self, index: usize) {
+        let candidates = self.candidates(self.shapes.all.get_index(index).expect("it is in range").0);
+        let slots: Vec<u32> =
+            candidates.iter().map(|&(node, slots)| if self.is_usable(node) { slots } else { 0 }).collect();
+        let suspects: Set<NodeId> =
+            candidates.iter().map(|&(node, _)| node).filter(|&it| !self.is_usable(it) && self.may_return(it)).collect();
+        let shape = &mut self.shapes.all[index];
+        let first_time = shape.seats.is_empty();
+        shape.seats.values_mut().for_each(|seat| (seat.slots, seat.feasible) = (0, false));
+        for ((node, _), slots) in candidates.into_iter().zip(slots) {
+            let seat = shape.seats.entry(node).or_default();
+            (seat.slots, seat.feasible) = (slots, true);
+        }
+        // What waits for a suspect node is left for its column to steal.
+        let is_out =
+            |node: &NodeId, seat: &Seat| seat.slots == 0 && !(seat.bound_until.is_some() && suspects.contains(node));
+        for (_, seat) in shape.seats.iter_mut().filter(|(node, seat)| is_out(node, seat)) {
+            shape.nearby -= seat.nearby.len();
+            shape.anywhere.extend(seat.nearby.drain(..));
+        }
+        if first_time && !shape.seats.is_empty() {
+            // Drivers that crowd on one node do not all start there.
+            let starts_here = !self.id.is_driver() || self.view.has_node_to_itself;
+            let here = shape.seats.get_index_of(&self.id.home).filter(|_| starts_here);
+            shape.first_seat = here.unwrap_or_else(|| self.rng.usize(..shape.seats.len()));
+        }
+        self.shapes.stir(index);
+    }
+
+    pub(crate) fn tend_shapes(&mut self) {
+        self.shapes.all.retain(|_, shape| shape.is_busy() || self.now - shape.used_at < FORGET_SHAPE_AFTER);
+        for index in 0..self.shapes.all.len() {
+            let shape = &mut self.shapes.all[index];
+            let busy = shape.is_busy();
+            // A seat may have stopped, which brings others within reach.
+            shape.stirred |= busy;
+            shape.functions.retain(|_| busy);
+            for seat in shape.seats.values_mut() {
+                seat.column.take_if(|_| !busy);
+                for until in [&mut seat.keeps_until, &mut seat.bound_until, &mut seat.shunned_until] {
+                    shape.stirred |= until.take_if(|until| *until <= self.now).is_some();
+                }
+            }
+            self.shapes.stirred |= shape.stirred;
+            if shape.queued() == 0 || shape.seats.values().any(|seat| seat.slots > 0) {
+                (shape.stuck_since, shape.warned) = (None, false);
+            } else {
+                let waited = self.now - *shape.stuck_since.get_or_insert(self.now);
+                self.warn_or_fail(index, waited);
+            }
+        }
+    }
+
+    /// No node can take this shape's tasks just now.
+    fn warn_or_fail(&mut self, index: usize, waited: Duration) {
+        let (Key { demand, strategy }, shape) = self.shapes.all.get_index(index).expect("it is in range");
+        let unschedulable =
+            |node, why: &str| Failure::Unschedulable { actor: None, reason: format!("node {node} {why}") };
+        let failure = match *strategy {
+            _ if self.has_no_node() => return,
+            Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
+                Some(Standing::Dead) => unschedulable(node, "is dead"),
+                Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),
+                Some(_) if self.health(node) >= Health::GivenUp => unschedulable(node, "does not answer"),
+                Some(Standing::Silent) if waited >= NEWS_TAKES => unschedulable(node, "does not answer"),
+                Some(_) if !shape.is_feasible() && self.view.has_roster => {
+                    unschedulable(node, &format!("lacks {demand}"))
+                }
+                None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
+                _ => return,
+            },
+            _ if shape.warned || shape.is_feasible() || waited < NEWS_TAKES / 2 => return,
+            _ => {
+                let warning = format!(
+                    "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
+                );
+                self.shapes.all[index].warned = true;
+                return self.warn(warning);
+            }
+        };
+        let queued = self.shapes.all[index].take_all();
+        self.shapes.doomed.push((queued, Arc::new(failure)));
+    }
+
+    pub(crate) fn fail_one_doomed_task(&mut self) -> bool {
+        let Some((serials, failure)) = self.shapes.doomed.last_mut() else { return false };
+        let Some(serial) = serials.pop_front() else { return self.shapes.doomed.pop().is_some() };
+        let (failure, id) = (failure.clone(), self.own_record(serial));
+        if self.task(id).is_some_and(|task| task.stage == Stage::Queued) {
+            self.fail(id, failure);
+        }
+        true
+    }
+}

@@ -1,0 +1,111 @@
+//! The start of a task at its owner: what it takes hold of when it is submitted, or run again.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use super::task::{Needs, Stage, Task};
+use crate::ids::{ObjectId, RecordId, Span};
+use crate::owner::{Misses, Owner, Submission, Target};
+use crate::task::Returns;
+
+#[derive(Debug, Default)]
+pub(crate) struct Tasks {
+    pub to_review: VecDeque<u64>,
+    pub active: usize,
+    pub backlog_bytes: usize,
+    /// The large arguments of unfinished tasks. They are in stores, not here, but a flood of them would fill a disk.
+    pub put_bytes: u64,
+    pub lineage_bytes: usize,
+    last_needs: Weak<Needs>,
+}
+
+impl Tasks {
+    pub fn has_work(&self) -> bool {
+        !self.to_review.is_empty()
+    }
+
+    pub fn review_all(&mut self, serials: &[u64]) {
+        self.to_review.extend(serials);
+    }
+
+    /// The last task's, if they are the same.
+    pub fn share(&mut self, needs: Needs) -> Arc<Needs> {
+        let shared = self.last_needs.upgrade().filter(|last| **last == needs).unwrap_or_else(|| Arc::new(needs));
+        self.last_needs = Arc::downgrade(&shared);
+        shared
+    }
+}
+
+impl Owner {
+    /// Takes a task that a permit has admitted as `id`. The caller gets one count on each object that it returns.
+    pub fn submit(&mut self, id: RecordId, submission: Submission) {
+        self.create(id, submission.template.returns.pieces());
+        self.start(id, submission);
+    }
+
+    pub(crate) fn start(&mut self, id: RecordId, submission: Submission) {
+        let Submission { template, target, arguments, inputs, put_bytes, nested, parent } = submission;
+        self.follow_roster();
+        self.scoring.score.submitted += 1;
+        let (needs, loose) = if nested.is_empty() && put_bytes == 0 && self.may_keep_loose(id, &inputs) {
+            (None, inputs.into())
+        } else {
+            let inputs = (!inputs.is_empty()).then(|| self.mention_inputs(&inputs));
+            (Some(self.tasks.share(Needs { inputs, nested, put_bytes, misses: Misses::default() })), Box::default())
+        };
+        if template.returns == Returns::Stream {
+            self.streams.insert(id.serial, Default::default());
+        }
+        if !template.second_copy {
+            self.records[&id].rare().one_copy = true;
+        }
+        if let Target::Actor(actor) = target {
+            self.queue_call(actor, id.serial);
+        }
+        let depth = parent.map_or(0, |parent| self.adopt(parent, id));
+        self.records[&id].task = Some(Box::new(Task { needs, loose, ..Task::new(template, target, arguments, depth) }));
+        self.activate(id);
+    }
+
+    pub(crate) fn task(&self, id: RecordId) -> Option<&Task> {
+        self.records.get(&id)?.task.as_deref()
+    }
+
+    pub(crate) fn task_mut(&mut self, id: RecordId) -> &mut Task {
+        self.records[&id].task.as_mut().expect("the caller has seen the task")
+    }
+
+    /// Takes hold of all that the task needs, and lets it start.
+    fn activate(&mut self, id: RecordId) {
+        let task = self.task_mut(id);
+        task.stage = Stage::Waiting;
+        let (weight, needs, loose) = (task.weight(), task.needs.clone(), task.loose.clone());
+        self.take_hold_of_loose(id, &loose);
+        self.tasks.active += 1;
+        self.tasks.backlog_bytes += weight;
+        if let Some(needs) = needs {
+            self.tasks.put_bytes += needs.put_bytes;
+            self.keep_alive(&needs.nested);
+            needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
+        }
+        self.review(id);
+    }
+
+    /// Runs a finished task again. Inputs that were freed since are made again in their turn.
+    pub(crate) fn rerun(&mut self, id: RecordId) {
+        let task = self.task_mut(id);
+        task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).misses = Misses::default());
+        let (weight, table) = (task.weight(), task.table());
+        let nested = task.needs.as_ref().map(|needs| needs.nested.clone()).unwrap_or_default();
+        self.tasks.lineage_bytes -= weight;
+        let inputs: Vec<Span> = self.inputs(self.task(id).expect("it was just seen")).map(ObjectId::span).collect();
+        // Only what is held can be pinned, and the task has held nothing since it ended.
+        self.hold(&inputs);
+        inputs.iter().for_each(|span| self.doubt_if_freed(span.first()));
+        table.into_iter().for_each(|table| self.tables.reconsider(table));
+        self.hold(&nested);
+        self.activate(id);
+        self.release_all(&inputs);
+        self.release_all(&nested);
+    }
+}

@@ -1,0 +1,195 @@
+//! `get`: wait until all can be read, take what is in this process, and have our node gather the rest.
+
+use bytes::Bytes;
+
+use super::readiness::Readability;
+use super::tickets::Question;
+use crate::failure::{Loss, lost};
+use crate::ids::{ObjectId, Span, Ticket};
+use crate::message::{OwnerToNode, Picks, RequestId, Sources};
+use crate::owner::objects::record::Watcher;
+use crate::owner::{Answer, Misses, Owner, Step};
+use crate::time::Time;
+use crate::wire::Blobs;
+
+#[derive(Debug)]
+pub(crate) struct Get {
+    spans: Vec<Span>,
+    careful: bool,
+    /// The watchers that have not fired.
+    pub missing: usize,
+    stage: Stage,
+    misses: Misses,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Waiting,
+    /// `pieces` has gaps for what was asked for.
+    Reading {
+        id: RequestId,
+        pieces: Vec<Bytes>,
+        since: Time,
+    },
+    /// A read missed. It is tried again at the next tick.
+    Resting,
+}
+
+enum Survey {
+    Answer(Answer),
+    Unready(Vec<Span>),
+    /// The pieces that are here, and the objects that are not.
+    Elsewhere(Vec<Bytes>, Vec<ObjectId>),
+}
+
+impl Owner {
+    /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
+    /// with its `Misses`: nodes then check their copies, drop the bad one and use another.
+    /// The caller must hold `spans` until it has the answer or forgets the ticket.
+    pub fn get(&mut self, spans: &[Span], retry: Option<Misses>) -> Step {
+        match self.survey(spans) {
+            Survey::Answer(answer) => Step::Done(answer),
+            survey => {
+                let (careful, misses) = (retry.is_some(), retry.unwrap_or_default());
+                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, misses };
+                let ticket = self.tickets.issue(Question::Get(get.into()));
+                self.act_on_survey(ticket, survey);
+                Step::Pending(ticket)
+            }
+        }
+    }
+
+    fn survey(&self, spans: &[Span]) -> Survey {
+        let mut unready = Vec::new();
+        for &span in spans {
+            match self.readability(span.first()) {
+                Readability::Readable => {}
+                Readability::Pending | Readability::Doubted => unready.push(span),
+                Readability::Failed(failure) => return Survey::Answer(Answer::Failed(span.first(), failure)),
+            }
+        }
+        if !unready.is_empty() {
+            return Survey::Unready(unready);
+        }
+        let (mut pieces, mut elsewhere) = (Vec::with_capacity(spans.len()), Vec::new());
+        for span in spans {
+            let record = &self.records[&span.record];
+            for object in span.objects() {
+                let piece = record.piece(object.index).cloned();
+                if piece.is_none() && self.owns(span.record) && record.seal().is_none() {
+                    return Survey::Answer(Answer::Failed(object, lost(object, Loss::Freed)));
+                }
+                elsewhere.extend(piece.is_none().then_some(object));
+                pieces.push(piece.unwrap_or_default());
+            }
+        }
+        if elsewhere.is_empty() {
+            Survey::Answer(Answer::Pieces(pieces, Misses::default()))
+        } else {
+            Survey::Elsewhere(pieces, elsewhere)
+        }
+    }
+
+    fn open_get(&mut self, ticket: Ticket) -> Option<&mut Get> {
+        if let Some(Question::Get(get)) = self.tickets.open.get_mut(&ticket) { Some(get) } else { None }
+    }
+
+    pub(crate) fn advance_get(&mut self, ticket: Ticket) {
+        if let Some(Question::Get(get)) = self.tickets.open.get(&ticket) {
+            match self.survey(&get.spans) {
+                Survey::Answer(answer) => self.answer(ticket, answer),
+                _ if matches!(get.stage, Stage::Reading { .. }) => {}
+                Survey::Unready(spans)
+                    if get.misses.are_overdue(self.now) && !self.has_suspect_keeper(spans[0].first()) =>
+                {
+                    let object = spans[0].first();
+                    self.answer(ticket, Answer::Failed(object, lost(object, Loss::RerunTooSlow)));
+                }
+                _ if get.missing > 0 => {}
+                survey => self.act_on_survey(ticket, survey),
+            }
+        }
+    }
+
+    fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
+        let (id, since) = (self.new_request(), self.now);
+        // Time spent on an object that is merely slow must not count, or the first miss after it would be an error.
+        let in_doubt = |span: &Span| self.recovery.is_troubled(span.record);
+        let doubted = matches!(&survey, Survey::Unready(spans) if spans.iter().all(in_doubt));
+        let get = self.open_get(ticket).expect("it was just surveyed");
+        if doubted {
+            get.misses.join(since);
+        }
+        match survey {
+            Survey::Answer(answer) => self.answer(ticket, answer),
+            Survey::Unready(spans) => {
+                (get.missing, get.stage) = (spans.len(), Stage::Waiting);
+                spans.into_iter().for_each(|span| self.watch(span.record, Watcher::Ticket(ticket, 1)));
+            }
+            Survey::Elsewhere(pieces, objects) => {
+                get.stage = Stage::Reading { id, pieces, since };
+                let (careful, picks) = (get.careful, Picks::of(objects.iter().map(|object| object.index)));
+                let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
+                self.tickets.reads.insert(id, ticket);
+                self.tell_own_node(OwnerToNode::Read { id, sources, picks, careful });
+                if self.has_no_node() {
+                    self.answer(ticket, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
+        let Some(ticket) = self.tickets.reads.remove(&id) else { return };
+        let may_pass = result.as_ref().is_err_and(|&object| self.has_suspect_keeper(object));
+        let get = match self.tickets.open.get_mut(&ticket) {
+            Some(Question::Get(get)) => get,
+            Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
+            _ => return,
+        };
+        let Stage::Reading { id: asked, mut pieces, since } = std::mem::replace(&mut get.stage, Stage::Resting) else {
+            return;
+        };
+        debug_assert_eq!(asked, id);
+        match result {
+            Ok(Blobs(gathered)) => {
+                pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
+                let misses = get.misses;
+                self.answer(ticket, Answer::Pieces(pieces, misses));
+            }
+            Err(object) if get.misses.add(self.now, self.now - since, may_pass) => {
+                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+            }
+            Err(object) => self.doubt(object),
+        }
+    }
+
+    pub(crate) fn has_suspect_keeper(&self, object: ObjectId) -> bool {
+        self.outcome_of(object.record).has_suspect_keeper(object, |party| self.health(party))
+    }
+
+    pub(crate) fn tend_gets(&mut self) {
+        let is_due = |get: &Get| matches!(get.stage, Stage::Resting) || get.misses.are_overdue(self.now);
+        for ticket in self.tickets.those(|question| matches!(question, Question::Get(get) if is_due(get))) {
+            self.advance_get(ticket);
+        }
+    }
+
+    /// After a move: the old node may never answer.
+    pub(crate) fn read_again(&mut self) {
+        for ticket in std::mem::take(&mut self.tickets.reads).into_values() {
+            if let Some(get) = self.open_get(ticket) {
+                get.stage = Stage::Resting;
+                self.advance_get(ticket);
+            }
+        }
+    }
+
+    pub(super) fn fail_reads(&mut self) {
+        for ticket in self.tickets.reads.values().copied().collect::<Vec<_>>() {
+            if let Some(object) = self.open_get(ticket).map(|get| get.spans[0].first()) {
+                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+            }
+        }
+    }
+}

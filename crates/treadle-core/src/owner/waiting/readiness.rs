@@ -1,0 +1,176 @@
+//! Whether a record is ready, and telling whoever waits when it becomes so.
+//!
+//! Resolving a record costs the same however many wait: its list of watchers is queued whole, and fired under the budget.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::failure::{Failure, Loss, lost};
+use crate::ids::{ObjectId, RecordId};
+use crate::member::Health;
+use crate::outcome::Outcome;
+use crate::owner::objects::record::{Record, State, Watcher};
+use crate::owner::{Owner, Status};
+
+#[derive(Debug, Default)]
+pub(crate) struct Readiness {
+    fired: VecDeque<(RecordId, SmallVec<[Watcher; 1]>)>,
+}
+
+/// What a reader may do with an object just now.
+#[derive(Debug)]
+pub(crate) enum Readability {
+    Pending,
+    /// Saved, but no copy is known to be reachable. Readers wait until it is found, made again or lost.
+    Doubted,
+    Readable,
+    Failed(Arc<Failure>),
+}
+
+impl Readiness {
+    pub fn has_work(&self) -> bool {
+        !self.fired.is_empty()
+    }
+}
+
+impl Owner {
+    pub fn status(&self, record: RecordId) -> Status {
+        match self.readability(record.object(0)) {
+            Readability::Pending => Status::Pending,
+            Readability::Doubted | Readability::Readable => Status::Saved,
+            Readability::Failed(failure) => Status::Failed(failure),
+        }
+    }
+
+    pub(crate) fn readability(&self, object: ObjectId) -> Readability {
+        match self.readability_as_input(object) {
+            Readability::Pending if self.is_out_of_reach_while_pending(object.record) => {
+                Readability::Failed(lost(object, Loss::Unreachable))
+            }
+            readability => readability,
+        }
+    }
+
+    /// With no node, nothing that is pending can come. But a stream's item may never exist, so it is its stream that fails.
+    pub(crate) fn is_out_of_reach_while_pending(&self, id: RecordId) -> bool {
+        self.has_no_node() && id.item == 0
+    }
+
+    /// A task that has not started can wait out our having no node, as nobody can wait for the task meanwhile.
+    pub(crate) fn readability_as_input(&self, object: ObjectId) -> Readability {
+        let (id, failed) = (object.record, |cause| Readability::Failed(lost(object, cause)));
+        let Some(record) = self.records.get(&id) else { return failed(Loss::Freed) };
+        match &record.state {
+            State::Value(_) | State::Pieces(_) => return Readability::Readable,
+            State::Failed(failure) => return Readability::Failed(failure.clone()),
+            _ => {}
+        }
+        match (self.health(id.owner), self.recovery.loss(id), &record.state) {
+            (Health::Dead, ..) => failed(Loss::OwnerDied),
+            (Health::GivenUp, ..) => failed(Loss::OwnerSilent),
+            (_, Some(cause), _) => failed(cause),
+            (.., State::Pending | State::Watched) => Readability::Pending,
+            _ if self.recovery.is_troubled(id) => Readability::Doubted,
+            (.., State::Freed) => failed(Loss::Freed),
+            _ => Readability::Readable,
+        }
+    }
+
+    /// The caller has found the record pending or doubted.
+    pub(crate) fn watch(&mut self, id: RecordId, watcher: Watcher) {
+        let Record { state, watchers, .. } = &mut self.records[&id];
+        if matches!(state, State::Pending) && id.owner != self.id {
+            *state = State::Watched;
+            self.subscriptions.subscribe_to(id);
+        }
+        // Waits that timed out leave their watchers behind. Sweeping before the list grows keeps that cheap and bounded.
+        if watchers.len() == watchers.capacity() {
+            let mut watchers = mem::take(watchers);
+            watchers.retain(|watcher| self.is_waiting(*watcher));
+            watchers.reserve(watchers.len());
+            self.records[&id].watchers = watchers;
+        }
+        self.records[&id].watchers.push(watcher);
+    }
+
+    fn is_waiting(&self, watcher: Watcher) -> bool {
+        match watcher {
+            Watcher::Table(table) => self.tables.is_in_use(table),
+            Watcher::Task(serial) => self.is_loose(self.own_record(serial)),
+            Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
+            Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
+            Watcher::Subscriber(_) => true,
+        }
+    }
+
+    /// Records the outcome of one of our own pending records. It never changes again.
+    pub(crate) fn resolve(&mut self, id: RecordId, state: State) {
+        debug_assert!(self.records[&id].is_pending(), "an outcome is recorded once");
+        self.set_state(id, state);
+        self.fire_watchers(id);
+        let record = &self.records[&id];
+        match (&record.task, &record.state) {
+            (None, _) => {}
+            (Some(_), State::Failed(_)) => self.scoring.score.failed += 1,
+            (Some(_), _) => self.scoring.score.succeeded += 1,
+        }
+        let pieces = match &record.state {
+            State::Stored(seal) => seal.pieces,
+            State::Pieces(pieces) => pieces.len() as u32,
+            _ => 1,
+        };
+        if !record.refs.covers(0..pieces) {
+            self.lifetimes.unsettle(id);
+        }
+        if record.seal().is_some() {
+            self.recovery.examine_soon(id);
+        }
+    }
+
+    /// Takes in news of a borrowed record.
+    pub(crate) fn learn(&mut self, id: RecordId, outcome: Outcome) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| record.is_pending() && id.owner != self.id) {
+            record.state = outcome.into();
+            self.fire_watchers(id);
+        }
+    }
+
+    pub(crate) fn fire_watchers(&mut self, id: RecordId) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| !record.watchers.is_empty()) {
+            self.readiness.fired.push_back((id, mem::take(&mut record.watchers)));
+        }
+    }
+
+    /// Wakes this process's own waiters, for a record that is still pending.
+    pub(crate) fn fire_waiters(&mut self, id: RecordId) {
+        let watchers = &mut self.records[&id].watchers;
+        let is_waiter = |watcher: &Watcher| matches!(watcher, Watcher::Ticket(..) | Watcher::Feed { .. });
+        let waiters: SmallVec<_>;
+        (waiters, *watchers) = mem::take(watchers).into_iter().partition(is_waiter);
+        self.readiness.fired.extend((!waiters.is_empty()).then_some((id, waiters)));
+    }
+
+    pub(crate) fn fire_one(&mut self) -> bool {
+        let Some((id, watchers)) = self.readiness.fired.front_mut() else { return false };
+        let (id, watcher) = (*id, watchers.pop().expect("no empty list is queued"));
+        if watchers.is_empty() {
+            self.readiness.fired.pop_front();
+        }
+        match watcher {
+            Watcher::Table(table) => self.on_input_changed(table, id),
+            Watcher::Task(serial) => self.on_loose_input_changed(self.own_record(serial), id),
+            Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
+            Watcher::Feed { feed, token } => self.feed(feed, token),
+            Watcher::Subscriber(node) => self.subscriptions.owe(node, id),
+        }
+        true
+    }
+
+    pub(crate) fn outcome_of(&self, id: RecordId) -> Outcome {
+        let known = self.records.get(&id).and_then(Record::outcome);
+        known.unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))
+    }
+}

@@ -1,0 +1,128 @@
+//! Questions that could not be answered on the spot. The core never calls back: it wakes a ticket, and its holder asks.
+
+use std::collections::VecDeque;
+
+use super::get::Get;
+use crate::ids::{NodeId, Party, RecordId, Ticket};
+use crate::message::RequestId;
+use crate::node::Report;
+use crate::owner::{Answer, Effect, Owner};
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct Tickets {
+    pub open: Map<Ticket, Question>,
+    /// The reads that our node has been asked for.
+    pub reads: Map<RequestId, Ticket>,
+    /// Those that wait for room in the backlog.
+    pub blocked: Vec<Ticket>,
+    /// Feeds are numbered apart, to fit in a watcher.
+    pub feeds_opened: u32,
+    issued: u64,
+}
+
+#[derive(Debug)]
+pub(crate) enum Question {
+    Wait {
+        missing: usize,
+    },
+    Get(Box<Get>),
+    Feed(VecDeque<u64>),
+    Reread(RecordId),
+    Room,
+    Name {
+        driver: Party,
+        claimant: Option<RecordId>,
+    },
+    Roster,
+    Reports {
+        awaited: Set<NodeId>,
+        reports: Vec<Report>,
+    },
+    /// For `explain` and `history`.
+    Inquiry,
+    /// A claim that succeeded, which is withdrawn if its answer is never taken.
+    Granted(RecordId),
+    Answered(Answer),
+}
+
+impl Tickets {
+    pub fn issue(&mut self, question: Question) -> Ticket {
+        self.issued += 1;
+        // The numbers below these are feeds'.
+        let ticket = Ticket(u64::from(u32::MAX) + self.issued);
+        self.open.insert(ticket, question);
+        ticket
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn is_open(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket)
+    }
+
+    pub fn those(&self, kind: impl Fn(&Question) -> bool) -> Vec<Ticket> {
+        self.open.iter().filter(|(_, question)| kind(question)).map(|(ticket, _)| *ticket).collect()
+    }
+
+    /// Whoever owes us an answer.
+    pub fn awaited(&self) -> Vec<Party> {
+        let parties = |question: &Question| match question {
+            Question::Name { driver, .. } => vec![*driver],
+            Question::Reports { awaited, .. } => awaited.iter().map(|&node| node.into()).collect(),
+            _ => Vec::new(),
+        };
+        self.open.values().flat_map(parties).collect()
+    }
+}
+
+impl Owner {
+    pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> {
+        if !matches!(self.tickets.open.get(&ticket), Some(Question::Answered(_) | Question::Granted(_))) {
+            return None;
+        }
+        match self.tickets.open.remove(&ticket) {
+            Some(Question::Answered(answer)) => Some(answer),
+            _ => Some(Answer::Name(None)),
+        }
+    }
+
+    /// Ends a ticket of any kind. Harmless if it has ended.
+    pub fn forget(&mut self, ticket: Ticket) {
+        match self.tickets.open.remove(&ticket) {
+            Some(Question::Name { claimant: Some(actor), .. } | Question::Granted(actor)) => self.withdraw_claim(actor),
+            Some(Question::Room) => self.tickets.blocked.retain(|&blocked| blocked != ticket),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        if let Some(question) = self.tickets.open.get_mut(&ticket) {
+            *question = Question::Answered(answer);
+            self.effects.push(Effect::Wake(ticket));
+        }
+    }
+
+    /// For a ticket whose holder simply asks again.
+    pub(crate) fn wake(&mut self, ticket: Ticket) {
+        if self.tickets.open.remove(&ticket).is_some() {
+            self.effects.push(Effect::Wake(ticket));
+        }
+    }
+
+    /// Ends the questions that were put to someone who can no longer be counted on to answer.
+    pub(crate) fn answer_for_the_silent(&mut self) {
+        self.answer_reports_without_the_silent();
+        self.fail_names_if_driver_is_lost();
+        if self.has_no_node() {
+            self.fail_reads();
+            self.keep_unstored_puts();
+        }
+    }
+}

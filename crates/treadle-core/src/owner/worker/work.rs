@@ -1,0 +1,227 @@
+//! A worker's side of running tasks: what its node has sent it, and its reports back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Map;
+use crate::failure::{Failure, Loss, lost};
+use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
+use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Product};
+use crate::owner::waiting::tickets::Question;
+use crate::owner::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
+use crate::task::{Function, Kind};
+use crate::time::{GIVE_UP_ON_DISK_AFTER, Time};
+use crate::wire::Blobs;
+
+/// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
+const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
+/// With fewer calls than this waiting, an actor sends each result before it starts the next, in case that is its last.
+const LINGER_FROM_CALLS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct Work {
+    functions: Map<FunctionId, Arc<Function>>,
+    pub queue: VecDeque<(Arc<Batch>, Target, Execution)>,
+    pub running: Map<RecordId, Running>,
+    /// Functions that run on though they were cancelled, and for how many ticks they have.
+    pub interrupted: Map<RecordId, u64>,
+    last_started_at: Time,
+    /// By the clock that counts pauses.
+    lease_until: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Running {
+    pub kind: Kind,
+    pub attempt: Attempt,
+    /// By the clock that counts pauses: the other stands still while nothing wakes this owner.
+    started_at: Time,
+    pub depth: u16,
+    pub children: Vec<RecordId>,
+    /// Its owner has no more use for this attempt.
+    pub abandoned: bool,
+    items: u32,
+    unreadable: Option<ObjectId>,
+}
+
+impl Running {
+    fn new(kind: Kind, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+        Self { kind, attempt, started_at, depth, children: Vec::new(), abandoned: false, items: 0, unreadable: None }
+    }
+
+    /// It was not run, because an input failed its checksum and no better copy came.
+    fn fate_if_unreadable(&self, took: Duration) -> Fate {
+        let Some(object) = self.unreadable else {
+            let reason = "an input kept failing its checksum".to_owned();
+            return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
+        };
+        // Before we were given the damaged copy, our node may have waited for a stalled disk.
+        let sought_for = took + GIVE_UP_ON_DISK_AFTER;
+        Fate::InputMissing(Miss { object, sought_for, may_pass: false, isolated: false, cut_off: false })
+    }
+}
+
+impl Work {
+    pub fn define(&mut self, function: Arc<Function>) {
+        self.functions.insert(function.id, function);
+    }
+
+    pub fn forget_functions(&mut self) {
+        self.functions.clear();
+    }
+
+    pub fn started_at(&self, task: RecordId) -> Option<Time> {
+        self.running.get(&task).map(|running| running.started_at)
+    }
+
+    pub fn longest_running(&self) -> Option<RecordId> {
+        self.running.iter().min_by_key(|(_, running)| running.started_at).map(|(task, _)| *task)
+    }
+
+    pub fn runs_one_task(&self) -> bool {
+        self.running.len() == 1
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.queue.is_empty()
+    }
+
+    pub fn is_queued(&self, version: Version) -> bool {
+        self.queue.iter().any(|(.., queued)| queued.version == version)
+    }
+
+    fn has_queued_functions(&self) -> bool {
+        self.queue.back().is_some_and(|(batch, ..)| batch.template.kind == Kind::Function)
+    }
+}
+
+impl Owner {
+    pub(crate) fn on_execute(&mut self, batch: Arc<Batch>, executions: Vec<Execution>) {
+        let target = match batch.call {
+            Some(call) => Target::Actor(call.actor),
+            None => Target::Function(self.work.functions[&batch.template.function].clone()),
+        };
+        self.work.queue.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
+        self.effects.push(Effect::TaskArrived);
+        if self.retirement.refuses_tasks() {
+            self.return_queue(Fate::ActorGone { may_have_run: false });
+        }
+    }
+
+    pub(crate) fn on_lease(&mut self, until: Time) {
+        self.work.lease_until = until;
+        self.effects.extend((!self.work.queue.is_empty()).then_some(Effect::TaskArrived));
+    }
+
+    pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
+        self.now = self.clock.advance(now);
+        let Work { queue, running, lease_until, .. } = &mut self.work;
+        let (batch, target, execution) = queue.pop_front_if(|(batch, _, execution)| {
+            (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
+        })?;
+        let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
+        running.insert(task, Running::new(batch.template.kind, attempt, now, depth));
+        self.work.last_started_at = self.now;
+        let (template, restarted) = (batch.template.clone(), batch.restarted);
+        let (arguments, inputs) = (arguments.0, inputs.into_list());
+        Some(Assignment { task, attempt, template, target, arguments, inputs, gpus, restarted })
+    }
+
+    /// Whether the next task is known to be so brief that the last result may wait for it and share a packet.
+    pub fn next_task_is_brief(&self) -> bool {
+        let Some((batch, ..)) = self.work.queue.front() else { return false };
+        batch.is_brief() && (batch.call.is_none() || self.work.queue.len() >= LINGER_FROM_CALLS)
+    }
+
+    pub fn yield_item(&mut self, task: RecordId, output: Output) {
+        let running = self.work.running.get_mut(&task).expect("only a running task yields");
+        running.items += 1;
+        let version = Version { record: RecordId { item: running.items, ..task }, attempt: running.attempt };
+        let fate = Fate::Made(self.product(version, output));
+        self.tell_own_node(OwnerToNode::Ended(Ended::new(version, fate)));
+    }
+
+    fn product(&mut self, version: Version, Output { segment, nested }: Output) -> Product {
+        if !nested.is_empty() {
+            self.lend_result(version, nested.iter().flat_map(|(_, spans)| spans).copied().collect());
+        }
+        let nested = (!nested.is_empty()).then(|| Box::new((self.id, nested)));
+        Product { digest: segment.digest(), body: Body::Inline(segment), nested }
+    }
+
+    /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
+    pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
+        let running = self.work.running.remove(&task).expect("only a running task finishes");
+        self.work.interrupted.remove(&task);
+        let version = Version { record: task, attempt: running.attempt };
+        let exited = matches!(ending, Ending::ActorExited);
+        let fate = match ending {
+            Ending::Returned(output) => Fate::Made(self.product(version, output)),
+            Ending::Raised { error, retryable } => Fate::Failed { failure: Failure::Raised(error), retryable },
+            Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
+            Ending::ActorExited => Fate::ActorGone { may_have_run: true },
+            Ending::Unreadable => running.fate_if_unreadable(took),
+        };
+        if running.abandoned {
+            self.stop_if_unwanted(&running.children);
+        }
+        let borrower = self.has_unconfirmed_holds().then_some(self.id);
+        self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), at: Some(now), borrower }));
+        if exited {
+            self.on_retire(true);
+        } else if self.work.queue.front().is_some_and(|(.., next)| next.version.record == task) {
+            self.effects.push(Effect::TaskArrived);
+        }
+    }
+
+    /// An input failed its checksum. `Pieces` to check again, or `Failed`: then finish with `Ending::Unreadable`.
+    pub fn reread_inputs(&mut self, task: RecordId) -> Step {
+        let (id, ticket) = (self.new_request(), self.tickets.issue(Question::Reread(task)));
+        self.tickets.reads.insert(id, ticket);
+        let version = Version { record: task, attempt: self.work.running[&task].attempt };
+        self.tell_own_node(OwnerToNode::Reread { id, version });
+        Step::Pending(ticket)
+    }
+
+    pub(crate) fn on_reread(&mut self, ticket: Ticket, task: RecordId, result: Result<Blobs, ObjectId>) {
+        if let Some(running) = self.work.running.get_mut(&task) {
+            running.unreadable = result.as_ref().err().copied();
+        }
+        let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
+        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Misses::default())));
+    }
+
+    /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.
+    pub fn set_blocked(&mut self, blocked: bool) {
+        if blocked {
+            // Its children must be at the node before its slot is free, or something shallower will take it.
+            (0..crate::BUDGET).take_while(|_| self.step()).count();
+            self.place_tasks();
+            self.send_runs();
+            self.return_queue(Fate::Unstarted);
+        }
+        self.tell_own_node(OwnerToNode::Blocked(blocked));
+    }
+
+    pub(super) fn return_queue(&mut self, fate: Fate) {
+        while let Some((.., execution)) = self.work.queue.pop_front() {
+            self.tell_own_node(OwnerToNode::Ended(Ended::new(execution.version, fate.clone())));
+        }
+    }
+
+    /// Hands back the tasks that wait behind one that is taking long. Returns when to look again.
+    pub(crate) fn hand_back_if_overdue(&mut self) -> Option<Time> {
+        if !self.work.has_queued_functions() || self.work.queue.len() + self.work.running.len() < 2 {
+            return None;
+        }
+        let started_at = if self.work.running.is_empty() { self.now } else { self.work.last_started_at };
+        let expected = self.work.queue.front().and_then(|(batch, ..)| batch.estimate).unwrap_or_default();
+        let overdue_at = started_at + HAND_BACK_AFTER + 2 * expected;
+        if self.now < overdue_at {
+            return Some(overdue_at);
+        }
+        self.return_queue(Fate::Unstarted);
+        None
+    }
+}
