@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::mm::Advice;
 use rustix::param::page_size;
@@ -18,6 +18,8 @@ use super::sweeper;
 
 const SLAB_BYTES: usize = 64 << 20;
 const KEEP_WARM: Duration = Duration::from_secs(2);
+/// A trickle of small leases keeps the whole of a long range looking used. So this often, all that is free goes cold.
+const COOL_ALL_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -46,7 +48,8 @@ impl Drop for Lease {
         let mut pool = pool();
         pool.warm.add(self.addresses.clone());
         if !pool.sweeping {
-            pool.sweeping = sweeper::enlist(sweep);
+            let mut all_cooled_at = Instant::now();
+            pool.sweeping = sweeper::enlist(move || sweep(&mut all_cooled_at));
         }
     }
 }
@@ -89,8 +92,12 @@ impl Pool {
     }
 }
 
-fn sweep() -> bool {
-    let unused = pool().warm.take_unchanged(|since| since.elapsed() >= KEEP_WARM);
+fn sweep(all_cooled_at: &mut Instant) -> bool {
+    let cools_all = all_cooled_at.elapsed() >= COOL_ALL_EVERY;
+    if cools_all {
+        *all_cooled_at = Instant::now();
+    }
+    let unused = pool().warm.take_unchanged(|since| cools_all || since.elapsed() >= KEEP_WARM);
     for range in unused {
         // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
         unsafe { advise(&range, Advice::LinuxDontNeed) };
