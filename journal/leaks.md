@@ -21,6 +21,16 @@ owner, or a borrower, has died. So a driver grows by that much for each worker o
 **The arenas** were for C code alone, since the node's Rust uses mimalloc. Its threads now share one. glibc still keeps up to 40 MiB
 of unused stacks, so a burst of threads larger than any before adds two mappings for each.
 
+## The pool
+
+With the handshakes fixed, a soak of 38 minutes (9,949 jobs) **failed**: the same node went from 18.5 to 21.2 to 23.4 MiB. Its low
+points had ceased, where its neighbours' had not. The first guess was that a node which is never quiet never trims mimalloc's heap.
+Trimming every 20 s left it at 21 MiB after four minutes, and was taken out again.
+
+`smaps` then showed 10 MiB in the pool's slab, the same second after second. A free range goes cold when it has not changed for 2 s,
+and each small lease that was cut from it counted as a change. So a node that always had some work kept the pages of its largest burst
+so far. Now all that is free also goes cold every 20 s. No full soak had run on that when this was written.
+
 ## Found by reading
 
 Each has a test that failed before its fix.
