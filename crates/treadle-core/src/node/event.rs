@@ -26,6 +26,11 @@ pub enum Event {
     Refused(NodeId),
     /// Another node answers at its address, or nothing does and the address is loopback.
     ProvedDead(NodeId),
+    /// A node called our address, but wanted another node, and no link was made.
+    WrongNumber {
+        caller: Arc<Member>,
+        wanted: NodeId,
+    },
     /// These nodes answered a heartbeat, and their core loops are making progress.
     Heartbeats(Vec<NodeId>),
     /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.

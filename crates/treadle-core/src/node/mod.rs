@@ -66,6 +66,7 @@ pub struct Node {
     transit: routes::transit::Transit,
     roster: cluster::roster::Roster,
     gossip: cluster::gossip::Gossip,
+    callers: cluster::reunion::Callers,
     liveness: cluster::liveness::Liveness,
     leaving: cluster::drain::Leaving,
 
@@ -113,6 +114,7 @@ impl Node {
             transit: Default::default(),
             roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
+            callers: Default::default(),
             liveness: Default::default(),
             leaving: Default::default(),
             store: Default::default(),
@@ -149,6 +151,7 @@ impl Node {
             Event::JoinThrough(member) => self.join_through(member),
             Event::Refused(node) => self.liveness.refused(self.now, node),
             Event::ProvedDead(node) => self.publish_death(node),
+            Event::WrongNumber { caller, wanted } => self.on_wrong_number(caller, wanted),
             Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.beat(self.now, node)),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
             Event::MidFrame(owner) => self.on_mid_frame(owner),
@@ -197,6 +200,7 @@ impl Node {
         self.tend_links();
         self.tend_ways();
         self.tend_transit();
+        self.call_back();
         self.tend_neighbours();
         self.tend_pushes();
         self.tend_errands();

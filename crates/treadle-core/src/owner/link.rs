@@ -23,6 +23,8 @@ const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
 #[derive(Debug)]
 pub(super) struct Link {
     node: Arc<Member>,
+    /// The node that this process began at.
+    first: Arc<Member>,
     pub health: Health,
     broken: bool,
     /// The cluster has ended this driver's job, so no node will have it.
@@ -40,6 +42,7 @@ impl Link {
     pub fn new(node: Arc<Member>) -> Self {
         let (unanswered_since, heard_at, receiving_at, pulsed_at, asked_to_move_at) = Default::default();
         Self {
+            first: node.clone(),
             node,
             health: Health::Fine,
             broken: false,
@@ -89,7 +92,8 @@ impl Owner {
 
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
         self.now = self.clock.advance(now);
-        let left = mem::replace(&mut self.link, Link::new(node)).node.id;
+        let link = Link { first: self.link.first.clone(), ..Link::new(node) };
+        let left = mem::replace(&mut self.link, link).node.id;
         self.view.moved_from(self.now, Some(left).filter(|&left| left != self.link.node.id));
         self.post.resend(|_| true);
         self.view.following = false;
@@ -160,6 +164,10 @@ impl Owner {
         others.sort_by_key(|member| (!self.view.looks_well(member.id), member.id.machine() != here.id.machine()));
         others.truncate(CANDIDATES);
         others.extend(self.link.broken.then_some(here));
+        // Every node that we know of may be dead. The address that the user gave is the likeliest to have a new one.
+        if self.has_no_node() && others.iter().chain([&self.link.node]).all(|member| member.id != self.link.first.id) {
+            others.push(self.link.first.clone());
+        }
         others
     }
 

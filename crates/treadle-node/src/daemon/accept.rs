@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use treadle_core::ids::OwnerId;
+use treadle_core::node::Event;
 use treadle_net::{Arrival, Error, Hello, Welcome, now};
 
 use super::inbox::Input;
@@ -101,8 +102,11 @@ impl Door {
             (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
                 inbox.send(Input::PeerLinked { member: Arc::new(member), lane, link }).await;
             }
-            (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, inbox.clone()))),
             // It was looking for another node, and our welcome has told it so.
+            (Hello::Node { member, to: Some(wanted), .. }, _) => {
+                inbox.send(Event::WrongNumber { caller: Arc::new(member), wanted }).await;
+            }
+            (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, inbox.clone()))),
             _ => {}
         }
         Ok(())

@@ -127,6 +127,13 @@ impl World {
         }
     }
 
+    /// For an event that a node only notes until its next tick. This draws nothing, so seeds keep their meaning.
+    pub(super) fn tell_at_once(&mut self, node: NodeId, event: Event) {
+        self.note(format_args!("{node:?} <- {event:?}"));
+        let daemon = self.daemons.get_mut(&node).expect("it has just answered");
+        daemon.node.handle(self.agenda.now() + self.geography.uptime(daemon.site), event);
+    }
+
     pub(super) fn wake_node(&mut self, node: NodeId, time: Time) {
         if let Some(time) = self.daemons.get_mut(&node).and_then(|daemon| daemon.alarm.set(time)) {
             self.agenda.at(time, Happening::NodeTurn(node));

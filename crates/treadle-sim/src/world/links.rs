@@ -184,7 +184,12 @@ impl World {
                 self.tell(wanted, Event::Met(self.daemons[&caller].member.clone()));
                 waiting.into_iter().for_each(|frame| self.send(wire.from, wire.to, frame));
             }
-            _ => self.tell(caller, Event::ProvedDead(wanted)),
+            Some(successor) => {
+                self.tell(caller, Event::ProvedDead(wanted));
+                let caller = self.daemons[&caller].member.clone();
+                self.tell_at_once(successor, Event::WrongNumber { caller, wanted });
+            }
+            None => self.tell(caller, Event::ProvedDead(wanted)),
         }
     }
 

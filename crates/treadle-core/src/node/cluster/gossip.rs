@@ -201,9 +201,7 @@ impl Node {
                 self.roster.others().filter(|&node| !self.gossip.chosen.contains(&node) && Some(node) != spared);
             let strangers: Vec<NodeId> = strangers.filter(answering).collect();
             for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
-                self.gossip.chosen.insert(node);
-                self.gossip.update_cursor(node);
-                self.tell_node(node, NodeToNode::Befriend);
+                self.befriend(node);
             }
         } else if working.len() > 2 * NEIGHBOURS {
             let node = working[self.rng.usize(..working.len())];
@@ -215,6 +213,12 @@ impl Node {
             self.keep_direct(node);
             self.liveness.watch(self.now, node.into());
         }
+    }
+
+    pub(super) fn befriend(&mut self, node: NodeId) {
+        self.gossip.chosen.insert(node);
+        self.gossip.update_cursor(node);
+        self.tell_node(node, NodeToNode::Befriend);
     }
 
     /// Returns when to try again, if something is left unsaid.

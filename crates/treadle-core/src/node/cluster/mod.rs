@@ -1,9 +1,10 @@
 //! Who is in the cluster, and who is answering.
 //!
-//! In the order to read them: `roster`, `gossip`, `liveness`, `verdicts`, `drain`.
+//! In the order to read them: `roster`, `gossip`, `reunion`, `liveness`, `verdicts`, `drain`.
 
 pub(super) mod drain;
 pub(super) mod gossip;
 pub(super) mod liveness;
+pub(super) mod reunion;
 pub(super) mod roster;
 pub(super) mod verdicts;
