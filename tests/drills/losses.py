@@ -183,7 +183,8 @@ def heal(cut_s: float, fleet: Fleet) -> dict[str, float]:
     assert treadle.get(loan.lender.count.remote()) == 2
     healed_s = time.monotonic() - healed_at
     assert healed_s <= HEALS_IN_S
-    assert treadle.get([pinned(get_first, fleet.members[2]).remote([ref]) for ref in refs]) == expected
+    third = pinned(get_first, fleet.members[2])
+    assert _once_healed(lambda: treadle.get([third.remote([ref]) for ref in refs]), healed_at) == expected
     assert treadle.get(pinned(Keeper, loan.node).remote(1).all.remote()) == [1]
     del far_waiter
     return {"told_s": max(told_s, round(float(far_at) - struck_at, 2)), "healed_s": round(healed_s, 2)}
