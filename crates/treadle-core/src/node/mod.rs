@@ -64,6 +64,7 @@ pub struct Node {
     links: routes::routing::Links,
     ways: routes::ways::Ways,
     transit: routes::transit::Transit,
+    hush: routes::hush::Hush,
     roster: cluster::roster::Roster,
     gossip: cluster::gossip::Gossip,
     callers: cluster::reunion::Callers,
@@ -112,6 +113,7 @@ impl Node {
             links: Default::default(),
             ways: Default::default(),
             transit: Default::default(),
+            hush: Default::default(),
             roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
             callers: Default::default(),
@@ -179,7 +181,7 @@ impl Node {
             self.run_what_can_run(),
             self.send_rumours(),
             self.tend_subscriptions(),
-            self.release_held_parcels(),
+            self.release_held_frames(),
         ];
         self.send_errands();
         self.send_packets();
@@ -200,6 +202,7 @@ impl Node {
         self.tend_links();
         self.tend_ways();
         self.tend_transit();
+        self.hush.tick(self.now);
         self.call_back();
         self.tend_neighbours();
         self.tend_pushes();

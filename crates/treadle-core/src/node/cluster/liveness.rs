@@ -14,7 +14,7 @@ const INTEREST: Duration = Duration::from_secs(3);
 /// Heartbeats vouch for a node whose channel is silent, but only for this long: the channel is what we need.
 const HEARTBEATS_VOUCH_FOR: Duration = Duration::from_secs(6);
 /// A crossing knows only that a party's node is there, so its word counts for less.
-const CROSSINGS_VOUCH_FOR: Duration = Duration::from_secs(4);
+const CROSSINGS_VOUCH_FOR: Duration = Duration::from_secs(5);
 /// Silence that is not yet suspect, but is more than the gap between two heartbeats.
 const LATE_AFTER: Duration = Duration::from_secs(1);
 /// When a third of our peers, and at least this many, are late together, the trouble is likelier ours or the network's.

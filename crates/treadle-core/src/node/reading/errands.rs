@@ -107,7 +107,7 @@ impl Node {
             },
             Next::Holders => self.next_holder(&mut want),
             Next::Owner => Some(Party::Owner(want.version.record.owner))
-                .filter(|&owner| self.health(owner) == Health::Fine)
+                .filter(|&owner| self.may_ask_owner(owner, &want))
                 .map(|owner| Source::Peer(owner, Manner::default())),
         };
         match source {
@@ -128,6 +128,12 @@ impl Node {
 
     fn may_read_from(&self, party: Party) -> bool {
         !self.post.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
+    }
+
+    /// A task that misses is tried on another node. A get can only try again, and would read all its other pieces anew.
+    fn may_ask_owner(&self, owner: Party, want: &Want) -> bool {
+        let health = self.health(owner);
+        health == Health::Fine || (health == Health::Suspect && want.slot.is_some_and(|slot| slot.is_for_a_get()))
     }
 
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
@@ -279,6 +285,8 @@ impl Node {
             match errand.source {
                 Source::Disk if errand.deadline.is_some_and(|at| at > self.now) && !self.disk_is_given_up() => {}
                 Source::Peer(peer, _) if self.may_read_from(peer) => self.liveness.watch(self.now, peer),
+                Source::Peer(owner @ Party::Owner(_), _)
+                    if errand.wants.iter().all(|it| self.may_ask_owner(owner, it)) => {}
                 _ => hopeless.push(id),
             }
         }

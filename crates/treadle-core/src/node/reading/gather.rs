@@ -51,6 +51,12 @@ pub(crate) struct Slot {
     position: u32,
 }
 
+impl Slot {
+    pub fn is_for_a_get(&self) -> bool {
+        matches!(self.purpose, Purpose::Read(..))
+    }
+}
+
 impl Gathering {
     pub fn abandon(&mut self, purpose: Purpose) {
         self.open.remove(&purpose);

@@ -1,7 +1,8 @@
 //! The way to every other party.
 //!
-//! In the order to read them: `routing`, `layout`, `ways`, `transit`.
+//! In the order to read them: `routing`, `layout`, `ways`, `transit`, `hush`.
 
+pub(super) mod hush;
 pub(super) mod layout;
 pub(super) mod routing;
 pub(super) mod transit;

@@ -192,9 +192,11 @@ impl Node {
         };
         match self.crossing_to(node) {
             Some(crossing) if self.is_addressable(node) => {
-                self.ways.add_load(self.now, node, parcel.weight());
                 self.liveness.watch(self.now, crossing.into());
-                self.send_directly(crossing, Frame::Via { node, parcel });
+                if self.ways.is_in_doubt(node) || !self.hush.is_repeat(self.now, crossing, &parcel) {
+                    self.ways.add_load(self.now, node, parcel.weight());
+                    self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
+                }
             }
             _ => self.send_directly(node, parcel.into()),
         }

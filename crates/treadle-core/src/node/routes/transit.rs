@@ -11,17 +11,13 @@ use crate::node::Node;
 use crate::time::{BEAT, Time};
 
 /// Longer than the gap between the probes of a sender that relies on us.
-const WATCH_FOR: Duration = Duration::from_secs(5);
+const WATCH_FOR: Duration = Duration::from_secs(7);
 /// A row or a column has a crossing in every node, so this many senders at each are a good part of the cluster.
 const POPULAR_FROM: usize = 3;
-/// Most packets are bare acknowledgements and probes. Held this long, those of many senders share one write.
-const HOLD_BARE_FOR: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(crate) struct Transit {
     onward: Map<NodeId, Onward>,
-    held: Vec<(NodeId, Parcel)>,
-    release_at: Option<Time>,
 }
 
 /// The way on to one node.
@@ -35,23 +31,7 @@ struct Onward {
 impl Node {
     pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel) {
         self.transit.onward.entry(node).or_default().senders.insert(sender, self.now);
-        // A bare packet that is overtaken shows no gap, so it may come late.
-        if matches!(&parcel, Parcel::Packet(packet) if packet.messages.is_none() && !packet.signals.resend) {
-            self.transit.release_at.get_or_insert(self.now + HOLD_BARE_FOR);
-            self.transit.held.push((node, parcel));
-        } else {
-            self.send_directly(node, parcel.into());
-        }
-    }
-
-    /// Returns when to look again.
-    pub(crate) fn release_held_parcels(&mut self) -> Option<Time> {
-        if self.transit.release_at.take_if(|at| *at <= self.now).is_some() {
-            for (node, parcel) in mem::take(&mut self.transit.held) {
-                self.send_directly(node, parcel.into());
-            }
-        }
-        self.transit.release_at
+        self.send_hop(node, parcel, Frame::from);
     }
 
     pub(crate) fn tend_transit(&mut self) {
