@@ -21,6 +21,9 @@ const OUTBOX_FRAMES: usize = 1 << 16;
 const ENCODE_AHEAD_BYTES: usize = 1 << 20;
 /// After this many reads and writes, other tasks get a turn.
 const ROUNDS_A_TURN: u32 = 2;
+/// In one round, for as long as each read ends a frame and there are not yet enough.
+const READS_FROM_AN_OWNER: usize = 48;
+const ENOUGH_FRAMES: usize = 512;
 
 /// The core loop's end of a link. Once it is dropped, the pump sends what is queued and stops.
 #[derive(Debug)]
@@ -99,7 +102,7 @@ impl Pump {
         while self.rounds < ROUNDS_A_TURN {
             self.rounds += 1;
             let more_to_send = outgoing.as_deref_mut().is_some_and(|outgoing| self.send(cx, outgoing));
-            let more_to_receive = self.receive(cx);
+            let more_to_receive = self.receive_some(cx);
             if self.ending.is_some() || !self.received.is_empty() || self.mid_frame.is_some() {
                 return Poll::Ready(());
             }
@@ -146,6 +149,20 @@ impl Pump {
             }
         }
         Supply::MayHaveMore
+    }
+
+    /// A read stops at each attachment. One frame a turn would leave an owner that hundreds read from ever further behind.
+    fn receive_some(&mut self, cx: &mut Context<'_>) -> bool {
+        let reads = if matches!(self.party, Party::Owner(_)) { READS_FROM_AN_OWNER } else { 1 };
+        for _ in 0..reads {
+            let had = self.received.len();
+            let has_more = self.receive(cx);
+            if !has_more || self.ending.is_some() || self.received.len() == had || self.received.len() >= ENOUGH_FRAMES
+            {
+                return has_more;
+            }
+        }
+        true
     }
 
     /// Says whether it could do more at once.
