@@ -21,22 +21,27 @@ const PROBE_GAP: Duration = Duration::from_millis(2500);
 pub(crate) struct Hush {
     held: Vec<(NodeId, Frame)>,
     release_at: Option<Time>,
-    /// When one party last probed another, and through which crossing.
-    probes: Map<(Party, Party, Lane, NodeId), Time>,
+    /// When one party last probed another, and by which way: the crossing, and the node beyond.
+    probes: Map<(Party, Party, Lane, (NodeId, NodeId)), Time>,
 }
 
 impl Hush {
     /// Whether this only repeats a probe that has lately gone the same way. If it is a new one, it is noted.
-    pub fn is_repeat(&mut self, now: Time, crossing: NodeId, parcel: &Parcel) -> bool {
+    pub fn is_repeat(&mut self, now: Time, way: (NodeId, NodeId), parcel: &Parcel) -> bool {
         let Some(probe) = bare(parcel).filter(|it| it.signals == Signals { probe: true, ..Signals::default() }) else {
             return false;
         };
-        let key = (probe.from, probe.to, probe.lane, crossing);
+        let key = (probe.from, probe.to, probe.lane, way);
         let is_repeat = self.probes.get(&key).is_some_and(|&at| now - at < PROBE_GAP);
         if !is_repeat {
             self.probes.insert(key, now);
         }
         is_repeat
+    }
+
+    /// What went that way while it was blocked may be lost, so the next probes are no repeats.
+    pub fn reopen(&mut self, way: (NodeId, NodeId)) {
+        self.probes.retain(|(.., by), _| *by != way);
     }
 
     pub fn tick(&mut self, now: Time) {

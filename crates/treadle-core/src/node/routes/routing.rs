@@ -193,7 +193,7 @@ impl Node {
         match self.crossing_to(node) {
             Some(crossing) if self.is_addressable(node) => {
                 self.liveness.watch(self.now, crossing.into());
-                if self.ways.is_in_doubt(node) || !self.hush.is_repeat(self.now, crossing, &parcel) {
+                if self.ways.needs_every_probe(node) || !self.hush.is_repeat(self.now, (crossing, node), &parcel) {
                     self.ways.add_load(self.now, node, parcel.weight());
                     self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
                 }

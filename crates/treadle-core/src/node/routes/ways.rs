@@ -85,6 +85,11 @@ impl Ways {
         }
     }
 
+    /// Whether it is in doubt, and few enough are asking after it that their probes cannot be what keeps it behind.
+    pub fn needs_every_probe(&self, node: NodeId) -> bool {
+        self.routes.get(&node).is_some_and(|route| !route.blocked.is_empty() && !route.is_popular)
+    }
+
     /// Whether a crossing has lately failed to reach it. The other may not have had time to notice.
     pub fn is_in_doubt(&self, node: NodeId) -> bool {
         self.routes.get(&node).is_some_and(|route| !route.blocked.is_empty())
@@ -162,7 +167,10 @@ impl Node {
         let route = self.ways.route(self.now, node);
         route.blocked.retain(|(it, _)| *it != crossing);
         match way {
-            Way::Open => route.stranded = None,
+            Way::Open => {
+                route.stranded = None;
+                self.hush.reopen((crossing, node));
+            }
             Way::Blocked { popular } => {
                 route.blocked.push((crossing, self.now));
                 route.is_popular = popular;
