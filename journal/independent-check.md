@@ -367,3 +367,44 @@ had connections with a median of 26 hosts, so most pairs had no link of their ow
 |---|---|---|---|---|
 | 01a83bb | 10 in 120 s of seed 1, with one cut, of 3 s | 14,443 | 5,606 | nothing |
 | after 65b6fb9 | 6 chosen: three cuts of 22 to 38 s, two of them partial; all nodes frozen; 71 disks full; one stalled | 19,897 | 7,897 | nothing |
+
+## Two more tests that were replaced
+
+Reviewed by someone who wrote neither change.
+
+### The simulator's budget, by the minute (9be6abf)
+
+**The old budget was wrong. The new one is as strict on endless loops, but looser than it need be in a wait's first minute.**
+At 01a83bb seed 2000104852 spends 2,574 of 2,400 in its first waiting second, and then ends, at 30 a party a second in all.
+Loops were planted in a copy of 01a83bb, in the 7 of seeds 0 to 299 that wait and in seed 91943. Each column counts the seeds that fail.
+
+| Planted | Old | New | Earned each second, with at most 5 s in hand |
+|---|---|---|---|
+| An endless loop that takes no time, or 200 µs a turn | 8 | 8 | 8 |
+| The same at 1 ms, 2 ms and 5 ms a turn | 6, 4, 0 | 6, 4, 0 | 6, 4, not tried |
+| A wait that starts again for ever | 8 | 8 | not tried |
+| 10,000 turns at once, as the wait begins | 8 | **0** | 7 |
+| 20 s of 1 ms a turn, as the wait begins | 6 | **2** | 4 |
+| 100,000 turns at once, half an hour in | 0 | 7 | 8 |
+| Two minutes of 1 ms a turn, half an hour in | 0 | 6 | 6 |
+
+The endless loops fail in the same seeds, up to 56 s later. Seeds 200,000 to 205,999 pass under both at 9be6abf. In their 157 waits and
+the 9 above, no minute cost over 42 a party a second, and no burst needed over 1.24 s in hand. So the last column would do, and it passes seed 2000104852.
+
+### A third node's read after a heal (`heal` in tests/drills/losses.py)
+
+**The old test was wrong.** It gave the third node no more time than the driver happened to take, where promise 7 gives 5 s. In 39 heals
+of a cut of 20 s, at loads of 21 to 536, a third node's last error came within 1.0 s, and it had read everything within 1.3 s. In 10 of the 27
+in which it asked from the moment of the heal, it still got `OwnerDiedError` after the driver had read everything. That fits the
+failure, but nobody timed that one, and this build was a little later. Twice a read succeeded and then raised `ObjectLostError`
+again, until 0.5 s after the heal. The promise allows that.
+
+**Its first replacement can fail, but is not as strict as the promise.** It looks at the clock only after an error, and an error from one read hides what the others gave.
+
+| Planted | Old | Replacement | Each read retried alone, and the clock checked at the end |
+|---|---|---|---|
+| Nothing | passes | passes | passes |
+| The third node stays cut off from the owner for 2 s more | **fails** | passes | passes |
+| The same for 8 s | fails | fails | fails |
+| Its reads succeed, but take 8 s | **passes** | **passes** | fails |
+| One read gives a wrong value once, while another raises | fails, on the error | **passes** | fails |
