@@ -408,3 +408,5 @@ again, until 0.5 s after the heal. The promise allows that.
 | The same for 8 s | fails | fails | fails |
 | Its reads succeed, but take 8 s | **passes** | **passes** | fails |
 | One read gives a wrong value once, while another raises | fails, on the error | **passes** | fails |
+
+The last column of each of these two tables is what was adopted.

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -184,10 +185,16 @@ def heal(cut_s: float, fleet: Fleet) -> dict[str, float]:
     healed_s = time.monotonic() - healed_at
     assert healed_s <= HEALS_IN_S
     third = pinned(get_first, fleet.members[2])
-    assert _once_healed(lambda: treadle.get([third.remote([ref]) for ref in refs]), healed_at) == expected
+    for ref, wanted in zip(refs, expected, strict=True):
+        assert _once_healed(partial(_read_through, third, ref), healed_at) == wanted
+    assert time.monotonic() - healed_at <= HEALS_IN_S
     assert treadle.get(pinned(Keeper, loan.node).remote(1).all.remote()) == [1]
     del far_waiter
     return {"told_s": max(told_s, round(float(far_at) - struck_at, 2)), "healed_s": round(healed_s, 2)}
+
+
+def _read_through(reader: Any, ref: object) -> object:
+    return treadle.get(reader.remote([ref]))
 
 
 def _once_healed(call: Callable[[], object], healed_at: float) -> object:

@@ -1,0 +1,71 @@
+# Crossings: no node needs a link to every other
+
+## The problem
+
+The grid keeps the main job's bytes to 2√N links a node. Two things still needed a link and a heartbeat to everyone:
+
+- **Borrowing.** With `--form puts` every reducer reads from an owner on every node. On 400 machines that is 160,000 links, and
+  the job failed with `OwnerDiedError`. A bare all-to-all exchange could not keep its links up there either.
+- **A driver's node**, which deals with every node that the job uses. At 4,000 nodes that is 8,000 heartbeats a second from one core.
+
+## The options
+
+| | For | Against |
+|---|---|---|
+| Keep direct links, and dial more gently | No new mechanism | The links and the heartbeats are the cost, not only the dialling |
+| Copy small puts into the grid, as results are | Reuses the stripes | Helps one shape only; subscriptions, holds and the driver stay all-to-all |
+| **Send through the node where our row meets its column** | Any traffic; no link that the grid lacks | A second hop, and a third party that can fail |
+
+Only the last was built; the first is the code before e2369fe. It was cheap because channels were already end to end, and made up for
+links that drop. A way can change at any moment, at the price of a resend.
+
+A crossing is a neighbour of both ends, so it has heartbeats with both. It **vouches** for the far node until it says otherwise, and the
+far party itself is asked only every 3 s. If it fails, the other crossing is used; if both do, the nodes dial. Nodes on one machine,
+nodes with business of their own, busy pairs, and clusters of up to 64 nodes use direct links as before.
+
+| In the simulator, 4,000 nodes | Before | After |
+|---|---|---|
+| Nodes that the driver's sends heartbeats to | 3,999 | 127 |
+| What one failure adds to the job, at 1,024 nodes (12 cases each of a node and a machine) | | at most 0.04 s more than without crossings, but 1.0 s once |
+| A first job when every first contact takes 0 to 1.5 s (256 nodes) | 5.9 s | **7.7 s** |
+
+## Every fallback was an amplifier
+
+The way round a slow node is more traffic to it. We met that five times.
+
+| What happened | What is done now |
+|---|---|
+| A node was late for 2 s, both crossings said so, and that was remembered for 30. Everyone dialled it. | A crossing also says when it is back. Short spells do not add up. One that many ask after is dialled after 7 s, not 3. |
+| Each join changed the grid, and old crossings needed crossings of their own: 54 links a node after 4,000 joined. | A crossing stays direct while it is watched: 8 links. |
+| A reducer that took over a tick registered its refs with 400 owners, which tripled the messages. | With many lenders that waits 10 s. On 400 local nodes `--form puts` went from 20 to 12 s, and suspicions from 2,689 to 193 (a busy machine). |
+| One suspect owner failed a `get`, which then read all 2,000 pieces again. | A `get` waits for a suspect owner. |
+| Each of hundreds of channels probes twice a second once its answer is late. | Far probes are thinned to one in 2.5 s, and bare packets are held for 0.1 s to share a write (`hush.rs`). |
+
+## Two older bugs that this uncovered
+
+With ten nodes to a core, one worker in 400 would fall silent for 15 s though its node was well. **We guessed wrong twice:** first that
+probes were queued behind data in the network (the queues held 1 MB), and then that the worker had no CPU (it was asleep). Counting the
+frames in each direction of its link showed both causes, in the daemon's pump.
+
+- **It never wrote.** Tokio lets a task do 128 things in a turn. Taking frames from a long queue used them all, and the socket's turn never came.
+- **It read one frame a turn**, since a read stops at each attachment, while each of a hundred other links brought 64 KiB.
+
+We also tried having a node answer probes for a worker that is busy serving. It doubled the answers and the job still failed, so it was left out.
+
+## What is left
+
+`--form puts` **still fails when the machines are far too small for it.** With 33 nodes to a core it ended in `OwnerDiedError` after 41 s;
+the changes above took the give-ups from 322 to 6. On 40 real machines of 10 nodes it failed or ran out of time in every try, the last of
+them before the final two changes. Probes are still three times the useful frames there, because a borrower watches every lender for as
+long as it holds a ref. It should watch only those that someone is waiting for. [scale.md](scale.md) has the runs with one node to a machine.
+
+## How it is checked
+
+Seeds from 2,000,000,000 give the seeded simulator small grids, and `crowd/borrowing.rs` stages the failures above on 100 nodes.
+`tests/test_crossings.py` and `make check-promises NODES=72` use real processes. Bugs were planted to see what the seeds can find:
+
+| Planted | Seeds that failed |
+|---|---|
+| A crossing drops the news of a death | 201 of 1,000 |
+| A dead crossing is still used | 1 of 1,000 |
+| A crossing never says that it is blocked; a node never dials | **0 of 6,000** each; a staged test catches both |
