@@ -44,7 +44,7 @@ The way round a slow node is more traffic to it. We met that five times.
 ## Two older bugs that this uncovered
 
 With ten nodes to a core, one worker in 400 would fall silent for 15 s though its node was well. **We guessed wrong twice:** first that
-probes were queued behind data in the network (the queues held 1 MB), and then that the worker had no CPU (it was asleep). Counting the
+probes were queued behind data in the network (the queues held 3 MB at most), and then that the worker had no CPU (it was asleep). Counting the
 frames in each direction of its link showed both causes, in the daemon's pump.
 
 - **It never wrote.** Tokio lets a task do 128 things in a turn. Taking frames from a long queue used them all, and the socket's turn never came.
@@ -55,7 +55,7 @@ We also tried having a node answer probes for a worker that is busy serving. It 
 ## What is left
 
 `--form puts` **still fails when the machines are far too small for it.** With 33 nodes to a core it ended in `OwnerDiedError` after 41 s;
-the changes above took the give-ups from 322 to 6. On 40 real machines of 10 nodes it failed or ran out of time in every try, the last of
+the last change above took the give-ups from 27 to 6 (single runs). On 40 real machines of 10 nodes it failed or ran out of time in every try, the last of
 them before the final two changes. Probes are still three times the useful frames there, because a borrower watches every lender for as
 long as it holds a ref. It should watch only those that someone is waiting for. [scale.md](scale.md) has the runs with one node to a machine.
 
