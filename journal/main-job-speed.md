@@ -33,6 +33,21 @@ The driver peaked at 184 MiB (198 on 400 nodes), and stores were idle again with
 `micro.py` meets each limit against one run of Ray on the same machine (`bench/results/micro.json`): 69, 53 and 108 x where 30 are
 needed, and 1.9 x for the large object. The narrowest is `actor_round_trips`, at 10.6 x where 10 are needed, and 9.9 in the worst of three.
 
+**After the tidying and the crossings** (3c96120 against 1a6f86f, in turn, on a machine whose floor was 0.84 to 1.0 s) the main job is where it was.
+Round trips and many owners are 3 to 13% slower by their medians; the ranges overlap, and we have not looked for a cause.
+
+| | 1a6f86f | 3c96120 |
+|---|---|---|
+| Embedded | 2.57, 2.13, 2.16 | 2.14, 2.12, 2.24 |
+| 32 nodes, second job | 3.16, 3.10, 2.93 | 2.95, 2.86, 2.91 |
+| 32 nodes, `--form puts` | 5.26, 5.36, 5.13 | 5.34, 5.08, 4.94 |
+| 400 nodes, second job | 5.28, 4.77, 4.80 | 5.07, 4.85, 4.83 |
+| Task round trips a second | 6,769, 8,328, 8,113 | 4,579, 7,323, 7,576 |
+| Actor round trips a second | 8,164, 7,258, 9,252 | 6,545, 8,191, 7,893 |
+| Tasks from many owners, thousands a second | 434, 509, 505 | 438, 455, 426 |
+
+The README's 2.2 s is from a third such machine. Ray was not timed again beside it, so the 69 x above stands for ff7172e alone.
+
 **A hundred times Ray is missed.** Ray takes 160 times the floor on these machines, not the 230 to 310 that we began from, so a
 hundredth of it is 1.24 s, or 1.6 times the job's own Python. That leaves half a second to start 32 workers, put 7.6 GiB into
 fresh pages, and copy it four times and sum it twice. [hatch.md](hatch.md) has the last design that we tried, and what is left.
