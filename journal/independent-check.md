@@ -239,7 +239,7 @@ outcome that changed, a refused task that ran, or calls out of order or repeated
    second, so it misses most of these. We guess that the returning side's opinion is still believed for a moment.
    **Fixed since, by the system's authors:** `nodes()` reports such a rumour only once it has stood unrefuted for 2 s. That recipe
    then showed nothing at four heals, which is weak evidence, since it had failed at one in four; a unit test holds the rule.
-   **The check has not been repeated since this fix.**
+   It did not recur in the final check.
 
 The other findings look like the check's own. They were left as they were for that run; "Mending the check" has what became of them.
 
@@ -326,7 +326,7 @@ included 18 partial cuts (12 of them of 38 s), 12 older folders, and five spells
 8. **A rerun that meets its task's timeout loses the object for good** (promise 7; twice, in two clusters). Save the result of a
    deterministic task with `timeout=1` and `max_retries=-1`, kill its copies, and let only its second run be slow. `get` raises
    `ObjectLostError`, "it cannot be computed again", and there is no third run. The documents do not list such a task among what
-   cannot be computed again. **Fixed** in 65b6fb9: that recipe then gave the bytes. The whole check has not been repeated since.
+   cannot be computed again. **Fixed** in 65b6fb9: that recipe then gave the bytes. It did not recur in the final check.
 
 - **h.** The first rule for partial cuts put a driver on its own host, and gave 121 findings. But a driver speaks through one node, and
   after a kill that may be any. Drivers now record their node, and with that all 121 go. The documents allow this, since a driver
@@ -410,3 +410,41 @@ again, until 0.5 s after the heal. The promise allows that.
 | One read gives a wrong value once, while another raises | fails, on the error | **passes** | fails |
 
 The last column of each of these two tables is what was adopted.
+
+## The final check
+
+By someone who wrote none of Treadle or `check/`, and read none of Treadle's source. Everything ran once, on one release build of
+**cf583ba**, with the rules and the load unchanged and seeds that were fixed beforehand. **One run failed, on one finding, which we judge
+to be the check's own.** It stands as failed: the rule was not changed, and nothing was run again.
+
+| Run | Faults | Gets | Waits and polls | Actor calls | Refusals | Findings |
+|---|---|---|---|---|---|---|
+| Seeds 52310-52316, 1,050 s | 557 | 864,834 | 338,932 | 339,528 | 230 | none |
+| Seeds 52410-52416, 1,050 s | 558 | 854,871 | 337,278 | 333,497 | 231 | **failed:** 1, i |
+| 72 nodes on 24 one-core machines, 10 minutes | 11 | 155,652 | 60,246 | 61,019 | 13 | none |
+
+The 1,115 faults of the first two, on 28 cores at a load of mostly 18 to 31, were 400 kills, 159 freezes, 258 cuts, 66 partial cuts, 146 faults of
+disks, 65 of clocks and 21 drains. 120 lasted over 30 s. No short pause overran 10.25 s, beyond which it would have excused errors.
+The machines had 5 cuts, 2 partial cuts, 3 power losses that each took three nodes, and a spell of 5% packet loss. The probe found no late heal anywhere.
+
+- **i. A borrower's `get` raised `ObjectFetchTimedOutError` after 19.1 s** (seed 52410, `no_needless_error`). It ran on n2, which was parted from
+  n1 and n3. The result had been made on n3, and its owner, a driver, spoke through n4, which reached both sides. If the second copy was on n1, that is
+  promise 4's "the owner can reach the copy, and the reader cannot", in its 18 to 25 s. `parted_unseen` has that excuse, but withholds it from
+  every node that the owner used during the cut, since an owner can compute the result again. This owner had left n2 2.7 s into the cut, 2.3 s
+  before it submitted the task. With that move put before the cut, the same rule excuses the error. **The history does not say where the second copy
+  was**, so this is no proof, as for every error with that excuse. The rule should ask where the owner was during the request; it has yet to be mended.
+
+### Promised, and not checked here
+
+The rules hold promises 1 to 4, 6 and 7, and of 5 only that healthy nodes stay. Against the documents as they now are, they leave out:
+
+| Promise | What is not held |
+|---|---|
+| The clock | Every figure but the 30 s, the 10 s of a pause and the 5 s after a heal. No fault lasts the hour after which things are deleted. |
+| 1 | That copies are on two machines, except by the three power losses. Clusters of one or two nodes. Bytes damaged in memory. |
+| 3 | That `object_refs` names only the lost. `TaskUnschedulableError`. |
+| 4 | **All of "With a stalled disk":** the deck's stalls last 14 s at most, and that error is due after 18. Two faults at once. |
+| 5 | The heartbeats' p99, a million waits, the three storms, a driver on a slow link. |
+| 6 | Room for a million small tasks, and the limit on large arguments. |
+| 7 | The repair of copies, hardly: two failures within 30 s excuse a loss, as they did 407 times in the three runs above. `OutOfDiskError`, which no client saw in the first two. That what a dead process held is freed in 30 s, beyond the soak's staying flat. A finite `max_restarts`. |
+| Others | Fair shares between jobs, threaded and `async` actors, `treadle stop`, and the README's figures. The load's largest shuffle is 12 by 12. |
