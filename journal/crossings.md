@@ -57,7 +57,7 @@ We also tried having a node answer probes for a worker that is busy serving. It 
 `--form puts` **still fails when the machines are far too small for it.** With 33 nodes to a core it ended in `OwnerDiedError` after 41 s;
 the last change above took the give-ups from 27 to 6 (single runs). On 40 real machines of 10 nodes it failed or ran out of time in every try, the last of
 them before the final two changes. Probes are still three times the useful frames there, because a borrower watches every lender for as
-long as it holds a ref. It should watch only those that someone is waiting for. [scale.md](scale.md) has the runs with one node to a machine.
+long as it holds a ref. It should watch only those that someone is waiting for. **It has not been run with one node to a machine**, which is what it is for.
 
 ## How it is checked
 

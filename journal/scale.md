@@ -11,7 +11,7 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
 | 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` fail** |
 | 400 machines | run: the main job, 40 at once and the faults are within their limits; **`--form puts` fails, and heartbeats miss theirs** |
-| 1,000 machines | **not run** |
+| 1,000 machines | **not run**: we could not get them |
 
 The machines are virtual, with one core and 4 GiB. Their network is a tunnel that uses that core, and gives each about
 100 MB/s. Processors differ by up to a factor of two, and we had three sets of 40, the second slowest. On 40 machines each
@@ -209,11 +209,23 @@ and the tunnel took the core from the Python that would have filled those packet
 - The million tasks' owner sent 116,000 packets, of about nine tasks each, and its machine was busy for 47 s. Batches that form by
   themselves stay small when the cost of a packet falls on another process.
 
+## Since the night on 400
+
+Three of those failures have been worked on: borrowing and the driver's heartbeats in [crossings.md](crossings.md), and the million waits and
+the bare exchange in [storms.md](storms.md). **None of that has run on more than 40 machines.** We asked for 1,000 machines, and later for 100,
+and got none, so the table above is still the last word at 400.
+
+| 40 machines of 10 nodes, with crossings (single runs; the lines were not kept) | Result |
+|---|---|
+| The headline at 4b0eb99, and at 01a83bb on 39 machines | 17.3 s cold, then 8.8 to 12.0 s; 13.0 s, then 8.0 to 10.6 s. One suspicion in the ten jobs. Digests not checked. |
+| One machine cut off, at 01a83bb | 16.7 s against 10.8 |
+| `--form puts`, in every try | **`OwnerDiedError`, or out of time** |
+
 ## On the way to 100,000
 
-- **A driver's node talks to every node that it uses,** with a heartbeat to each twice a second. Those machines are the first to starve.
+- **A driver's node still asks after every node that it uses,** every 3 s, though through 2√N links. A borrower does the same for its lenders.
+  The crossings should answer for whole columns.
 - **Links are never closed,** so the node that all join through keeps one to each, and a job of another shape leaves its own behind.
-- **Owners are asked after one by one,** not through their nodes' heartbeats.
 - **Every node, and every driver, holds the whole roster** and hears of every change: 18 MiB each at 100,000, if it stays in
   proportion.
 - **The owner walks all nodes** to place tasks.
