@@ -147,6 +147,10 @@ class History:
         """When the task with this first result first started, or the object was put."""
         return min([self._began.get(name, math.inf), *(float(event["time"]) for event in self._made.get(name, []))])
 
+    def made_at(self, name: str) -> float:
+        """When it was first made or put."""
+        return min((float(event["time"]) for event in self._made.get(name, [])), default=math.inf)
+
     def makers(self, name: str) -> set[str]:
         """The nodes on which it was made or put."""
         made = self._made.get(name, [])

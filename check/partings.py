@@ -4,6 +4,8 @@ from check.history import HEAL_S, REPAIR_S, SKEW_S, Fault, History, Process, Req
 
 # A task that has missed an input for so long fails, unless its owner can have a copy passed round the cut.
 _MISSED_S = 18
+# A reader that cannot reach a copy that the owner can is told no sooner than that, and no later than this.
+_TOLD_S = 25
 
 
 def parted_late(history: History, request: Request, name: str) -> bool:
@@ -39,12 +41,29 @@ def parted_unseen(history: History, request: Request, name: str, ancestor: str, 
     seekers = places - owners if declared.get("pure") else places
     if any(_copies_may_be_on(history, request, ancestor, cut.beyond(place)) for place in seekers):
         return "all its copies may have been beyond a cut"
+    if ancestor == name and _only_the_reader_is_parted(history, request, name, cut):
+        return "its owner had left the reader's side of a cut, and all its copies may have been beyond"
     borrowed = process_of(declared) != process_of(history.objects[name])
     missed = ancestor != name and until - cut.start > _MISSED_S - SKEW_S
     at_the_cut = owners & cut.nodes or any(_copies_may_be_on(history, request, ancestor, side) for side in cut.sides)
     if missed and at_the_cut and (borrowed or declared.get("copies") == 1):
         return "its task may have missed an input that cannot be passed round a cut"
     return None
+
+
+def _only_the_reader_is_parted(history: History, request: Request, name: str, cut: Fault) -> bool:
+    """Whether the owner reached both sides throughout the request, wherever it was before, and the error was on time.
+
+    Such an owner misses no copy, so it computes nothing again.
+    """
+    owners = history.nodes_of(process_of(history.objects[name]), request.start, request.end)
+    if owners & cut.nodes or not cut.overlaps(request.end, request.end, lingering=HEAL_S):
+        return False
+    missed_for = request.end - max(request.start, cut.start, history.made_at(name))
+    readers = history.nodes_of(process_of(request.ask), request.start, request.end)
+    return _MISSED_S - SKEW_S <= missed_for <= _TOLD_S + SKEW_S and all(
+        _copies_may_be_on(history, request, name, cut.beyond(place)) for place in readers
+    )
 
 
 def _parties(history: History, request: Request, name: str) -> set[Process]:

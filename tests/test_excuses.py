@@ -212,6 +212,30 @@ UNSEEN_CUTS: Cases = {
         loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=54),
     ),
 }
+
+
+def after_moves(moves: dict[int, str], seconds: float = 19, *, reader: str = "n4", cut: Event = GROUPS) -> list[Event]:
+    """The owner begins at n4 and moves at those times. A borrower asks at 15, and is told of a loss so much later."""
+    attached = [event("attached", time, node=node) for time, node in ({0: "n4"} | moves).items()]
+    return [*RESULT, cut, *attached, *get(15, 15 + seconds, reader, error=LOST)]
+
+
+LEFT = {12: "n0"}
+MOVED = after_moves(LEFT)
+MOVED_OWNERS: Cases = {
+    "the owner stays on the reader's node": (MOVED, after_moves({})),
+    "it leaves only during the request": (MOVED, after_moves({16: "n0"})),
+    "it comes back during the request": (MOVED, after_moves(LEFT | {20: "n4", 22: "n0"})),
+    "it has left, and the error is early": (after_moves(LEFT, 18), after_moves(LEFT, 17.5)),
+    "it has left, and the error is late": (after_moves(LEFT, 25), after_moves(LEFT, 25.5)),
+    "it has left, and the object is too new": (
+        MOVED,
+        [each | {"time": 17} if each["event"] == "made" else each for each in MOVED],
+    ),
+    "it has left, and the reader is on neither side": (MOVED, after_moves(LEFT, reader="n0")),
+    "it has left, and the reader reaches one copy": (MOVED, after_moves(LEFT, cut=PAIR)),
+    "it has left, and the cut has healed": (MOVED, after_moves(LEFT, cut=parting(["n3", "n4"], ["n1", "n2"], 28))),
+}
 RUMOURS: Cases = {
     "a third party believes that a node is dead": (
         [PAIR, event("given_up", 30, "n4", node="n1")],
@@ -227,7 +251,7 @@ CASES = {
     name: (rule, *histories)
     for rule, cases in [
         (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
-        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS),
+        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | MOVED_OWNERS),
         (rules.healthy_nodes_stay, RUMOURS),
     ]
     for name, histories in cases.items()
