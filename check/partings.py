@@ -54,15 +54,18 @@ def parted_unseen(history: History, request: Request, name: str, ancestor: str, 
 def _only_the_reader_is_parted(history: History, request: Request, name: str, cut: Fault) -> bool:
     """Whether the owner reached both sides throughout the request, wherever it was before, and the error was on time.
 
-    Such an owner misses no copy, so it computes nothing again.
+    Such an owner misses no copy, so it computes nothing again, and neither it nor a `wait` has a loss to tell of.
     """
+    if request.ask["verb"] != "get" or "ObjectFetchTimedOutError" not in request.error:
+        return False
     owners = history.nodes_of(process_of(history.objects[name]), request.start, request.end)
     if owners & cut.nodes or not cut.overlaps(request.end, request.end, lingering=HEAL_S):
         return False
     missed_for = request.end - max(request.start, cut.start, history.made_at(name))
     readers = history.nodes_of(process_of(request.ask), request.start, request.end)
     return _MISSED_S - SKEW_S <= missed_for <= _TOLD_S + SKEW_S and all(
-        _copies_may_be_on(history, request, name, cut.beyond(place)) for place in readers
+        history.makers(name) <= far and _copies_may_be_on(history, request, name, far)
+        for far in map(cut.beyond, readers)
     )
 
 

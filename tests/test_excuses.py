@@ -217,7 +217,11 @@ UNSEEN_CUTS: Cases = {
 def after_moves(moves: dict[int, str], seconds: float = 19, *, reader: str = "n4", cut: Event = GROUPS) -> list[Event]:
     """The owner begins at n4 and moves at those times. A borrower asks at 15, and is told of a loss so much later."""
     attached = [event("attached", time, node=node) for time, node in ({0: "n4"} | moves).items()]
-    return [*RESULT, cut, *attached, *get(15, 15 + seconds, reader, error=LOST)]
+    return [*RESULT, cut, *attached, *get(15, 15 + seconds, reader, error=["ObjectFetchTimedOutError", *LOST])]
+
+
+def altered(events: list[Event], kind: str, **fields: Any) -> list[Event]:
+    return [each | fields if each["event"] == kind else each for each in events]
 
 
 LEFT = {12: "n0"}
@@ -228,10 +232,14 @@ MOVED_OWNERS: Cases = {
     "it comes back during the request": (MOVED, after_moves(LEFT | {20: "n4", 22: "n0"})),
     "it has left, and the error is early": (after_moves(LEFT, 18), after_moves(LEFT, 17.5)),
     "it has left, and the error is late": (after_moves(LEFT, 25), after_moves(LEFT, 25.5)),
-    "it has left, and the object is too new": (
+    "it has left, and the object is too new": (MOVED, altered(MOVED, "made", time=17)),
+    "it has left, and is said to be dead": (MOVED, altered(MOVED, "answer", error=["OwnerDiedError", *LOST])),
+    "it has left, and the object is said to be freed": (
         MOVED,
-        [each | {"time": 17} if each["event"] == "made" else each for each in MOVED],
+        altered(MOVED, "answer", error=["ObjectFreedError", *LOST]),
     ),
+    "it has left, and the reader only waits": (MOVED, altered(MOVED, "ask", verb="wait")),
+    "it has left, and the object was made on the reader's node too": (MOVED, [*MOVED, made(X, "n4")]),
     "it has left, and the reader is on neither side": (MOVED, after_moves(LEFT, reader="n0")),
     "it has left, and the reader reaches one copy": (MOVED, after_moves(LEFT, cut=PAIR)),
     "it has left, and the cut has healed": (MOVED, after_moves(LEFT, cut=parting(["n3", "n4"], ["n1", "n2"], 28))),
