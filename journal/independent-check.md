@@ -415,7 +415,7 @@ The last column of each of these two tables is what was adopted.
 
 By someone who wrote none of Treadle or `check/`, and read none of Treadle's source. Everything ran once, on one release build of
 **cf583ba**, with the rules and the load unchanged and seeds that were fixed beforehand. **One run failed, on one finding, which we judge
-to be the check's own.** It stands as failed: the rule was not changed, and nothing was run again.
+to be the check's own.** It stands as failed: the rule was replaced only afterwards, and nothing was run again.
 
 | Run | Faults | Gets | Waits and polls | Actor calls | Refusals | Findings |
 |---|---|---|---|---|---|---|
@@ -432,7 +432,32 @@ The machines had 5 cuts, 2 partial cuts, 3 power losses that each took three nod
   promise 4's "the owner can reach the copy, and the reader cannot", in its 18 to 25 s. `parted_unseen` has that excuse, but withholds it from
   every node that the owner used during the cut, since an owner can compute the result again. This owner had left n2 2.7 s into the cut, 2.3 s
   before it submitted the task. With that move put before the cut, the same rule excuses the error. **The history does not say where the second copy
-  was**, so this is no proof, as for every error with that excuse. The rule should ask where the owner was during the request; it has yet to be mended.
+  was**, so this is no proof, as for every error with that excuse. The rule should ask where the owner was during the request.
+
+### The rule behind i was replaced afterwards (b79687b)
+
+Reviewed, and then narrowed, by someone who wrote neither the rule nor its replacement, and read none of Treadle's source. **The run above stays failed.**
+
+**The old rule was wrong, and i shows no broken promise.** The owner was on n4 before the object existed, and reached both sides from then on.
+The error named the right object, came after 19.1 s, and is the case that promise 4 had listed before the run. Two doubts remain. The second copy's
+place is unknown, so a reader that overlooked a copy within its reach would look the same. And the promise is a weak one here: the owner lived, the
+task could have run again, and a borrower on n4 had the value in 1 s, yet Treadle found no way round the cut for this `get`.
+
+The replacement adds one excuse: the owner reached both sides throughout the request, every copy may have been beyond the cut from the reader,
+and the error came after 18 to 25 s. **As first written it was too loose.** We altered the record of i in 20 ways:
+
+| The record of i | Old | b79687b | Narrowed |
+|---|---|---|---|
+| As it was (1), or with the cut healed 4 s before the error, which promise 7 allows (1) | fails | passes | passes |
+| The error is `OwnerDiedError`, `ObjectFreedError`, `ObjectReconstructionFailedError` or a bare `ObjectLostError` (4) | fails | **passes** | fails |
+| The request is a `wait` (1) | fails | **passes** | fails |
+| The object was made again on the reader's node, or made there before its disk filled (2) | fails | **passes** | fails |
+| The error is early, late or no loss; the object is small, never made, or made within reach; the owner stays, or leaves late; the cut hides one node, healed 9 s before, or never was (12) | fails | fails | fails |
+
+It now needs a `get`, an `ObjectFetchTimedOutError`, and an object that was made only beyond the cut. `tests/test_excuses.py` holds those edges.
+
+**Judged again** by the narrowed rule, the same 14 histories of both batches (1,115 faults, 1,719,705 gets) have no finding, and the new excuse is used
+once, for i. No fault was dealt again, so this is a second reading of the same record, and not a second run.
 
 ### Promised, and not checked here
 
