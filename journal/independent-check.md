@@ -422,10 +422,16 @@ to be the check's own.** It stands as failed: the rule was replaced only afterwa
 | Seeds 52310-52316, 1,050 s | 557 | 864,834 | 338,932 | 339,528 | 230 | none |
 | Seeds 52410-52416, 1,050 s | 558 | 854,871 | 337,278 | 333,497 | 231 | **failed:** 1, i |
 | 72 nodes on 24 one-core machines, 10 minutes | 11 | 155,652 | 60,246 | 61,019 | 13 | none |
+| 72 nodes on one machine, seed 52572, 800 s | 54 | 105,589 | 40,256 | 42,396 | 25 | none |
+| `make check-attacks` | | | | | | none: 22 passed |
+| The soak, seed 61873, 60 minutes, 17,446 jobs | 172 kills | | | | | none |
 
 The 1,115 faults of the first two, on 28 cores at a load of mostly 18 to 31, were 400 kills, 159 freezes, 258 cuts, 66 partial cuts, 146 faults of
 disks, 65 of clocks and 21 drains. 120 lasted over 30 s. No short pause overran 10.25 s, beyond which it would have excused errors.
-The machines had 5 cuts, 2 partial cuts, 3 power losses that each took three nodes, and a spell of 5% packet loss. The probe found no late heal anywhere.
+The machines had 5 cuts, 2 partial cuts, 3 power losses that each took three nodes, and a spell of 5% packet loss. The probe found no late heal in these three runs.
+
+With 72 nodes on one machine, the freeze of all nodes lasted 6.12 s, so it excused nothing, but no pause of all of them came near 10 s. The load is
+the same as for five nodes, so most faults there hit a node with little to lose: it had 3 actor restarts, and no error from its three partial cuts.
 
 - **i. A borrower's `get` raised `ObjectFetchTimedOutError` after 19.1 s** (seed 52410, `no_needless_error`). It ran on n2, which was parted from
   n1 and n3. The result had been made on n3, and its owner, a driver, spoke through n4, which reached both sides. If the second copy was on n1, that is
@@ -459,6 +465,23 @@ It now needs a `get`, an `ObjectFetchTimedOutError`, and an object that was made
 **Judged again** by the narrowed rule, the same 14 histories of both batches (1,115 faults, 1,719,705 gets) have no finding, and the new excuse is used
 once, for i. No fault was dealt again, so this is a second reading of the same record, and not a second run.
 
+### The hour's soak
+
+It ran on four cores that the other runs kept off, and killed 115 workers and 57 nodes. Every answer was right, and nothing grew beyond its leeway.
+Each figure is the lower quartile of a quarter of an hour.
+
+| | Second quarter | Third | Last |
+|---|---|---|---|
+| Private memory of the three nodes that stay (MiB) | 18.3, 14.9, 14.9 | 18.8, 15.5, 15.9 | 19.3, 16.1, 15.9 |
+| Their descriptors | 40, 35, 33 | 40, 35, 33 | 40, 35, 33 |
+| Their mappings | 97, 90, 87 | 98, 91, 88 | 99, 94, 87 |
+| Private memory of the long-lived driver, and of its actor (MiB) | 37.0, 18.7 | 37.2, 18.7 | 37.3, 18.7 |
+| That driver's descriptors | 7 | 7 | 7 |
+| Its shuffle (ms) | 34.0 | 32.7 | 30.0 |
+
+No kind of job ended slower than it began. **The nodes' memory is not quite flat:** each gained about 1 MiB in half an hour, of the 3.5 or more
+allowed, and two of the three were still rising. An hour cannot tell that from a slow leak.
+
 ### Promised, and not checked here
 
 The rules hold promises 1 to 4, 6 and 7, and of 5 only that healthy nodes stay. Against the documents as they now are, they leave out:
@@ -472,4 +495,4 @@ The rules hold promises 1 to 4, 6 and 7, and of 5 only that healthy nodes stay. 
 | 5 | The heartbeats' p99, a million waits, the three storms, a driver on a slow link. |
 | 6 | Room for a million small tasks, and the limit on large arguments. |
 | 7 | The repair of copies, hardly: two failures within 30 s excuse a loss, as they did 407 times in the three runs above. `OutOfDiskError`, which no client saw in the first two. That what a dead process held is freed in 30 s, beyond the soak's staying flat. A finite `max_restarts`. |
-| Others | Fair shares between jobs, threaded and `async` actors, `treadle stop`, and the README's figures. The load's largest shuffle is 12 by 12. |
+| Others | Fair shares between jobs, threaded and `async` actors, `treadle stop`, and the README's figures. The load's largest shuffle is 12 by 12, and the largest cluster has 72 nodes, so nothing here answers the failures at 400 in [scale.md](scale.md). |
