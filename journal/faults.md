@@ -60,6 +60,11 @@ With a 300 x 300 job running over and over beside them, on 32 nodes of that busy
 A kill is nearly free, since the closed socket tells everyone and the second copy is already where it will be read.
 Silence costs the 2 s that it takes to suspect a node, and little more.
 
+**Again on the final code** (cf583ba), once each: all 25 faults of the main job passed at full size on 32 nodes. A kill cost at most 0.2 s, a freeze or a cut
+1.7 to 2.4 s, and a byte flipped in memory 16 s. Ten kills 30 s apart, a heal after two minutes, an owner cut off, a last copy frozen and a holder killed passed
+beside a 600 x 600 job. The storms met their limits on a quiet machine; the narrowest was small gets in the flood with 100 owners, at 206 ms. Run beside the
+whole test suite and other drills, the re-entrancy storm gave right answers, but its heartbeats' p99 reached 250 ms.
+
 ## What broke
 
 **A driver on a slow link never finished.** It counted only whole frames as life. At 8 Mbit/s a put of 4 MiB takes 4 s, so
