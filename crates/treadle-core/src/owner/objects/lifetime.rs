@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::record::{Record, State};
+use super::take_next;
 use crate::failure::{Loss, lost};
 use crate::ids::{RecordId, Span};
 use crate::message::Sources;
@@ -95,12 +96,7 @@ impl Owner {
     }
 
     pub(crate) fn release_one(&mut self) -> bool {
-        let Some(span) = self.lifetimes.to_release.pop() else { return false };
-        self.release(span);
-        if self.lifetimes.to_release.is_empty() {
-            self.lifetimes.to_release.shrink_to_fit();
-        }
-        true
+        take_next(&mut self.lifetimes.to_release).map(|span| self.release(span)).is_some()
     }
 
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.

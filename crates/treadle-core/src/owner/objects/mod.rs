@@ -10,3 +10,12 @@ pub(super) mod pins;
 pub(super) mod puts;
 pub(super) mod record;
 pub(super) mod records;
+
+/// A worklist may have held millions, so its memory goes with its last item.
+fn take_next<T>(worklist: &mut Vec<T>) -> Option<T> {
+    let item = worklist.pop()?;
+    if worklist.is_empty() {
+        worklist.shrink_to_fit();
+    }
+    Some(item)
+}

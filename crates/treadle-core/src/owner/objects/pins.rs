@@ -4,6 +4,7 @@
 
 use std::mem;
 
+use super::take_next;
 use crate::BUDGET;
 use crate::ids::{RecordId, Span};
 use crate::owner::Owner;
@@ -42,12 +43,7 @@ impl Owner {
     }
 
     pub(crate) fn unpin_one(&mut self) -> bool {
-        let Some(id) = self.pins.to_unpin.pop() else { return false };
-        self.unpin(id);
-        if self.pins.to_unpin.is_empty() {
-            self.pins.to_unpin.shrink_to_fit();
-        }
-        true
+        take_next(&mut self.pins.to_unpin).map(|id| self.unpin(id)).is_some()
     }
 
     pub(crate) fn unpin(&mut self, id: RecordId) {
