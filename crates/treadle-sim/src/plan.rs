@@ -103,8 +103,8 @@ pub struct Plan {
     pub weather: Weather,
     pub nodes: u32,
     pub machines: u32,
-    /// A cluster of more nodes than this sends through crossings.
-    pub crossings_above: usize,
+    /// A cluster of more nodes than this has several rows, and so crossings.
+    pub one_row_up_to: usize,
     pub most_cpus: u32,
     pub store_bytes: u64,
     /// On loopback, a refused connection proves a death.
@@ -135,7 +135,7 @@ impl Plan {
             self.faults.extend(vec![Fault::CutPair; chance.of([0, 1, 2])]);
         }
         let nodes = chance.of([4, 5, 6, 9, 9, 11, 16]);
-        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, crossings_above: 3, ..self }
+        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, one_row_up_to: 3, ..self }
     }
 
     fn with_dying_lenders(self, chance: &mut Chance) -> Self {
@@ -155,7 +155,7 @@ impl Plan {
             weather,
             nodes,
             machines,
-            crossings_above: ONE_ROW_UP_TO,
+            one_row_up_to: ONE_ROW_UP_TO,
             most_cpus: chance.within(1..4),
             store_bytes: chance.of([200 << 10, 1 << 20, 1 << 30]),
             loopback: machines == 1 && chance.one_in(2),

@@ -62,6 +62,7 @@ pub struct Node {
 
     post: Post,
     links: routes::routing::Links,
+    latest_layout: routes::layout::Latest,
     ways: routes::ways::Ways,
     transit: routes::transit::Transit,
     hush: routes::hush::Hush,
@@ -111,6 +112,7 @@ impl Node {
             incidents: Vec::new(),
             post: Post::new(me.id.into()),
             links: Default::default(),
+            latest_layout: Default::default(),
             ways: Default::default(),
             transit: Default::default(),
             hush: Default::default(),

@@ -63,7 +63,7 @@ impl World {
         self.note(format_args!("{id:?} starts at {site:?} with {}", member.resources));
         let daemon = Daemon {
             node: Node::new(member.clone(), self.chance.bits(), now + self.geography.uptime(site))
-                .with_crossings_above(self.plan.crossings_above),
+                .with_one_row_up_to(self.plan.one_row_up_to),
             member: Arc::new(member),
             site,
             disk: Disk::default(),

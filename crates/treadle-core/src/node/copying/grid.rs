@@ -4,12 +4,13 @@
 //! task lands in column `s`, and a reader of that stripe needs only that column: 2 sqrt(N) peers a node, not N. A small
 //! cluster is one row, where each stripe lands whole on the node that will read it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::ids::NodeId;
 use crate::member::Standing;
 use crate::node::Node;
-use crate::node::routes::layout::{Layout, ONE_ROW_UP_TO};
+use crate::node::routes::layout::Layout;
 use crate::seal::Row;
 use crate::time::Time;
 
@@ -21,7 +22,8 @@ const STALE_AT_MOST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Grid {
-    layout: Layout,
+    /// The one that `row` is from, in which a node that has since died still has a column to stand in for it.
+    layout: Arc<Layout>,
     row: Row,
     stale_since: Option<Time>,
     used_at: Time,
@@ -39,8 +41,7 @@ impl Node {
         let Grid { row, stale_since, used_at, .. } = &self.grid;
         let may_change = |since| row.len() < 2 || self.now - *used_at > LULL || self.now - since > STALE_AT_MOST;
         if stale_since.is_some_and(may_change) {
-            self.grid.layout =
-                Layout::new(self.me.id, self.roster.others().chain([self.me.id]).collect(), ONE_ROW_UP_TO);
+            self.grid.layout = self.layout(Duration::ZERO).clone();
             self.grid.row =
                 self.grid.layout.row(|node| node == self.me.id || self.roster.standing(node) == Standing::Alive);
             self.grid.stale_since = None;

@@ -1,10 +1,53 @@
 //! The grid in which every node lays the roster out. All lay it out alike, so they agree on it without a word.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use crate::ids::NodeId;
+use crate::node::Node;
 use crate::seal::Row;
+use crate::time::Time;
 
 /// A cluster up to this size is one row, in which everyone talks to everyone.
 pub const ONE_ROW_UP_TO: usize = 64;
+
+/// The last layout that was made. Copies and crossings both take theirs from here, and so share their links.
+#[derive(Debug)]
+pub(crate) struct Latest {
+    one_row_up_to: usize,
+    layout: Arc<Layout>,
+    /// The roster's last change that it shows, and when it was made.
+    made: Option<(u64, Time)>,
+}
+
+impl Default for Latest {
+    fn default() -> Self {
+        Self { one_row_up_to: ONE_ROW_UP_TO, layout: Arc::default(), made: None }
+    }
+}
+
+impl Node {
+    /// Gives clusters of more than `nodes` several rows, so that a simulation need not be large to try them.
+    pub fn with_one_row_up_to(mut self, nodes: usize) -> Self {
+        self.latest_layout.one_row_up_to = nodes;
+        self
+    }
+
+    pub(super) fn has_crossings(&self) -> bool {
+        self.roster.len() > self.latest_layout.one_row_up_to
+    }
+
+    /// The roster as it is, or was at most `lag` ago: sorting it at every change is too dear for those who ask often.
+    pub(crate) fn layout(&mut self, lag: Duration) -> &Arc<Layout> {
+        let (latest, change) = (&mut self.latest_layout, self.roster.last_change());
+        if latest.made.is_none_or(|(shown, at)| shown != change && self.now - at >= lag) {
+            let nodes = self.roster.others().chain([self.me.id]).collect();
+            latest.layout = Arc::new(Layout::new(self.me.id, nodes, latest.one_row_up_to));
+            latest.made = Some((change, self.now));
+        }
+        &latest.layout
+    }
+}
 
 /// Ids sort by machine and fill the grid column by column, so a row crosses machines. A silent node keeps its place:
 /// without it everyone after it would move up, and have a new row and column to dial.
@@ -16,7 +59,7 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(me: NodeId, mut nodes: Vec<NodeId>, one_row_up_to: usize) -> Self {
+    fn new(me: NodeId, mut nodes: Vec<NodeId>, one_row_up_to: usize) -> Self {
         nodes.sort_unstable();
         let rows = if nodes.len() <= one_row_up_to { 1 } else { nodes.len().isqrt() };
         Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }

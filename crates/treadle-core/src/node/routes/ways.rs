@@ -8,7 +8,7 @@
 use std::mem;
 use std::time::Duration;
 
-use super::layout::{Crossings, Layout, ONE_ROW_UP_TO};
+use super::layout::Crossings;
 use crate::frame::{Frame, Way};
 use crate::ids::NodeId;
 use crate::member::{Health, Standing};
@@ -26,12 +26,8 @@ const DIAL_IN_A_CROWD_AFTER: Duration = Duration::from_secs(7);
 const BUSY_LOAD: usize = 8 << 20;
 const PACKET_LOAD: usize = 64 << 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Ways {
-    one_row_up_to: usize,
-    layout: Layout,
-    /// The roster's last change that the layout shows, and when it was made.
-    laid_out: Option<(u64, Time)>,
     routes: Map<NodeId, Route>,
     /// Those for whom we have lacked a crossing since the last tick. The way back is most likely blocked too.
     to_warn: Set<NodeId>,
@@ -56,18 +52,6 @@ struct Stranded {
     since: Time,
     last: Time,
     has_dialled: bool,
-}
-
-impl Default for Ways {
-    fn default() -> Self {
-        Self {
-            one_row_up_to: ONE_ROW_UP_TO,
-            layout: Layout::default(),
-            laid_out: None,
-            routes: Map::default(),
-            to_warn: Set::default(),
-        }
-    }
 }
 
 impl Ways {
@@ -97,16 +81,6 @@ impl Ways {
 }
 
 impl Node {
-    /// Has clusters of more than `nodes` use crossings, so that a simulation need not be large to try them.
-    pub fn with_crossings_above(mut self, nodes: usize) -> Self {
-        self.ways.one_row_up_to = nodes;
-        self
-    }
-
-    fn has_crossings(&self) -> bool {
-        self.roster.len() > self.ways.one_row_up_to
-    }
-
     /// For a node that this one has business with itself, such as copies or gossip. A newcomer has that before it
     /// knows how large the cluster is.
     pub(crate) fn keep_direct(&mut self, node: NodeId) {
@@ -122,7 +96,7 @@ impl Node {
         {
             return None;
         }
-        let crossings = Some(self.crossings(node)).filter(|crossings| !crossings.is_empty())?;
+        let crossings = Some(self.layout(TICK).crossings(node)).filter(|crossings| !crossings.is_empty())?;
         let chosen = self.choose_crossing(node, crossings);
         match chosen {
             // If the layout changed, it would need a crossing of its own while we still watch it, and so would that one.
@@ -151,16 +125,6 @@ impl Node {
         stranded.last = now;
         stranded.has_dialled = now - stranded.since >= if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER };
         (!stranded.has_dialled).then_some(first)
-    }
-
-    fn crossings(&mut self, node: NodeId) -> Crossings {
-        let change = self.roster.last_change();
-        if self.ways.laid_out.is_none_or(|(shown, at)| shown != change && self.now - at >= TICK) {
-            let nodes = self.roster.others().chain([self.me.id]).collect();
-            self.ways.layout = Layout::new(self.me.id, nodes, self.ways.one_row_up_to);
-            self.ways.laid_out = Some((change, self.now));
-        }
-        self.ways.layout.crossings(node)
     }
 
     pub(super) fn on_way(&mut self, crossing: NodeId, node: NodeId, way: Way) {
