@@ -185,6 +185,40 @@ the dead. We have not measured that at 1,000 nodes. While the caller's own node 
 the stuck borrower spread a rumour would have been cheaper, but a paused one can spread nothing. The price is that one silent node
 keeps what every dead process held, for up to an hour.
 
+## Reading round a cut
+
+The [independent check](independent-check.md) found a borrower's `get` that failed after 19 s, with the value safe and its owner in
+reach of both sides. Only the owner's own tasks had a way round such a cut. We weighed two for everyone else, and built only the second.
+
+- **The reader tells the owner, which has a copy made.** But the holder cannot know which nodes the reader reaches, a stripe may have
+  only four holders however many readers are cut off, the copy needs room, and `copies=1` forbids it.
+- **The reader's node fetches through the owner's.** That node must reach a holder, or the owner would be mending a loss, and a
+  borrower must reach that node anyway. It takes one new message, no record changes, and gets, tasks and calls all have it at once.
+
+The danger is that holders that are only slow would turn a whole job's reads onto its driver's node. So the way is taken only when every
+holder has been silent for 10 s. We did not try a shorter wait. Single runs on a busy machine:
+
+| | Before | Now |
+|---|---|---|
+| Real processes: a borrower's get and tasks, and the owner's tasks and calls, for 32 objects that cannot be made again | `ObjectFetchTimedOutError` | all read in 10.3 to 11.0 s |
+| Simulated: 21 nodes get one object of 1 MiB | the error, after 18.0 s | the owner's node fetches it once and sends it twice; the readers pass it on |
+| Simulated: 50,000 tasks of a borrower, on one node | the error | one fetch |
+
+**What we nearly missed.** A long get that is held up reads ahead whatever has only silent holders, every 2 s, and throws it away. That
+was cheap while such a read could only fail. Now it would fetch all the rest of the get again and again, so the way round is tried once
+for each owner. And that one read may be slow: with 40 s of it, a loss further on in the list went untold for over 30 s. The get now
+looks for failures meanwhile, and is told in 15 s.
+
+**One drill had to change.** The backlog drill expected errors for the driver's objects beyond a cut, and those can now be read. Its
+objects there now belong to an actor whose node is cut off from the reader's too. The waiters and limits are the same: its tasks and
+calls are told in 18.1 to 18.6 s, and the borrower's get in 15.7 to 15.9, of a silent owner.
+
+**One other drill failed once,** on a machine with a load of about 700: what had been cut off was not all read within 5 s of the heal.
+At that load the code before this change failed the same line in 9 of 48 runs, and the code after it in none of 48.
+
+**Still open.** The way is not taken when one holder is beyond the cut and the other answers from a stalled disk. And the account of
+misses is kept by reader and holder, so a queued task can be failed for misses of another owner's object that had no way round.
+
 ## A second review
 
 | Change | Verdict |

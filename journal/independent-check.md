@@ -448,6 +448,7 @@ Reviewed, and then narrowed, by someone who wrote neither the rule nor its repla
 The error named the right object, came after 19.1 s, and is the case that promise 4 had listed before the run. Two doubts remain. The second copy's
 place is unknown, so a reader that overlooked a copy within its reach would look the same. And the promise is a weak one here: the owner lived, the
 task could have run again, and a borrower on n4 had the value in 1 s, yet Treadle found no way round the cut for this `get`.
+(It has one since: see "Reading round a cut" in [faults.md](faults.md). The excuse below is therefore now looser than the promise.)
 
 The replacement adds one excuse: the owner reached both sides throughout the request, every copy may have been beyond the cut from the reader,
 and the error came after 18 to 25 s. **As first written it was too loose.** We altered the record of i in 20 ways:

@@ -18,7 +18,7 @@ from support.tasks import Keeper, echo
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
-from drills import backlogs, copies, losses
+from drills import backlogs, copies, losses, partings
 from drills.faults import FAULTS
 from drills.main_job import drill
 from drills.waiters import pinned
@@ -104,6 +104,17 @@ def test_those_whose_turn_to_read_is_far_off_are_told_in_thirty_seconds():
             print(backlogs.wait_behind_a_disk_and_a_cut(fleet))
         finally:
             treadle.shutdown()
+
+
+def test_every_reader_gets_round_a_cut_that_the_owner_does_not_see():
+    with driving(3, networked=True) as fleet:
+        print(partings.read_round_a_cut(fleet))
+
+
+@pytest.mark.parametrize("slowly", [False, True], ids=["quickly", "slowly"])
+def test_a_long_get_that_goes_round_a_cut_still_hears_of_a_loss_further_on(slowly):
+    with driving(4, networked=True) as fleet:
+        print(partings.look_past_a_cut(slowly, fleet))
 
 
 def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starting():

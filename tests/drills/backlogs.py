@@ -43,17 +43,22 @@ def assert_last_is_lost(refs: list[Any]) -> None:
 
 
 def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
-    """One holder's disk stalls, and another is cut off from the reader's node alone. Starts its own nodes."""
+    """One holder's disk stalls. Another, and its objects' owner, are cut off from the reader's node alone.
+
+    Starts its own nodes.
+    """
     disk = fleet.add_disk(64 * MIB)
     [home], [reader] = fleet.start(resources='{"held": 1}'), fleet.start(cpus=2, resources='{"reader": 2}')
     [stalling] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
-    parted, slow = fleet.start(2)
+    parted, lending, slow = fleet.start(3)
     treadle.init(address=home.address)
 
     # What is made last pushes the rest out of memory.
     on_disk = made_on(stalling, [SIZE] * TASKS + [2 * MIB])[:TASKS]
     eventually(lambda: stalling.metrics()["store_memory_bytes"] == 0)
-    beyond = made_on(parted, [SIZE] * TASKS)
+    lender = pinned(Keeper, lending).remote(pinned(Lender, parted, copies=1).remote())
+    beyond = treadle.get(lender.call.remote(lambda makers: [makers[0].make.remote(SIZE) for _ in range(TASKS)]))
+    treadle.wait(beyond, num_returns=TASKS, fetch_local=False)
     early = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET))]
     gate = Gate(fleet.folder / "gate")
     holding = after.options(resources={"held": 1}, num_cpus=0).remote(gate)
@@ -64,7 +69,7 @@ def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
 
     struck_at = time.monotonic()
     disk.stall()
-    fleet.network.cut([reader.host], [parted.host])
+    fleet.network.cut([reader.host], [parted.host, lending.host])
     there = measure.options(resources={"reader": 1})
     held_up = measure.options(resources={"held": 1}, num_cpus=0)
     waiters: dict[str, Callable[[], object]] = {}

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::RequestId;
 use crate::ids::{NodeId, OwnerId, Version};
 use crate::member::Listing;
+use crate::seal::Holders;
 use crate::segment::Segment;
 use crate::wire::Blobs;
 
@@ -36,6 +37,12 @@ pub enum NodeToNode {
     Fetch {
         id: RequestId,
         pieces: Vec<(Version, u32)>,
+        manner: Manner,
+    },
+    /// Fetch these for me, from holders that I cannot reach. Answered as `Fetch` is.
+    FetchFor {
+        id: RequestId,
+        pieces: Vec<(Version, u32, Holders)>,
         manner: Manner,
     },
     /// A piece that could not be had is empty.

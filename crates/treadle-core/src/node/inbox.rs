@@ -69,6 +69,7 @@ impl Node {
             Push { id, version, indices, segment } => self.on_push(node, id, version, indices, segment),
             Pushed { id, reception } => self.on_pushed(id, reception),
             Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
+            FetchFor { id, pieces, manner } => self.fetch_for(node, id, pieces, manner),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
             Referral { id, to } => self.on_referral(id, to),
         }

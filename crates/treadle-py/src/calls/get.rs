@@ -93,8 +93,7 @@ impl<'py, 's> Reading<'py, 's> {
         let feed = Feed::following(self.session, spans)?;
         let mut left = spans.len();
         while left > 0 {
-            let look_at =
-                self.when_due(|| chunks.iter().try_for_each(|chunk| self.read_what_looks_unreadable(chunk)))?;
+            let look_at = self.when_due(|| self.read_what_looks_unreadable(chunks, 0))?;
             match feed.take_by(self.py, CHUNK, self.deadline.min(look_at))? {
                 Some(tokens) => {
                     left -= tokens.len();
@@ -111,7 +110,7 @@ impl<'py, 's> Reading<'py, 's> {
     fn look_ahead(&self, chunks: &[Vec<Span>]) -> PyResult<Time> {
         self.when_due(|| {
             let is_being_read = !self.session.with(|owner| any_pending(owner, &chunks[0]))?;
-            chunks[usize::from(is_being_read)..].iter().try_for_each(|chunk| self.read_what_looks_unreadable(chunk))
+            self.read_what_looks_unreadable(chunks, usize::from(is_being_read))
         })
     }
 
@@ -124,12 +123,14 @@ impl<'py, 's> Reading<'py, 's> {
         Ok(self.look_ahead_at.get())
     }
 
-    /// Only reading tells whether it is, and raises the error if so.
-    fn read_what_looks_unreadable(&self, chunk: &[Span]) -> PyResult<()> {
-        let mut spans = chunk.to_vec();
-        self.session.with(|owner| spans.retain(|&span| owner.looks_unreadable(span)))?;
-        if !spans.is_empty() {
-            self.fetch(&spans, None, || Ok(NEVER))?;
+    /// Only reading tells whether it is, and raises the error if so. A read that gets round a cut may be a long one.
+    fn read_what_looks_unreadable(&self, chunks: &[Vec<Span>], from: usize) -> PyResult<()> {
+        let meanwhile = || self.when_due(|| chunks.iter().try_for_each(|chunk| self.raise_any_failure(chunk)));
+        for mut spans in chunks[from..].iter().cloned() {
+            self.session.with(|owner| spans.retain(|&span| owner.looks_unreadable(span)))?;
+            if !spans.is_empty() {
+                self.fetch(&spans, None, meanwhile)?;
+            }
         }
         Ok(())
     }

@@ -7,6 +7,8 @@ mod borrowing;
 mod flood;
 mod growth;
 mod host;
+#[cfg(test)]
+mod partings;
 mod shuffle;
 
 use std::mem;

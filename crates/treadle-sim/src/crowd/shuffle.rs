@@ -39,13 +39,13 @@ pub fn shuffle(nodes: usize, size: u32) -> Shuffled {
     crowd.shuffle(size, |_| {})
 }
 
-/// A map makes each piece out of its index. A reducer adds up those of its inputs.
+/// A map makes each piece out of its index. A reducer adds up those of its inputs. Any arguments are added as padding.
 pub fn perform(task: &Assignment) -> Ending {
     let numbers: Vec<u64> = match task.template.returns.pieces() {
         1 => vec![task.inputs.iter().map(number_in).sum()],
         pieces => (0..pieces.into()).collect(),
     };
-    let (mut data, mut body) = (Vec::new(), [0; PIECE_BYTES]);
+    let (mut data, mut body) = (Vec::new(), vec![0; PIECE_BYTES + task.arguments.len()]);
     let write = |number: u64| {
         body[..8].copy_from_slice(&number.to_le_bytes());
         piece::write(&mut data, 0, &body);
@@ -55,18 +55,20 @@ pub fn perform(task: &Assignment) -> Ending {
     Ending::Returned(Output { segment: Segment::new(ends, data.into()), nested: Vec::new() })
 }
 
-fn number_in(piece: &Bytes) -> u64 {
+pub fn number_in(piece: &Bytes) -> u64 {
     let (_, body) = piece::open(piece).expect("nothing spoils a piece here");
     u64::from_le_bytes(*body.first_chunk().expect("every piece is as long"))
 }
 
 /// Submits one task for each list of inputs.
 pub fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec<ObjectId>>) -> Vec<RecordId> {
-    let id = FunctionId(u128::from(returns).to_le_bytes());
-    let target = Target::Function(Arc::new(Function { id, code: Default::default() }));
-    let template = Arc::new(Template {
+    submit_as(driver, template(returns), &Bytes::new(), inputs)
+}
+
+pub fn template(returns: u32) -> Template {
+    Template {
         kind: Kind::Function,
-        function: id,
+        function: FunctionId(u128::from(returns).to_le_bytes()),
         name: String::new(),
         returns: Returns::Fixed(returns),
         demand: Resources::from_amounts([(CPU, 1.0)]),
@@ -76,10 +78,20 @@ pub fn submit(driver: &mut Owner, returns: u32, inputs: impl Iterator<Item = Vec
         timeout: None,
         second_copy: true,
         details: Default::default(),
-    });
+    }
+}
+
+pub fn submit_as(
+    driver: &mut Owner,
+    template: Template,
+    arguments: &Bytes,
+    inputs: impl Iterator<Item = Vec<ObjectId>>,
+) -> Vec<RecordId> {
+    let target = Target::Function(Arc::new(Function { id: template.function, code: Default::default() }));
+    let template = Arc::new(template);
     let mut permit = Permit::new(driver.id());
     let submit_one = |inputs| {
-        let (template, target, arguments) = (template.clone(), target.clone(), Bytes::new());
+        let (template, target, arguments) = (template.clone(), target.clone(), arguments.clone());
         let submission =
             Submission { template, target, arguments, inputs, put_bytes: 0, nested: Vec::new(), parent: None };
         driver.renew(&mut permit).expect("the backlog has room");

@@ -154,6 +154,10 @@ impl Liveness {
         self.peers.get(&party).is_some_and(|peer| peer.health != Health::Fine || peer.is_late(now))
     }
 
+    pub fn silence(&self, now: Time, party: Party) -> Duration {
+        self.peers.get(&party).map_or(Duration::ZERO, |peer| peer.silence(now))
+    }
+
     pub fn many_are_late(&self) -> bool {
         self.many_are_late
     }

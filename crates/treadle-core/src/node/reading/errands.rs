@@ -1,4 +1,4 @@
-//! Going after pieces that are not in memory here: to the disk, to each holder in turn, or to their owner.
+//! Going after pieces that are not in memory here: to the disk, to each holder in turn, round a cut, or to their owner.
 
 use std::mem;
 
@@ -27,9 +27,11 @@ pub(crate) struct Errands {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Source {
+pub(super) enum Source {
     Disk,
     Peer(Party, Manner),
+    /// It has no copy, and asks the holders for us.
+    GoBetween(NodeId, Manner),
 }
 
 #[derive(Debug)]
@@ -42,18 +44,20 @@ struct Errand {
 
 #[derive(Debug)]
 pub(crate) struct Want {
-    version: Version,
+    pub(super) version: Version,
     index: u32,
     /// `None` if it goes to the cache, and from there to all who wait.
-    slot: Option<Slot>,
-    careful: bool,
+    pub(super) slot: Option<Slot>,
+    pub(super) careful: bool,
     next: Next,
     /// Not yet tried, best first.
-    holders: Holders,
+    pub(super) holders: Holders,
     /// So a miss will not count against the reader, and need not be avoided at any price.
     has_suspect_holder: bool,
     /// One that is large and shared is fetched alone, and may come from another reader.
-    referral: Referral,
+    pub(super) referral: Referral,
+    /// We are the go-between. The reader has waited long already, so no stalled disk is waited for.
+    pub(super) is_for_another: bool,
     reading: Option<FileId>,
 }
 
@@ -80,10 +84,11 @@ impl Want {
     /// Looks only in this node's store.
     pub fn local(version: Version, index: u32, slot: Option<Slot>, careful: bool) -> Self {
         let (next, holders, referral) = (Next::Store, Holders::new(), Referral::Refused);
-        Self { version, index, slot, careful, next, holders, has_suspect_holder: false, referral, reading: None }
+        let (has_suspect_holder, is_for_another, reading) = Default::default();
+        Self { version, index, slot, careful, next, holders, has_suspect_holder, referral, is_for_another, reading }
     }
 
-    fn object(&self) -> ObjectId {
+    pub(super) fn object(&self) -> ObjectId {
         self.version.record.object(self.index)
     }
 }
@@ -102,7 +107,7 @@ impl Node {
                     if want.holders.contains(&self.me.id) {
                         self.report_missing(want.version, want.index);
                     }
-                    self.next_holder(&mut want)
+                    self.way_round(&want).or_else(|| self.next_holder(&mut want))
                 }
             },
             Next::Holders => self.next_holder(&mut want),
@@ -147,7 +152,8 @@ impl Node {
         };
         want.holders.retain(|&mut node| node != self.me.id && self.may_read_from(node.into()) && !is_futile(node));
         let holder = (!want.holders.is_empty()).then(|| want.holders.remove(0))?;
-        let manner = Manner { careful: want.careful, hurried: !want.holders.is_empty(), referral: want.referral };
+        let hurried = want.is_for_another || !want.holders.is_empty();
+        let manner = Manner { careful: want.careful, hurried, referral: want.referral };
         Some(Source::Peer(holder.into(), manner))
     }
 
@@ -190,7 +196,7 @@ impl Node {
     pub(crate) fn send_errands(&mut self) {
         while !self.errands.unsent.is_empty() {
             for (source, mut wants) in mem::take(&mut self.errands.unsent) {
-                let alone = matches!(source, Source::Peer(_, manner) if manner.referral != Referral::Refused);
+                let alone = matches!(source, Source::Peer(_, manner) | Source::GoBetween(_, manner) if manner.referral != Referral::Refused);
                 while !wants.is_empty() {
                     let some = wants.split_off(wants.len().saturating_sub(if alone { 1 } else { LIST_LIMIT }));
                     self.send_errand(source, some);
@@ -207,6 +213,11 @@ impl Node {
                 let pieces = wants.iter().map(|want| (want.version, want.index)).collect();
                 self.liveness.watch(self.now, node.into());
                 self.tell_node(node, NodeToNode::Fetch { id, pieces, manner });
+            }
+            Source::GoBetween(node, manner) => {
+                let pieces = wants.iter().map(|want| (want.version, want.index, want.holders.clone())).collect();
+                self.liveness.watch(self.now, node.into());
+                self.tell_node(node, NodeToNode::FetchFor { id, pieces, manner });
             }
             Source::Peer(Party::Owner(owner), _) => {
                 self.tell_owner(owner, NodeToOwner::Fetch { id, objects: wants.iter().map(Want::object).collect() });
@@ -262,13 +273,13 @@ impl Node {
     }
 
     pub(crate) fn on_referral(&mut self, id: RequestId, to: NodeId) {
-        let Some(Errand { source: Source::Peer(Party::Node(holder), _), wants, .. }) = self.errands.open.remove(&id)
-        else {
-            return;
-        };
+        let Some(Errand { source, wants, .. }) = self.errands.open.remove(&id) else { return };
         for mut want in wants {
             // If the other reader cannot help, we go back and insist.
-            want.holders.insert(0, holder);
+            match source {
+                Source::Peer(Party::Node(holder), _) => want.holders.insert(0, holder),
+                _ => want.next = Next::Store,
+            }
             want.referral = Referral::Refused;
             if to == self.me.id || self.health(to.into()) != Health::Fine {
                 self.pursue(want);
@@ -287,6 +298,12 @@ impl Node {
                 Source::Peer(peer, _) if self.may_read_from(peer) => self.liveness.watch(self.now, peer),
                 Source::Peer(owner @ Party::Owner(_), _)
                     if errand.wants.iter().all(|it| self.may_ask_owner(owner, it)) => {}
+                // Once a driver has moved, its old node may be waiting for us in turn.
+                Source::GoBetween(node, _)
+                    if self.may_read_from(node.into()) && errand.wants.iter().all(|it| self.go_between(it) == node) =>
+                {
+                    self.liveness.watch(self.now, node.into());
+                }
                 _ => hopeless.push(id),
             }
         }

@@ -105,19 +105,19 @@ impl Node {
                 self.cache.remove(object);
             }
             if !careful && is_likely_shared(outcome, sources.0.len()) {
-                self.gather_through_cache(object, outcome, slot);
+                self.gather_through_cache(object, slot, || Want::new(object, outcome, None, false));
             } else {
                 self.pursue(Want::new(object, outcome, Some(slot), careful));
             }
         }
     }
 
-    fn gather_through_cache(&mut self, object: ObjectId, outcome: &Outcome, slot: Slot) {
+    pub(super) fn gather_through_cache(&mut self, object: ObjectId, slot: Slot, want: impl FnOnce() -> Want) {
         if let Some(piece) = self.cache.get(self.now, object) {
             self.fill(slot, object, Some(piece));
         } else if !self.cache.join(object, slot) {
             self.cache.expect(object, slot);
-            self.pursue(Want::new(object, outcome, None, false));
+            self.pursue(want());
         }
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::ids::{NodeId, ObjectId, Party, RecordId, Span};
+use crate::ids::{NodeId, ObjectId, OwnerId, Party, RecordId, Span};
 use crate::member::Health;
 use crate::message::Miss;
 use crate::owner::tasks::task::Task;
@@ -14,8 +14,9 @@ use crate::{Map, Set};
 
 /// A cut is believed in only for this long after a read has met it, so nothing has to announce that it has healed.
 const BELIEVED_FOR: Duration = Duration::from_secs(2);
-/// While tasks wait to cross a cut, one tries every second. A longer gap ends the run of misses.
-const LONGEST_GAP: Duration = Duration::from_secs(5);
+/// While tasks wait to cross a cut, one tries every second, but a try at going round it can take 8 s to fail. A longer
+/// gap ends the run of misses.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Cuts {
@@ -25,6 +26,8 @@ pub(crate) struct Cuts {
     asked_after: Set<RecordId>,
     /// The holders of borrowed objects that a get has yet to read, and when it last said so.
     ahead: Map<NodeId, Time>,
+    /// The owners of such objects through whose nodes a get has tried the way round.
+    tried_through: Set<OwnerId>,
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +58,9 @@ impl Cuts {
         self.ahead.retain(|_, at| now - *at <= LONGEST_GAP);
         if self.all.is_empty() {
             self.asked_after = Set::default();
+        }
+        if self.ahead.is_empty() {
+            self.tried_through = Set::default();
         }
     }
 }
@@ -103,6 +109,9 @@ impl Owner {
 
     /// For a get that has been held up, about objects that it has yet to read: whether to read these now, because they
     /// have failed or no holder of theirs answers. Asking every few seconds keeps our node listening for the holders.
+    ///
+    /// What is read ahead is thrown away, so the way round a cut is tried once for each owner. After that, only a
+    /// loss can keep its objects from us, and it tells us of those.
     pub fn looks_unreadable(&mut self, span: Span) -> bool {
         match self.readability(span.first()) {
             Readability::Failed(_) => return true,
@@ -115,6 +124,6 @@ impl Owner {
             self.cuts.ahead.extend(holders.iter().map(|&node| (node, self.now)));
             is_silent |= holders.iter().all(|&node| self.health(node) != Health::Fine);
         }
-        is_silent
+        is_silent && self.cuts.tried_through.insert(span.record.owner)
     }
 }

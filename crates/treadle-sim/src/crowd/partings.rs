@@ -1,0 +1,157 @@
+//! Readers are cut from every holder of an object, while its owner's node reaches both sides.
+
+use std::iter;
+use std::ops::Range;
+use std::time::Duration;
+
+use treadle_core::failure::{Failure, Loss};
+use treadle_core::frame::Frame;
+use treadle_core::ids::{RecordId, Span};
+use treadle_core::message::{Message, NodeToNode};
+use treadle_core::node::Event;
+use treadle_core::owner::{Answer, Status, Step};
+use treadle_core::task::{Strategy, Template};
+use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::wire::SHARE_FROM_BYTES;
+
+use super::shuffle::{number_in, submit_as, template};
+use super::{Crowd, PATIENCE, STEP};
+
+const OWNER: usize = 0;
+const MAKER: usize = 1;
+/// These join once the object is saved, so none of them holds it.
+const READERS: Range<usize> = 3..24;
+/// From the two nodes that are neither the owner's nor a reader's.
+const PARTED: fn(usize, usize) -> bool = |one, other| READERS.contains(&one) && [MAKER, 2].contains(&other);
+
+impl Crowd {
+    /// Each reader's driver has borrowed all of the result.
+    fn with_a_loan(template: Template, padding: usize) -> (Self, Span) {
+        let (mut crowd, pieces) = (Self::gather(READERS.start), template.returns.pieces());
+        let template = crowd.tie(template, MAKER);
+        let driver = crowd.hosts[OWNER].driver(crowd.now);
+        let record = submit_as(driver, template, &vec![0; padding].into(), iter::once(Vec::new()))[0];
+        assert_eq!(crowd.await_task(OWNER, record), Status::Saved);
+        READERS.for_each(|_| crowd.start_node());
+        crowd.run_for(SUSPECT_AFTER);
+        let span = Span { record, start: 0, end: pieces };
+        for reader in READERS {
+            let hints = crowd.hosts[OWNER].driver(crowd.now).hints(&[span]);
+            crowd.hosts[reader].driver(crowd.now).acquire(&[span], hints);
+        }
+        crowd.run_for(SUSPECT_AFTER);
+        (crowd, span)
+    }
+
+    fn with_a_large_loan() -> (Self, Span) {
+        Self::with_a_loan(Template { second_copy: false, ..template(1) }, SHARE_FROM_BYTES)
+    }
+
+    fn tie(&self, template: Template, host: usize) -> Template {
+        Template { strategy: Strategy::OnNode { node: self.members[host].id, soft: false }, ..template }
+    }
+
+    fn await_task(&mut self, host: usize, task: RecordId) -> Status {
+        let started = self.now;
+        while self.hosts[host].driver(self.now).status(task) == Status::Pending {
+            assert!(self.now - started < PATIENCE, "a task has not ended");
+            self.step();
+        }
+        self.hosts[host].driver(self.now).status(task)
+    }
+
+    /// Every reader must get every piece. Returns how long that took. `meddle` is called before each step.
+    fn read_everywhere(&mut self, span: Span, mut meddle: impl FnMut(&mut Self)) -> Duration {
+        let ask = |reader: usize| match self.hosts[reader].driver(self.now).get(&[span], None) {
+            Step::Pending(ticket) => (reader, ticket),
+            Step::Done(answer) => panic!("a stored object was not read: {answer:?}"),
+        };
+        let (mut open, started): (Vec<_>, _) = (READERS.map(ask).collect(), self.now);
+        while !open.is_empty() {
+            assert!(self.now - started < PATIENCE, "a reader has had no answer");
+            meddle(self);
+            self.step();
+            open.retain(|&(reader, ticket)| {
+                match self.hosts[reader].driver(self.now).take_answer(ticket) {
+                    None => return true,
+                    Some(Answer::Pieces(got, _)) => assert!(got.iter().map(number_in).eq(0..span.end.into())),
+                    Some(other) => panic!("a reader was told {other:?} after {:?}", self.now - started),
+                }
+                false
+            });
+        }
+        self.now - started
+    }
+
+    /// The last reader's driver gives the object to tasks on the first reader's node. All must end alike.
+    fn pass_to_tasks(&mut self, span: Span, tasks: usize) -> Status {
+        let (submitter, template) = (READERS.end - 1, self.tie(template(1), READERS.start));
+        self.hosts[READERS.start].task_takes = Duration::ZERO;
+        let inputs = iter::repeat_n(vec![span.first()], tasks);
+        let tasks = submit_as(self.hosts[submitter].driver(self.now), template, &Default::default(), inputs);
+        let mut statuses: Vec<Status> = tasks.into_iter().map(|task| self.await_task(submitter, task)).collect();
+        statuses.dedup();
+        assert_eq!(statuses.len(), 1, "{statuses:?}");
+        statuses.remove(0)
+    }
+
+    /// How many times over the owner's node has fetched a large loan.
+    fn fetches_by_the_owners_node(&self) -> u64 {
+        self.hosts[OWNER].node.report().counters.bytes_fetched / SHARE_FROM_BYTES as u64
+    }
+
+    /// The answers to fetches that the owner's node sent in the last step.
+    fn answers_from_the_owners_node(&self) -> usize {
+        let messages = self.hosts.iter().flat_map(|host| &host.inbox).filter_map(|event| match event {
+            Event::Frame { link, frame: Frame::Packet(packet) } if *link == self.members[OWNER].id.into() => {
+                packet.messages.as_deref()
+            }
+            _ => None,
+        });
+        messages.flatten().filter(|it| matches!(it, Message::NodeToNode(NodeToNode::Fetched { .. }))).count()
+    }
+}
+
+#[test]
+fn a_get_goes_round_a_cut_from_both_holders_and_the_next_does_so_at_once() {
+    let (mut crowd, span) = Crowd::with_a_loan(template(3000), 0);
+    crowd.cut = Some(PARTED);
+    let first = crowd.read_everywhere(span, |_| {});
+    assert!(SUSPECT_AFTER < first && first < GIVE_UP_AFTER, "{first:?}");
+    crowd.run_for(2 * GIVE_UP_AFTER);
+    assert!(crowd.read_everywhere(span, |_| {}) < 20 * STEP);
+}
+
+#[test]
+fn the_owners_node_fetches_a_large_object_once_and_its_readers_pass_it_on() {
+    let ((mut crowd, span), mut answers) = (Crowd::with_a_large_loan(), 0);
+    crowd.cut = Some(PARTED);
+    crowd.read_everywhere(span, |crowd| answers += crowd.answers_from_the_owners_node());
+    assert_eq!((crowd.fetches_by_the_owners_node(), answers), (1, 2));
+}
+
+#[test]
+fn a_cut_of_a_few_seconds_brings_no_reads_to_the_owners_node() {
+    let (mut crowd, span) = Crowd::with_a_large_loan();
+    let heals_at = crowd.now + Duration::from_secs(8);
+    crowd.read_everywhere(span, |crowd| crowd.cut = (crowd.now < heals_at).then_some(PARTED));
+    assert_eq!(crowd.fetches_by_the_owners_node(), 0);
+}
+
+#[test]
+fn fifty_thousand_tasks_share_one_read_round_a_cut() {
+    let (mut crowd, span) = Crowd::with_a_large_loan();
+    crowd.cut = Some(PARTED);
+    assert_eq!(crowd.pass_to_tasks(span, 50_000), Status::Saved);
+    assert_eq!(crowd.fetches_by_the_owners_node(), 1);
+}
+
+#[test]
+fn tasks_are_told_in_time_if_the_way_round_is_cut_too() {
+    let (mut crowd, span) = Crowd::with_a_large_loan();
+    crowd.cut = Some(|one, other| one == READERS.start && other < READERS.start);
+    let cut_at = crowd.now;
+    let failure = Failure::Lost { object: span.first(), cause: Loss::Unreachable };
+    assert_eq!(crowd.pass_to_tasks(span, 50_000), Status::Failed(failure.into()));
+    assert!(crowd.now - cut_at < Duration::from_secs(25), "{:?}", crowd.now - cut_at);
+}
