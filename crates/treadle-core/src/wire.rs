@@ -21,6 +21,8 @@ pub type Attachment = SmallVec<[Bytes; 1]>;
 pub struct Encoded {
     pub head: Vec<u8>,
     pub attachments: Vec<Attachment>,
+    /// Which of the attachments are [`Recurring`].
+    pub recurring: Vec<usize>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -29,14 +31,14 @@ pub struct Malformed(#[from] postcard::Error);
 
 // Serde passes no context to the values it visits, so attachments wait here for the length of one call.
 thread_local! {
-    static OUTGOING: RefCell<Option<Vec<Attachment>>> = const { RefCell::new(None) };
+    static OUTGOING: RefCell<Option<Encoded>> = const { RefCell::new(None) };
     static INCOMING: RefCell<std::vec::IntoIter<Bytes>> = RefCell::default();
 }
 
 pub fn encode<T: Serialize>(value: &T) -> Encoded {
-    OUTGOING.set(Some(Vec::new()));
+    OUTGOING.set(Some(Encoded::default()));
     let head = to_bytes(value);
-    Encoded { head, attachments: OUTGOING.take().unwrap_or_default() }
+    Encoded { head, ..OUTGOING.take().unwrap_or_default() }
 }
 
 pub fn decode<T: DeserializeOwned>(head: &[u8], attachments: Vec<Bytes>) -> Result<T, Malformed> {
@@ -75,7 +77,7 @@ struct Joined<'a>(&'a [Bytes]);
 impl Serialize for Joined<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let large = self.0.iter().map(Bytes::len).sum::<usize>() >= ATTACH_FROM_BYTES;
-        let attach = |outgoing: &mut Option<Vec<Attachment>>| outgoing.as_mut().map(|list| list.push(self.0.into()));
+        let attach = |outgoing: &mut Option<Encoded>| outgoing.as_mut().map(|it| it.attachments.push(self.0.into()));
         match self.0 {
             _ if large && OUTGOING.with_borrow_mut(attach).is_some() => Carried::Attached.serialize(serializer),
             [only] => Carried::Inline(only).serialize(serializer),
@@ -118,6 +120,19 @@ impl<T: Into<Bytes>> From<T> for Blob {
 impl fmt::Debug for Blob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "<{} bytes>", self.len())
+    }
+}
+
+/// A payload that goes to many nodes, and so may cross one link many times. The link need carry it only once.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Recurring(pub Blob);
+
+impl Serialize for Recurring {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.len() >= ATTACH_FROM_BYTES {
+            OUTGOING.with_borrow_mut(|outgoing| outgoing.as_mut().map(|it| it.recurring.push(it.attachments.len())));
+        }
+        self.0.serialize(serializer)
     }
 }
 

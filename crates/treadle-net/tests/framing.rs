@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use treadle_core::frame::Frame;
-use treadle_core::wire::{Blob, Blobs};
+use treadle_core::wire::{Blob, Blobs, Recurring};
 use treadle_net::Error;
 use treadle_net::framing::{FrameReader, FrameWriter};
 
@@ -24,7 +24,7 @@ fn values() -> impl Strategy<Value = Vec<Value>> {
 }
 
 /// What a socket would carry if it took these amounts in turn.
-fn stream_of(values: &[Value], portions: &[usize]) -> Vec<u8> {
+fn stream_of(values: &[impl serde::Serialize], portions: &[usize]) -> Vec<u8> {
     let mut writer = FrameWriter::default();
     let mut stream = Vec::new();
     let mut portions = portions.iter().cycle();
@@ -66,6 +66,19 @@ proptest! {
     }
 
     #[test]
+    fn both_ends_agree_on_what_is_kept(
+        sizes in vec(prop_oneof![Just(10), Just(9000), Just(400_000), Just(1 << 20)], 7),
+        frames in vec(vec(0..7usize, 1..4), 1..12),
+    ) {
+        let payloads: Vec<Blob> = sizes.into_iter().zip(0u8..).map(|(len, byte)| vec![byte; len].into()).collect();
+        let frame = |picks: &Vec<usize>| picks.iter().map(|&pick| Recurring(payloads[pick].clone())).collect();
+        let sent: Vec<Vec<Recurring>> = frames.iter().map(frame).collect();
+        let mut received = Vec::<Vec<Recurring>>::new();
+        FrameReader::default().feed(&stream_of(&sent, &[usize::MAX]), &mut received).unwrap();
+        prop_assert_eq!(received, sent);
+    }
+
+    #[test]
     fn a_truncated_stream_gives_only_whole_values(values in values(), cut in any::<Index>()) {
         let stream = stream_of(&values, &[usize::MAX]);
         let mut received = Vec::<Value>::new();
@@ -89,6 +102,19 @@ proptest! {
 }
 
 #[test]
+fn recurring_payloads_cross_each_link_once_even_when_they_are_passed_on() {
+    let (function, table) = (Recurring(vec![1; 70_000].into()), Recurring(vec![2; 90_000].into()));
+    let mut frames = vec![(function, table); 100];
+    for _hop in 0..2 {
+        let (stream, mut received) = (stream_of(&frames, &[usize::MAX]), Vec::new());
+        assert!(stream.len() < 170_000, "{}", stream.len());
+        FrameReader::default().feed(&stream, &mut received).unwrap();
+        assert_eq!(received, frames);
+        frames = received;
+    }
+}
+
+#[test]
 fn impossible_frames_are_refused_before_their_bodies_come() {
     let with_label = |label: u128| [&[1, 0, 0, 0, 1, 0, 0, 0, 0][..], &label.to_le_bytes()].concat();
     let streams = [
@@ -96,7 +122,8 @@ fn impossible_frames_are_refused_before_their_bodies_come() {
         ("a huge head", vec![255, 255, 255, 255, 0, 0, 0, 0]),
         ("too many attachments", vec![1, 0, 0, 0, 255, 255, 255, 255]),
         ("a huge attachment", with_label(1 << 60)),
-        ("an unknown kind", with_label(1 << 8 | 4)),
+        ("an unknown kind", with_label(1 << 8 | 5)),
+        ("a repeat of nothing", with_label(1 << 8 | 4)),
         ("a block with no hatch", with_label(1 << 8 | 3)),
         ("a hatch that was not sent", b"\0\0\0\0htch".to_vec()),
         ("a descriptor that was not sent", with_label(1 << 8 | 2)),

@@ -45,10 +45,8 @@ impl Message {
         use {NodeToNode as Peer, NodeToOwner as Notice, OwnerToNode as Request};
         const ENTRY: usize = 64;
         let payload = match self {
-            Self::OwnerToNode(Request::Define(function)) | Self::NodeToOwner(Notice::Define(function)) => {
-                function.code.len()
-            }
-            Self::OwnerToNode(Request::Table { sources, .. }) => sources.len(),
+            Self::OwnerToNode(Request::Define(_, payload) | Request::Table { sources: payload, .. }) => payload.0.len(),
+            Self::NodeToOwner(Notice::Define(function)) => function.code.len(),
             Self::OwnerToNode(Request::Run { orders, .. }) => {
                 orders.iter().map(|order| ENTRY + order.arguments.len()).sum()
             }

@@ -11,20 +11,20 @@ use crate::job::Score;
 use crate::resources::Resources;
 use crate::seal::Holders;
 use crate::segment::Segment;
-use crate::task::{Function, Job};
+use crate::task::Job;
 use crate::time::Time;
-use crate::wire::{Blob, Blobs};
+use crate::wire::{Blobs, Recurring};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerToNode {
     /// Comes before this owner's first `Run`, as do the functions and tables that a `Run` names.
     Job(Arc<Job>),
-    Define(Arc<Function>),
+    Define(FunctionId, Recurring),
     Undefine(FunctionId),
     /// `sources` is an encoded [`Sources`], so that it is encoded once however many nodes get it.
     Table {
         id: TableId,
-        sources: Blob,
+        sources: Recurring,
     },
     ForgetTable(TableId),
     Run {

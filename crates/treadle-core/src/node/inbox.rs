@@ -18,9 +18,9 @@ impl Node {
         use OwnerToNode::*;
         match message {
             Job(job) => self.on_job(owner, job),
-            Define(function) => self.client(owner).define(function),
+            Define(id, code) => self.client(owner).define(id, code.0),
             Undefine(id) => self.client(owner).undefine(id),
-            Table { id, sources } => self.client(owner).set_table(id, &sources),
+            Table { id, sources } => self.client(owner).set_table(id, &sources.0),
             ForgetTable(id) => self.client(owner).forget_table(id),
             Run { batch, orders } => self.on_run(owner, batch, orders),
             Reclaim(version) => self.on_reclaim(version),

@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! frame       head's length: u32, attachments: u32, head, attachment...
-//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory
+//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or were kept
 //! ```
 //!
 //! On a Unix socket the first frame may be no more than a mark that comes with the sender's hatch.
 
+mod kept;
 mod reader;
 mod unix;
 mod writer;
@@ -21,6 +22,8 @@ use crate::error::{Error, Result};
 const PREFIX_BYTES: usize = 8;
 const HATCH_MARK: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
 const LABEL_BYTES: usize = 16;
+/// Set in a label's kind.
+const KEEP: u8 = 0x80;
 const LONGEST_HEAD: usize = 1 << 30;
 const MOST_ATTACHMENTS: usize = 1 << 24;
 const LONGEST_ATTACHMENT: u64 = 1 << 38;
@@ -47,6 +50,8 @@ pub(crate) fn with_scratch<R>(read: impl FnOnce(&mut [u8]) -> R) -> R {
 struct Label {
     kind: Kind,
     len: usize,
+    /// Later ones may repeat it.
+    keep: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +64,8 @@ enum Kind {
     Descriptor { offset: u64 },
     /// The bytes are in a block of the sender's hatch.
     Block { offset: u64 },
+    /// The bytes came earlier, and have this place among those that are kept.
+    Repeat { place: usize },
 }
 
 impl Label {
@@ -68,21 +75,24 @@ impl Label {
             Kind::Shareable => (1, 0),
             Kind::Descriptor { offset } => (2, offset),
             Kind::Block { offset } => (3, offset),
+            Kind::Repeat { place } => (4, place as u64),
         };
-        (u128::from(offset) << 64 | (self.len as u128) << 8 | kind).to_le_bytes()
+        let kind = if self.keep { kind | KEEP } else { kind };
+        (u128::from(offset) << 64 | (self.len as u128) << 8 | u128::from(kind)).to_le_bytes()
     }
 
     fn parse(bytes: &[u8]) -> Result<Self> {
         let bits = u128::from_le_bytes(bytes.try_into().expect("the reader took a label's length"));
-        let kind = match bits as u8 {
+        let kind = match bits as u8 & !KEEP {
             0 => Kind::Private,
             1 => Kind::Shareable,
             2 => Kind::Descriptor { offset: (bits >> 64) as u64 },
             3 => Kind::Block { offset: (bits >> 64) as u64 },
+            4 => Kind::Repeat { place: (bits >> 64) as usize },
             _ => return Err(Error::BadFrame("an attachment is of no known kind")),
         };
         match bits as u64 >> 8 {
-            len @ 1..=LONGEST_ATTACHMENT => Ok(Self { kind, len: len as usize }),
+            len @ 1..=LONGEST_ATTACHMENT => Ok(Self { kind, len: len as usize, keep: bits as u8 & KEEP != 0 }),
             _ => Err(Error::BadFrame("an attachment is empty or too long")),
         }
     }

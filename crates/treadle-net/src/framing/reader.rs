@@ -1,4 +1,4 @@
-//! Frames from bytes that arrive in any portions. Between frames a reader holds no buffer.
+//! Frames from bytes that arrive in any portions. Between frames a reader holds only what it was told to keep.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use treadle_core::wire;
 
+use super::kept::Kept;
 use super::{HATCH_MARK, Kind, LABEL_BYTES, LONGEST_HEAD, Label, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES};
 use crate::error::{Error, Result};
 use crate::memory::{self, Buffer, FarHatch};
@@ -26,6 +27,8 @@ pub struct FrameReader {
     attachments: Vec<Bytes>,
     attachments_due: usize,
     files: VecDeque<OwnedFd>,
+    kept: Kept,
+    keeps_next: bool,
 }
 
 #[derive(Debug, Default)]
@@ -137,6 +140,7 @@ impl FrameReader {
     }
 
     fn begin_attachment<T: DeserializeOwned>(&mut self, label: Label, frames: &mut Vec<T>) -> Result<()> {
+        self.keeps_next = label.keep;
         let buffer = match label.kind {
             Kind::Shareable if self.stores => Buffer::shared(label.len)?,
             Kind::Shareable | Kind::Private => Buffer::private(label.len)?,
@@ -149,12 +153,19 @@ impl FrameReader {
                 let block = block.ok_or(Error::BadFrame("a block is in no hatch"))?;
                 return self.attached(if self.stores { Buffer::copy_of(&block)? } else { block }, frames);
             }
+            Kind::Repeat { place } => {
+                let kept = self.kept.at(place).filter(|kept| kept.len() == label.len);
+                return self.attached(kept.ok_or(Error::BadFrame("a repeat is of nothing that was kept"))?, frames);
+            }
         };
         self.expecting = Expecting::Body { buffer, filled: 0, prepared: 0 };
         Ok(())
     }
 
     fn attached<T: DeserializeOwned>(&mut self, attachment: Bytes, frames: &mut Vec<T>) -> Result<()> {
+        if self.keeps_next {
+            self.kept.add(&attachment);
+        }
         self.attachments.push(attachment);
         if self.attachments.len() < self.attachments_due {
             self.expecting = Expecting::Label;

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use serde::Serialize;
 use treadle_core::wire::{self, Attachment, SHARE_FROM_BYTES};
 
+use super::kept::Kept;
 use super::{Kind, LABEL_BYTES, Label, MOST_DESCRIPTORS};
 use crate::memory::{self, Hatch, Place};
 
@@ -27,6 +28,7 @@ pub struct FrameWriter {
     /// Small things that come after all the chunks.
     tail: Vec<u8>,
     queued_bytes: usize,
+    kept: Kept,
 }
 
 #[derive(Debug)]
@@ -57,29 +59,43 @@ impl FrameWriter {
     }
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
-        let wire::Encoded { head, attachments } = wire::encode(value);
+        let wire::Encoded { head, attachments, recurring } = wire::encode(value);
         let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
         self.copy([length(head.len()), length(attachments.len())].as_flattened());
         self.append(head.into());
-        attachments.into_iter().for_each(|attachment| self.attach(attachment));
+        for (nth, attachment) in attachments.into_iter().enumerate() {
+            match &attachment[..] {
+                [only] if recurring.binary_search(&nth).is_ok() => self.attach_recurring(only),
+                _ => self.attach(attachment, false),
+            }
+        }
     }
 
-    fn attach(&mut self, mut attachment: Attachment) {
+    fn attach_recurring(&mut self, bytes: &Bytes) {
+        if let Some(place) = self.kept.place_of(bytes) {
+            return self.copy(&Label { kind: Kind::Repeat { place }, len: bytes.len(), keep: false }.to_bytes());
+        }
+        self.kept.add(bytes);
+        self.attach([bytes.clone()].into(), true);
+    }
+
+    fn attach(&mut self, mut attachment: Attachment, keep: bool) {
         let len = attachment.iter().map(Bytes::len).sum();
+        let label = |kind| Label { kind, len, keep }.to_bytes();
         let place = match &attachment[..] {
             [only] if len >= SHARE_FROM_BYTES => memory::locate(only),
             _ => None,
         };
         match place {
             Some(place) if self.passes_descriptors => {
-                let label = Label { kind: Kind::Descriptor { offset: place.offset }, len }.to_bytes().to_vec().into();
+                let label = label(Kind::Descriptor { offset: place.offset }).to_vec().into();
                 self.push(Chunk::Descriptor { label, unsent: Some((place, attachment.remove(0))) }, LABEL_BYTES);
             }
             None if let Some(offset) = self.hatch.as_ref().and_then(|hatch| hatch.pass(&attachment, len)) => {
-                self.copy(&Label { kind: Kind::Block { offset: offset as u64 }, len }.to_bytes());
+                self.copy(&label(Kind::Block { offset: offset as u64 }));
             }
             _ => {
-                self.copy(&Label { kind: place.map_or(Kind::Private, |_| Kind::Shareable), len }.to_bytes());
+                self.copy(&label(place.map_or(Kind::Private, |_| Kind::Shareable)));
                 attachment.into_iter().for_each(|bytes| self.append(bytes));
             }
         }
@@ -167,7 +183,7 @@ impl FrameWriter {
                 self.chunks.push_back(chunk);
                 continue;
             };
-            let label = Label { kind: Kind::Shareable, len: bytes.len() }.to_bytes().to_vec().into();
+            let label = Label { kind: Kind::Shareable, len: bytes.len(), keep: false }.to_bytes().to_vec().into();
             self.queued_bytes += bytes.len();
             self.chunks.extend([Chunk::Plain(label), Chunk::Plain(bytes)]);
         }

@@ -8,7 +8,7 @@ use crate::ids::{FunctionId, JobId, OwnerId, TableId};
 use crate::message::{Children, Sources};
 use crate::node::Node;
 use crate::task::{Function, Job};
-use crate::wire::{self};
+use crate::wire::{self, Blob};
 
 /// What one owner has sent ahead of its tasks.
 #[derive(Debug, Default)]
@@ -38,8 +38,8 @@ impl Client {
         self.tables[&id].clone()
     }
 
-    pub fn define(&mut self, function: Arc<Function>) {
-        self.functions.insert(function.id, function);
+    pub fn define(&mut self, id: FunctionId, code: Blob) {
+        self.functions.insert(id, Arc::new(Function { id, code }));
     }
 
     pub fn undefine(&mut self, id: FunctionId) {

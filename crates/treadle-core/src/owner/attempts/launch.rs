@@ -11,6 +11,7 @@ use crate::owner::objects::puts::HELD_BYTES;
 use crate::owner::placing::backlog::WINDOW;
 use crate::owner::{Owner, Target};
 use crate::task::{Function, Kind};
+use crate::wire::Recurring;
 use crate::{Map, Set};
 
 /// Results up to this size ride to the owner; or up to the smaller, once it holds a great deal.
@@ -34,7 +35,7 @@ type Run = (Arc<Batch>, Vec<Order>);
 pub(crate) struct Launches {
     unsent: Map<NodeId, Vec<Run>>,
     pub knows_job: Set<NodeId>,
-    /// Each with the nodes that have been sent it.
+    /// Each with the nodes that have been sent it. Its count is how we know when it is no longer in use.
     functions: Map<FunctionId, (Arc<Function>, Set<NodeId>)>,
 }
 
@@ -106,8 +107,7 @@ impl Owner {
         if let Target::Function(function) = &task.target {
             let entry = self.launches.functions.entry(function.id);
             if entry.or_insert_with(|| (function.clone(), Set::default())).1.insert(node) {
-                // Not the same `Arc`: its count is how we know when the function is no longer in use.
-                self.tell_node(node, OwnerToNode::Define(Arc::new(Function::clone(function))));
+                self.tell_node(node, OwnerToNode::Define(function.id, Recurring(function.code.clone())));
             }
         }
         table.into_iter().for_each(|table| self.send_table(table, node));

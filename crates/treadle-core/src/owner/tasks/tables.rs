@@ -10,7 +10,7 @@ use crate::ids::{NodeId, ObjectId, RecordId, TableId};
 use crate::message::{OwnerToNode, Picks, Sources};
 use crate::owner::Owner;
 use crate::owner::objects::record::Watcher;
-use crate::wire::{self, Blob};
+use crate::wire::{self, Recurring};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -36,7 +36,7 @@ pub(crate) struct Table {
     pub progress: Progress,
     pub examination_due: bool,
     /// As last sent, and the nodes that have that, and those that have an older one.
-    encoded: Option<Blob>,
+    encoded: Option<Recurring>,
     current_on: Set<NodeId>,
     stale_on: Set<NodeId>,
 }
@@ -180,7 +180,7 @@ impl Owner {
         }
         let sources = self.tables.all[&id].encoded.clone().unwrap_or_else(|| {
             let sources = self.tables.records(id).iter().map(|&record| (record, self.outcome_of(record)));
-            wire::to_bytes(&Sources(sources.collect())).into()
+            Recurring(wire::to_bytes(&Sources(sources.collect())).into())
         });
         self.tables.table(id).encoded = Some(sources.clone());
         self.tell_node(node, OwnerToNode::Table { id, sources });
