@@ -8,6 +8,7 @@
 mod channel;
 pub mod failure;
 pub mod frame;
+mod graves;
 pub mod ids;
 pub mod job;
 pub mod member;

@@ -2,9 +2,10 @@
 
 use crate::channel::{Channel, Delivery};
 use crate::frame::{Lane, Packet};
+use crate::graves::Graves;
 use crate::ids::Party;
 use crate::message::Message;
-use crate::time::{FORGET_AFTER, Time};
+use crate::time::Time;
 use crate::{Map, Set};
 
 const BULK_FROM_BYTES: usize = 32 << 10;
@@ -17,7 +18,7 @@ pub(crate) struct Post {
     stirred: Vec<(Party, Lane)>,
     /// Channels that wait for an acknowledgement, or owe one.
     unsettled: Set<(Party, Lane)>,
-    dead: Map<Party, Time>,
+    dead: Graves,
     pub messages_sent: u64,
     pub packets_sent: u64,
 }
@@ -112,13 +113,8 @@ impl Post {
         self.channels.contains_key(&(peer, Lane::Main))
     }
 
-    /// A worker is dead if its node is.
     pub fn is_dead(&self, peer: Party) -> bool {
-        let with_its_node = |peer| match peer {
-            Party::Owner(owner) => !owner.is_driver() && self.dead.contains_key(&owner.home.into()),
-            Party::Node(_) => false,
-        };
-        !self.dead.is_empty() && (self.dead.contains_key(&peer) || with_its_node(peer))
+        self.dead.contains(peer)
     }
 
     /// Returns whether this is news.
@@ -126,7 +122,7 @@ impl Post {
         if self.is_dead(peer) {
             return false;
         }
-        self.dead.insert(peer, now);
+        self.dead.insert(now, peer);
         self.channels.remove(&(peer, Lane::Main));
         if let Party::Node(node) = peer {
             self.channels.retain(|(other, _), _| match other {
@@ -137,8 +133,7 @@ impl Post {
         true
     }
 
-    /// Workers come and go without end, so their names cannot be kept for ever. Asking after one finds it gone again.
     pub fn forget_old_graves(&mut self, now: Time) {
-        self.dead.retain(|peer, died| matches!(peer, Party::Node(_)) || now - *died < FORGET_AFTER);
+        self.dead.forget_old_workers(now);
     }
 }

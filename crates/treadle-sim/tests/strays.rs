@@ -1,33 +1,17 @@
 //! Finding the cluster again when everyone who was known has died. Seeds meet this only by luck, so it is staged here.
 
-use std::sync::Arc;
+mod stage;
+
 use std::time::Duration;
 
+use stage::{member, ticks};
 use treadle_core::frame::Frame;
-use treadle_core::ids::{JobId, NodeId, OwnerId};
+use treadle_core::ids::{JobId, OwnerId};
 use treadle_core::member::{Member, Standing};
 use treadle_core::node::{self, Event, Node};
 use treadle_core::owner::{self, Owner};
-use treadle_core::resources::{CPU, Resources};
 use treadle_core::task::Job;
-use treadle_core::time::{GIVE_UP_AFTER, TICK, Time};
-
-fn member(number: u16) -> Arc<Member> {
-    Arc::new(Member {
-        id: NodeId::new(0, number.into()),
-        host: "machine".to_owned(),
-        port: number,
-        http_port: 0,
-        pid: 0,
-        resources: Resources::from_amounts([(CPU, 1.0)]),
-        store_bytes: 1 << 20,
-        python: None,
-    })
-}
-
-fn ticks(span: Duration) -> impl Iterator<Item = Time> {
-    (0..).map(|tick| Time(0) + TICK * tick).take_while(move |&now| now - Time(0) < span)
-}
+use treadle_core::time::{GIVE_UP_AFTER, Time};
 
 /// Nodes 0 and 1 have never met. 1 calls 0 in search of the dead node 2, and only afterwards does 0 hear of `known`.
 fn meet_after_a_wrong_number(known: u16) -> bool {

@@ -216,6 +216,7 @@ impl Node {
         self.tend_drain();
         if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
             self.ask_after_owners();
+            self.forget_dead_contacts();
             self.post.forget_old_graves(self.now);
             self.roster.forget_old_deaths(self.now);
         }

@@ -261,6 +261,13 @@ impl Node {
         }
     }
 
+    /// No word of a dead node, or of the workers that died with it, passes through to a guest.
+    pub(crate) fn forget_dead_contacts(&mut self) {
+        for guest in self.links.guests.values_mut() {
+            guest.contacts.retain(|&contact| !self.post.is_dead(contact));
+        }
+    }
+
     pub(crate) fn tend_links(&mut self) {
         let ended = |guest: &Guest| guest.closed_at.is_some_and(|at| self.now - at > RETURN_WITHIN);
         let ended: Vec<_> = self.links.guests.iter().filter(|(_, guest)| ended(guest)).map(|(id, _)| *id).collect();

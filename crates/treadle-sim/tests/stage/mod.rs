@@ -1,0 +1,26 @@
+//! For tests that stage a scene by hand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use treadle_core::ids::NodeId;
+use treadle_core::member::Member;
+use treadle_core::resources::{CPU, Resources};
+use treadle_core::time::{TICK, Time};
+
+pub fn member(number: u16) -> Arc<Member> {
+    Arc::new(Member {
+        id: NodeId::new(0, number.into()),
+        host: "machine".to_owned(),
+        port: number,
+        http_port: 0,
+        pid: 0,
+        resources: Resources::from_amounts([(CPU, 1.0)]),
+        store_bytes: 1 << 20,
+        python: None,
+    })
+}
+
+pub fn ticks(span: Duration) -> impl Iterator<Item = Time> {
+    (0..).map(|tick| Time(0) + TICK * tick).take_while(move |&now| now - Time(0) < span)
+}
