@@ -7,16 +7,13 @@ counted its live allocations by size every 30 s, and wrote out each part of `Nod
 | What grew | By how much | Done |
 |---|---|---|
 | Finished handshakes | 1,920 bytes for each worker, driver or peer that had called. Up to 3.6 MiB, then nothing, every seven or eight minutes | Fixed |
-| The names of dead processes (`Post`) | 9,917 in 23 minutes. With all else, the live heap went from 1.7 to 2.2 MiB | Left |
+| The names of dead processes (`Post`) | 9,917 in 23 minutes. With all else, the live heap went from 1.7 to 2.2 MiB | [Shrunk later](#the-dead) |
 | glibc's arenas and stacks | Four mappings for each thread that had ever run at once | Halved |
 
 **The handshakes** were a saw's teeth, which thirds of a run cut at different places. The line of callers kept a handle to each
 task so that it could drop the oldest, and a handle keeps the task's memory after it has finished. It looked for finished ones only
 when it seemed full, at 2,048. Now it looks whenever it has doubled. The long-lived job had nothing to do with it: what
 the node kept for jobs was level after three minutes, and its neighbour had the same teeth.
-
-**The names** cost 25 bytes a slot, and a node forgets them after an hour. An owner never does: it is how it knows that a ref's
-owner, or a borrower, has died. So a driver grows by that much for each worker of its own job that it dealt with and outlived.
 
 **The arenas** were for C code alone, since the node's Rust uses mimalloc. Its threads now share one. glibc still keeps up to 40 MiB
 of unused stacks, so a burst of threads larger than any before adds two mappings for each.
@@ -30,6 +27,28 @@ Trimming every 20 s left it at 21 MiB after four minutes, and was taken out agai
 `smaps` then showed 10 MiB in the pool's slab, the same second after second. A free range goes cold when it has not changed for 2 s,
 and each small lease that was cut from it counted as a change. So a node that always had some work kept the pages of its largest burst
 so far. Now all that is free also goes cold every 20 s. No full soak had run on that when this was written.
+
+## The dead
+
+In [an hour's soak](independent-check.md#the-hours-soak), nodes still gained about 1 MiB in half an hour. So the soak was run for nine minutes
+with a kill every 2 s in place of 20, on a build that counted its live bytes and wrote out each part of `Node` every minute.
+Three tables grew.
+
+| Table | In eight minutes | Done |
+|---|---|---|
+| The names of the dead, at 25 bytes a slot. A node forgot them only after an hour, which is when that soak ended | 3,042 to 3,410 names | A bit each, in plots of 64 (`graves.rs`): 1,696 to 2,093 names took 61 to 66 slots |
+| Whom a long-lived driver had dealt with. Dead nodes, and the workers that died with them, stayed for as long as it did | 125, in a cluster of four nodes | Dropped every minute |
+| The roster's dead nodes | About 500 bytes each | Left: they go after an hour |
+
+From the second quarter to the last, the three nodes' least live heap rose by 76, 132 and 232 KiB before, and by 26, 9 and 110 after.
+These are single runs on an overloaded machine, and the second finished 1,449 jobs to the first's 2,668. At the pace of the first table above,
+an hour's names would fill about 0.8 MiB, so they may not be all that the long soak saw.
+
+**Forgetting was itself a fault.** A node forgot drivers too. One that had slept for over an hour after its job was ended was taken
+back, with channels that the node no longer had, where it should have been told. Drivers' names are now kept for good, as nodes' are.
+
+**An owner still forgets nobody.** It cannot tell a worker that exited from one that was silent for an hour, and to forget the second
+would revive it in the same way. It keeps at most one slot for every 64 workers that a node starts, and none once that node is dead.
 
 ## Found by reading
 
