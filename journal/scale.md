@@ -7,6 +7,7 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 |---|---|
 | 10,000 simulated nodes | run: joining, idle, and the main job |
 | 1,000 nodes on one machine | run |
+| 4,000 nodes on one machine | run, with slowed clocks: joining, a million waits, and a smaller job with a cut |
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
 | 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` fail** |
@@ -220,6 +221,38 @@ and got none, so the table above is still the last word at 400.
 | The headline at 4b0eb99, and at 01a83bb on 39 machines | 17.3 s cold, then 8.8 to 12.0 s; 13.0 s, then 8.0 to 10.6 s. One suspicion in the ten jobs. Digests not checked. |
 | One machine cut off, at 01a83bb | 16.7 s against 10.8 |
 | `--form puts`, in every try | **`OwnerDiedError`, or out of time** |
+
+## 4,000 nodes on one machine
+
+These were real processes on 20 shared cores, four to each of 1,000 loopback addresses. A preloaded library slowed their clocks three or
+four times, so that heartbeats did not use up the machine. Wall times therefore say little; CPU-seconds and counts do. The whole job did not
+fit: it takes about 50 GiB on 1,000 nodes, and the machine allows 32,768 threads. So its shape was run on 2,000 nodes with pieces of 96
+bytes, and 700 x 700 on 4,000. Every digest was right.
+
+| | The first node, which is the driver's | An ordinary node | The driver or owner |
+|---|---|---|---|
+| 4,000 join: CPU; memory; descriptors | 1.1 s; 21 MiB; 1,032 | 0.15 s; 4 MiB; 28 | 0.02 s to connect |
+| 2,000 x 2,000 in full on 1,000 nodes, warm (before the change below) | 0.5 s | 0.1 s; 31 MiB; 168 | 0.8 s; 215 MiB |
+| The same with small pieces on 2,000, warm | 0.3 to 0.4 s | 0.05 s | 0.7 to 0.9 s; 189 MiB |
+| 700 x 700 on 4,000, cold | 0.4 s; 35 MiB; 1,140 | 0.04 s, and 0.2 s to start Python | 0.15 s; 57 MiB |
+| A million waits on 4,000, held for 5 s; nobody suspected | 0.8 s | 0.02 s; the owner's node, 2.1 s | 3.8 s for the release; 624 MiB |
+
+**The driver's node sent 268 MB for one job on 2,000 nodes,** which is nearly 3 s of a real machine's network, and grows with the nodes
+used. No count of messages or links had shown it. We guessed that it was the reducers' table, and that was half of it: the other half was
+the map function, whose constants make it about 70 KB. Each node was sent its own copy of both, through the same few crossings.
+
+| Option | Bytes from the driver's node |
+|---|---|
+| As it was | 268 MB |
+| A tighter table, or a tree of nodes to pass it down | Not built: the first might halve one half; the second needs its own recovery, and an order with the tasks |
+| **A link remembers the last four functions and tables that crossed it** (`framing/kept.rs`) | **21 to 23 MB** |
+
+A link is ordered and starts afresh when it breaks, so this needs no protocol. It can hold 1 MiB after the job has gone. For 30 s after
+joining, each machine's first node is still spoken to directly, and a job in that time sent 60 to 85 MB.
+
+- One machine cut off for 30 s took the 700 x 700 job from 0.8 to 5.1 s on the slowed clock. All 4,000 were listed again after the heal.
+- With host names, a node starts a thread for each lookup, and a first job starts dozens at once. They end after 2 s, and a lookup among
+  1,000 lines of `/etc/hosts` costs 0.08 ms, so it was left. But 1,000 nodes on one machine ran short of threads, and the runs above use addresses.
 
 ## On the way to 100,000
 

@@ -92,13 +92,14 @@ class Run:
         return self.seconds * 0.5
 
 
-def floor(run: Run) -> None:
-    """The direct exchange comes last, as it is the one that may harm the network."""
-    machine, step = run.machine, run.seconds / 50
+def floor(run: Run, *exchanges: tuple[str, float, float]) -> None:
+    """Each exchange has a start, and a time for each round. They are stretched to fill the run."""
+    _, last_start, last_gap = exchanges[-1]
+    machine, step = run.machine, run.seconds / (last_start + ROUNDS * last_gap)
     if machine.me == 0:
         run.launch("night/floor.py", "refs")
         run.programs[-1].wait()
-    for part, start_at, gap in [("grid_exchange", 7, 3.5), ("exchange", 36.5, 4.5)]:
+    for part, start_at, gap in exchanges:
         timing = ["--start", run.start + start_at * step, "--gap", gap * step, "--size", run.args.size]
         run.launch("night/floor.py", part, *timing, "--me", machine.me, "--hosts", *machine.hosts)
         run.at((start_at + ROUNDS * gap) * step)
@@ -163,7 +164,9 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "fan_out": (lambda run: run.storm("fan_out"), 55),
     "death": (death, 65),
     "halves": (halves, 115),
-    "floor": (floor, 50),
+    # The direct exchange comes last, as it is the one that may harm the network.
+    "floor": (lambda run: floor(run, ("grid_exchange", 7, 3.5), ("exchange", 36.5, 4.5)), 50),
+    "grid_floor": (lambda run: floor(run, ("grid_exchange", 13, 4)), 25),
 }
 
 
