@@ -1,11 +1,12 @@
 //! One direction-pair of ordered, exactly-once delivery, under credit, over links that are ordered but may drop.
 //!
-//! Because links keep order, a gap in the sequence proves a loss. So nothing is ever sent twice on a guess: a sender
-//! that hears nothing sends only an empty probe, which shows the receiver the gap if there is one.
+//! Links keep order, so a gap in the sequence means a loss, or at worst a change of way. Nothing is sent twice on a
+//! guess: a sender that hears nothing sends only an empty probe, which shows the receiver the gap if there is one.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::frame::{Lane, Packet, Signals};
 use crate::ids::Party;
@@ -83,9 +84,9 @@ impl Channel {
             || (!self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES)
     }
 
-    pub fn tick(&mut self, now: Time) {
+    pub fn tick(&mut self, now: Time, probe_gap: Duration) {
         self.acknowledge_due |= self.owed_bytes > 0;
-        if !self.in_flight.is_empty() && now - self.quiet_since >= BEAT {
+        if !self.in_flight.is_empty() && now - self.quiet_since >= probe_gap {
             self.quiet_since = now;
             self.probe();
         }
@@ -112,8 +113,8 @@ impl Channel {
 
         let mut delivery =
             Delivery { messages: Vec::new(), round_trip: newly_acknowledged > 0 || packet.signals.answer };
+        self.owed_bytes += packet.weight();
         if let Some(messages) = packet.messages {
-            self.owed_bytes += messages.iter().map(Message::weight).sum::<usize>();
             self.acknowledge_due |= self.owed_bytes >= ACKNOWLEDGE_BYTES;
             if packet.sequence == self.taken {
                 self.taken += 1;

@@ -20,8 +20,8 @@ pub enum Frame {
     Verdicts(Verdicts),
     /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
     Alert(Verdicts),
-    /// Either way between a driver and its node, once a beat: your bytes are arriving. On a slow link, answers can be
-    /// stuck behind a long frame for minutes, and this stands in for them.
+    /// Either way between a process and its node, once a beat: your bytes are arriving. On a slow link or a starved
+    /// machine, answers can be stuck behind a long frame for minutes, and this stands in for them.
     Receiving,
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
@@ -67,8 +67,8 @@ impl Parcel {
 
     pub(crate) fn weight(&self) -> usize {
         match self {
-            Self::Packet(Packet { messages: Some(messages), .. }) => messages.iter().map(Message::weight).sum(),
-            _ => 0,
+            Self::Packet(packet) => packet.weight(),
+            Self::Gone { .. } => 0,
         }
     }
 }
@@ -106,6 +106,10 @@ pub struct Packet {
 }
 
 impl Packet {
+    pub(crate) fn weight(&self) -> usize {
+        self.messages.iter().flat_map(|messages| messages.iter()).map(Message::weight).sum()
+    }
+
     /// What the addressee's node says for it: it is there, and nothing more.
     pub(crate) fn answer_by_proxy(&self) -> Packet {
         let signals = Signals { answer: true, ..Signals::default() };

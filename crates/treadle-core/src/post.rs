@@ -5,10 +5,13 @@ use crate::frame::{Lane, Packet};
 use crate::graves::Graves;
 use crate::ids::Party;
 use crate::message::Message;
-use crate::time::Time;
+use crate::time::{BEAT, Time};
 use crate::{Map, Set};
 
 const BULK_FROM_BYTES: usize = 32 << 10;
+/// A party that waits on hundreds is most likely behind itself, so each is probed a beat later for every so many.
+const CHANNELS_A_BEAT: usize = 64;
+const MOST_BEATS: usize = 5;
 
 #[derive(Debug)]
 pub(crate) struct Post {
@@ -81,9 +84,10 @@ impl Post {
     }
 
     pub fn tick(&mut self, now: Time) {
+        let probe_gap = BEAT * self.unsettled.len().div_ceil(CHANNELS_A_BEAT).min(MOST_BEATS) as u32;
         self.unsettled.retain(|key| {
             let Some(channel) = self.channels.get_mut(key) else { return false };
-            channel.tick(now);
+            channel.tick(now, probe_gap);
             if channel.has_output() {
                 self.stirred.push(*key);
             }

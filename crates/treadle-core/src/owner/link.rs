@@ -84,7 +84,7 @@ impl Owner {
     pub fn mid_frame(&mut self, now: Time) {
         self.now = self.clock.advance(now);
         self.on_sign_of_life(true);
-        if self.id.is_driver() && self.now - self.link.receiving_at >= BEAT {
+        if self.now - self.link.receiving_at >= BEAT {
             self.link.receiving_at = self.now;
             self.effects.push(Effect::Send(Frame::Receiving));
         }
@@ -175,7 +175,7 @@ impl Owner {
         let mut watching: Set<Party> = Set::default();
         watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
-        watching.extend(self.holds.lenders().map(Party::Owner).chain(self.loans.borrowers()));
+        watching.extend(self.lenders_to_watch().map(Party::Owner).chain(self.loans.borrowers()));
         watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
@@ -188,5 +188,23 @@ impl Owner {
             self.link.unanswered_since.get_or_insert(self.now);
             self.effects.push(Effect::Send(Frame::Pulse { watching: watching.into_iter().collect() }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{NodeId, OwnerId};
+
+    #[test]
+    fn a_worker_that_is_deaf_behind_a_long_frame_tells_its_node_that_it_is_alive() {
+        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
+        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
+        let (mut worker, mut effects) = (Owner::worker(OwnerId::worker(id, 1), member.into(), 0, Time(0)), Vec::new());
+        for now in (1..=20).map(|nth| Time(0) + BEAT * nth / 4) {
+            worker.mid_frame(now);
+            worker.poll(now, &mut effects);
+        }
+        assert_eq!(effects.iter().filter(|effect| matches!(effect, Effect::Send(Frame::Receiving))).count(), 5);
     }
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use treadle_core::ids::Span;
-use treadle_core::owner::{Answer, Hints, Step};
+use treadle_core::owner::{Answer, Hints, Status, Step};
 use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
 
+use super::shuffle::submit;
 use super::{Crowd, PATIENCE, STEP};
 
 const SIDE: usize = 10;
@@ -137,4 +138,44 @@ fn short_hiccups_do_not_add_up_to_a_reason_to_dial_everyone() {
         crowd.run_for(Duration::from_secs(5));
     }
     assert!(crowd.hosts[45].linked.len() < NODES / 2, "{}", crowd.hosts[45].linked.len());
+}
+
+#[test]
+fn readers_that_wait_for_one_slow_lender_leave_the_others_alone() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    let frames = |crowd: &Crowd| crowd.mean(|host| host.frames);
+    crowd.hosts[45].away_until = crowd.now + Duration::from_secs(12);
+    for reader in (0..NODES).filter(|&reader| reader != 45) {
+        let driver = crowd.hosts[reader].driver(crowd.now);
+        driver.acquire(&values, Hints::default());
+        assert!(matches!(driver.get(&values, None), Step::Pending(_)));
+    }
+    crowd.run_for(Duration::from_secs(5));
+    let before = frames(&crowd);
+    crowd.run_for(Duration::from_secs(6));
+    // To ask after each lender once, or to register with it, would take a question and an answer over two hops.
+    assert!(frames(&crowd) - before < (4 * NODES) as f64, "{}", frames(&crowd) - before);
+}
+
+#[test]
+fn one_of_many_lenders_is_missed_within_thirty_seconds_though_nobody_waits_for_it() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.cut = Some(|one, _| one == 55);
+    crowd.hosts[22].driver(crowd.now).acquire(&values, Hints::default());
+    crowd.run_for(Duration::from_secs(27));
+    assert!(matches!(crowd.hosts[22].driver(crowd.now).status(values[55].record), Status::Failed(_)));
+}
+
+#[test]
+fn a_waiter_has_many_lenders_watched_from_the_start() {
+    let (mut crowd, mut values) = Crowd::with_a_value_on_each();
+    crowd.cut = Some(|one, _| one == 55);
+    crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
+    values.push(submit(crowd.hosts[0].driver(crowd.now), 1, [Vec::new()].into_iter())[0].object(0).span());
+    let driver = crowd.hosts[22].driver(crowd.now);
+    driver.acquire(&values, Hints::default());
+    let Step::Pending(ticket) = driver.get(&values, None) else { panic!("one is pending") };
+    crowd.run_for(GIVE_UP_AFTER + SUSPECT_AFTER);
+    let answer = crowd.hosts[22].driver(crowd.now).take_answer(ticket);
+    assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }

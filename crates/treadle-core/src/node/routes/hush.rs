@@ -1,7 +1,7 @@
-//! Keeping down the bare packets that go through crossings: acknowledgements, probes and their answers.
+//! Keeping down the bare packets between far nodes: acknowledgements, probes and their answers.
 //!
 //! A node may have channels to hundreds of far parties. When a machine falls behind, each of them begins to probe, and
-//! the probes would keep it behind for good.
+//! the probes would keep it behind for good. No one prober can see that, but its node hears it from the crossings.
 
 use std::mem;
 use std::time::Duration;
@@ -21,31 +21,43 @@ const PROBE_GAP: Duration = Duration::from_millis(2500);
 pub(crate) struct Hush {
     held: Vec<(NodeId, Frame)>,
     release_at: Option<Time>,
-    /// When one party last probed another, and by which way: the crossing, and the node beyond.
-    probes: Map<(Party, Party, Lane, (NodeId, NodeId)), Time>,
+    /// When each was last sent, by the node that it was for.
+    probes: Map<NodeId, Map<Probe, Time>>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Probe {
+    from: Party,
+    to: Party,
+    lane: Lane,
+    crossing: Option<NodeId>,
 }
 
 impl Hush {
     /// Whether this only repeats a probe that has lately gone the same way. If it is a new one, it is noted.
-    pub fn is_repeat(&mut self, now: Time, way: (NodeId, NodeId), parcel: &Parcel) -> bool {
+    pub fn is_repeat(&mut self, now: Time, crossing: Option<NodeId>, node: NodeId, parcel: &Parcel) -> bool {
         let Some(probe) = bare(parcel).filter(|it| it.signals == Signals { probe: true, ..Signals::default() }) else {
             return false;
         };
-        let key = (probe.from, probe.to, probe.lane, way);
-        let is_repeat = self.probes.get(&key).is_some_and(|&at| now - at < PROBE_GAP);
+        let probe = Probe { from: probe.from, to: probe.to, lane: probe.lane, crossing };
+        let sent = self.probes.entry(node).or_default();
+        let is_repeat = sent.get(&probe).is_some_and(|&at| now - at < PROBE_GAP);
         if !is_repeat {
-            self.probes.insert(key, now);
+            sent.insert(probe, now);
         }
         is_repeat
     }
 
-    /// What went that way while it was blocked may be lost, so the next probes are no repeats.
-    pub fn reopen(&mut self, way: (NodeId, NodeId)) {
-        self.probes.retain(|(.., by), _| *by != way);
+    /// What was sent to it while a way was blocked may be lost, so the next probes are no repeats.
+    pub fn reopen(&mut self, node: NodeId) {
+        self.probes.remove(&node);
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.probes.retain(|_, at| now - *at < PROBE_GAP);
+        self.probes.retain(|_, sent| {
+            sent.retain(|_, at| now - *at < PROBE_GAP);
+            !sent.is_empty()
+        });
     }
 }
 

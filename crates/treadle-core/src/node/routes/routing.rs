@@ -190,16 +190,14 @@ impl Node {
             Party::Owner(owner) if self.links.is_attached(owner) => return self.send_to_guest(owner, parcel.into()),
             party => self.node_of(party),
         };
-        match self.crossing_to(node) {
-            Some(crossing) if self.is_addressable(node) => {
-                self.liveness.watch(self.now, crossing.into());
-                if self.ways.needs_every_probe(node) || !self.hush.is_repeat(self.now, (crossing, node), &parcel) {
-                    self.ways.add_load(self.now, node, parcel.weight());
-                    self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
-                }
-            }
-            _ => self.send_directly(node, parcel.into()),
+        let crossing = self.crossing_to(node).filter(|_| self.is_addressable(node));
+        crossing.into_iter().for_each(|crossing| self.liveness.watch(self.now, crossing.into()));
+        if self.ways.spares_probes(node, crossing) && self.hush.is_repeat(self.now, crossing, node, &parcel) {
+            return;
         }
+        let Some(crossing) = crossing else { return self.send_directly(node, parcel.into()) };
+        self.ways.add_load(self.now, node, parcel.weight());
+        self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
     }
 
     pub(super) fn send_directly(&mut self, node: NodeId, frame: Frame) {

@@ -69,9 +69,9 @@ impl Ways {
         }
     }
 
-    /// Whether it is in doubt, and few enough are asking after it that their probes cannot be what keeps it behind.
-    pub fn needs_every_probe(&self, node: NodeId) -> bool {
-        self.routes.get(&node).is_some_and(|route| !route.blocked.is_empty() && !route.is_popular)
+    /// Whether repeated probes can do no good, since a crossing vouches for it, or may be what keeps it behind.
+    pub fn spares_probes(&self, node: NodeId, crossing: Option<NodeId>) -> bool {
+        self.routes.get(&node).is_some_and(|route| route.is_popular || (crossing.is_some() && route.blocked.is_empty()))
     }
 
     /// Whether a crossing has lately failed to reach it. The other may not have had time to notice.
@@ -133,7 +133,7 @@ impl Node {
         match way {
             Way::Open => {
                 route.stranded = None;
-                self.hush.reopen((crossing, node));
+                self.hush.reopen(node);
             }
             Way::Blocked { popular } => {
                 route.blocked.push((crossing, self.now));

@@ -6,17 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
-use std::time::Duration;
 
+use super::lull::Lull;
 use crate::ids::{OwnerId, RecordId, Span};
 use crate::message::{OwnerToOwner, RequestId, Runs};
 use crate::owner::Owner;
-use crate::time::Time;
 use crate::{BUDGET, Map, Set};
-
-/// Registering with this many owners costs more than reading from them, so it waits, in the hope that it is not needed.
-const MANY_LENDERS: usize = 16;
-const WAIT_WITH_MANY_LENDERS: Duration = Duration::from_secs(10);
 
 type Letter = (OwnerId, OwnerToOwner);
 
@@ -24,10 +19,10 @@ type Letter = (OwnerId, OwnerToOwner);
 pub(crate) struct Holds {
     /// How many records we borrow from each owner.
     lenders: Map<OwnerId, usize>,
+    lull: Lull,
     /// Borrowed records whose owners' count of us may be out of date.
     changed: Vec<RecordId>,
-    /// The first tick to find any there, and whether some have lost refs, which their owners wait to hear.
-    changed_since: Option<Time>,
+    /// Some of those have lost refs, which their owners wait to hear.
     has_dropped: bool,
     /// Letters that let go of something, and wait for the next round of registering.
     letting_go: Vec<Letter>,
@@ -43,6 +38,7 @@ impl Holds {
     pub fn note(&mut self, record: RecordId, new: bool) {
         if new {
             *self.lenders.entry(record.owner).or_default() += 1;
+            self.lull.count_lenders(self.lenders.len());
         }
         if self.changed.last() != Some(&record) {
             self.changed.push(record);
@@ -58,22 +54,12 @@ impl Holds {
         self.unconfirmed.remove(&id);
     }
 
-    pub fn lenders(&self) -> impl Iterator<Item = OwnerId> {
-        self.lenders.keys().chain(self.unconfirmed.values()).copied()
-    }
-
     pub fn borrows_from(&self, owner: OwnerId) -> bool {
         self.lenders.contains_key(&owner)
     }
 
     pub fn borrowed_records(&self) -> usize {
         self.lenders.values().sum()
-    }
-
-    fn have_waited_enough(&mut self, now: Time) -> bool {
-        self.changed_since = (!self.changed.is_empty()).then(|| self.changed_since.unwrap_or(now));
-        let may_wait = !self.has_dropped && self.lenders.len() >= MANY_LENDERS;
-        self.changed_since.is_some_and(|since| !may_wait || now - since >= WAIT_WITH_MANY_LENDERS)
     }
 
     pub fn has_work(&self) -> bool {
@@ -86,11 +72,16 @@ impl Holds {
 }
 
 impl Owner {
+    pub(crate) fn lenders_to_watch(&self) -> impl Iterator<Item = OwnerId> {
+        let only_reads_wait = self.tasks.active == 0 && self.tickets.are_all_reading();
+        let lenders = (!self.holds.lull.is_on() || !only_reads_wait).then(|| self.holds.lenders.keys());
+        lenders.into_iter().flatten().chain(self.holds.unconfirmed.values()).copied()
+    }
+
     /// Whether we hold anything that its owner may not know of.
     pub(crate) fn has_unconfirmed_holds(&mut self) -> bool {
         self.holds.changed.retain(|record| self.records.contains_key(record));
         self.holds.round_due |= !self.holds.changed.is_empty();
-        self.holds.changed_since = None;
         self.holds.needs_ticks() && self.has_borrowed_refs()
     }
 
@@ -105,6 +96,7 @@ impl Owner {
         if record.refs.is_empty() && record.pins == 0 && record.rare.as_ref().is_none_or(|it| it.registered.is_empty())
         {
             crate::count_down(&mut self.holds.lenders, id.owner);
+            self.holds.lull.count_lenders(self.holds.lenders.len());
             self.recovery.forget(id);
             self.remove_record(id);
         } else {
@@ -114,7 +106,8 @@ impl Owner {
     }
 
     pub(crate) fn tend_holds(&mut self) {
-        self.holds.round_due |= self.holds.have_waited_enough(self.now);
+        self.holds.lull.tick(self.now, || self.tickets.oldest_read());
+        self.holds.round_due |= !self.holds.changed.is_empty() && (self.holds.has_dropped || !self.holds.lull.is_on());
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
         let Holds { unconfirmed, lenders, .. } = &mut self.holds;
         unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.post.is_dead((*owner).into()));
@@ -124,7 +117,7 @@ impl Owner {
     pub(crate) fn register_holds(&mut self) {
         if self.holds.round.is_none() && mem::take(&mut self.holds.round_due) {
             self.holds.round = Some((mem::take(&mut self.holds.changed), mem::take(&mut self.holds.letting_go)));
-            (self.holds.changed_since, self.holds.has_dropped) = (None, false);
+            self.holds.has_dropped = false;
         }
         if let Some((mut records, letters)) = self.holds.round.take() {
             self.register(records.split_off(records.len().saturating_sub(BUDGET)));

@@ -35,6 +35,12 @@ enum Stage {
     Resting,
 }
 
+impl Get {
+    pub fn reading_since(&self) -> Option<Time> {
+        if let Stage::Reading { since, .. } = self.stage { Some(since) } else { None }
+    }
+}
+
 enum Survey {
     Answer(Answer),
     Unready(Vec<Span>),

@@ -7,6 +7,7 @@ use crate::ids::{NodeId, Party, RecordId, Ticket};
 use crate::message::RequestId;
 use crate::node::Report;
 use crate::owner::{Answer, Effect, Owner};
+use crate::time::Time;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -46,6 +47,12 @@ pub(crate) enum Question {
     Answered(Answer),
 }
 
+impl Question {
+    fn reading_since(&self) -> Option<Time> {
+        if let Self::Get(get) = self { get.reading_since() } else { None }
+    }
+}
+
 impl Tickets {
     pub fn issue(&mut self, question: Question) -> Ticket {
         self.issued += 1;
@@ -69,6 +76,17 @@ impl Tickets {
 
     pub fn those(&self, kind: impl Fn(&Question) -> bool) -> Vec<Ticket> {
         self.open.iter().filter(|(_, question)| kind(question)).map(|(ticket, _)| *ticket).collect()
+    }
+
+    /// When the `get` that has been reading for longest began to.
+    pub fn oldest_read(&self) -> Option<Time> {
+        self.open.values().filter_map(Question::reading_since).min()
+    }
+
+    pub fn are_all_reading(&self) -> bool {
+        self.open
+            .values()
+            .all(|question| matches!(question, Question::Answered(_)) || question.reading_since().is_some())
     }
 
     /// Whoever owes us an answer.
