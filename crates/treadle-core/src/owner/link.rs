@@ -175,7 +175,8 @@ impl Owner {
         let mut watching: Set<Party> = Set::default();
         watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
-        watching.extend(self.lenders_to_watch().map(Party::Owner).chain(self.loans.borrowers()));
+        watching.extend(self.lenders_to_watch().map(Party::Owner));
+        watching.extend(self.loans.borrowers());
         watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {

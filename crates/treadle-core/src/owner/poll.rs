@@ -80,6 +80,7 @@ impl Owner {
 
     fn tick(&mut self) {
         self.post.tick(self.now);
+        self.tend_lull();
         self.tend_link();
         self.tend_score();
         self.tend_grace();

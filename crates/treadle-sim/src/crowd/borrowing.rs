@@ -146,24 +146,37 @@ fn readers_that_wait_for_one_slow_lender_leave_the_others_alone() {
     let frames = |crowd: &Crowd| crowd.mean(|host| host.frames);
     crowd.hosts[45].away_until = crowd.now + Duration::from_secs(12);
     for reader in (0..NODES).filter(|&reader| reader != 45) {
-        let driver = crowd.hosts[reader].driver(crowd.now);
-        driver.acquire(&values, Hints::default());
-        assert!(matches!(driver.get(&values, None), Step::Pending(_)));
+        let worker = crowd.hosts[reader].worker(crowd.now);
+        worker.acquire(&values, Hints::default());
+        assert!(matches!(worker.get(&values, None), Step::Pending(_)));
     }
-    crowd.run_for(Duration::from_secs(5));
+    crowd.run_for(Duration::from_secs(1));
     let before = frames(&crowd);
-    crowd.run_for(Duration::from_secs(6));
-    // To ask after each lender once, or to register with it, would take a question and an answer over two hops.
-    assert!(frames(&crowd) - before < (4 * NODES) as f64, "{}", frames(&crowd) - before);
+    crowd.run_for(Duration::from_secs(11));
+    // To ask after each lender once, or to register with it, takes a question and an answer over two hops.
+    let rounds = (frames(&crowd) - before) / (4 * NODES) as f64;
+    assert!(rounds < 2.5, "{rounds}");
 }
 
 #[test]
 fn one_of_many_lenders_is_missed_within_thirty_seconds_though_nobody_waits_for_it() {
     let (mut crowd, values) = Crowd::with_a_value_on_each();
     crowd.cut = Some(|one, _| one == 55);
-    crowd.hosts[22].driver(crowd.now).acquire(&values, Hints::default());
-    crowd.run_for(Duration::from_secs(27));
-    assert!(matches!(crowd.hosts[22].driver(crowd.now).status(values[55].record), Status::Failed(_)));
+    crowd.hosts[22].worker(crowd.now).acquire(&values, Hints::default());
+    crowd.run_for(Duration::from_secs(25));
+    assert!(matches!(crowd.hosts[22].worker(crowd.now).status(values[55].record), Status::Failed(_)));
+}
+
+#[test]
+fn one_of_many_lenders_is_missed_within_thirty_seconds_while_a_read_waits_for_another() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    crowd.cut = Some(|one, _| one == 55);
+    crowd.hosts[77].away_until = crowd.now + Duration::from_secs(14);
+    let worker = crowd.hosts[22].worker(crowd.now);
+    worker.acquire(&values, Hints::default());
+    assert!(matches!(worker.get(&values[77..78], None), Step::Pending(_)));
+    crowd.run_for(Duration::from_secs(25));
+    assert!(matches!(crowd.hosts[22].worker(crowd.now).status(values[55].record), Status::Failed(_)));
 }
 
 #[test]
@@ -172,10 +185,10 @@ fn a_waiter_has_many_lenders_watched_from_the_start() {
     crowd.cut = Some(|one, _| one == 55);
     crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
     values.push(submit(crowd.hosts[0].driver(crowd.now), 1, [Vec::new()].into_iter())[0].object(0).span());
-    let driver = crowd.hosts[22].driver(crowd.now);
-    driver.acquire(&values, Hints::default());
-    let Step::Pending(ticket) = driver.get(&values, None) else { panic!("one is pending") };
+    let worker = crowd.hosts[22].worker(crowd.now);
+    worker.acquire(&values, Hints::default());
+    let Step::Pending(ticket) = worker.get(&values, None) else { panic!("one is pending") };
     crowd.run_for(GIVE_UP_AFTER + SUSPECT_AFTER);
-    let answer = crowd.hosts[22].driver(crowd.now).take_answer(ticket);
+    let answer = crowd.hosts[22].worker(crowd.now).take_answer(ticket);
     assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }

@@ -75,6 +75,16 @@ impl Host {
         &mut self.processes.get_mut(&id).expect("it has been started").owner
     }
 
+    /// A worker that is given no tasks, so that a test can act as one. Starts it likewise.
+    #[cfg(test)]
+    pub fn worker(&mut self, now: Time) -> &mut Owner {
+        let id = OwnerId::worker(self.member.id, 1000);
+        if !self.processes.contains_key(&id) {
+            self.attach(Owner::worker(id, self.member.clone(), 0, now));
+        }
+        &mut self.processes.get_mut(&id).expect("it has been started").owner
+    }
+
     fn attach(&mut self, owner: Owner) {
         self.inbox.push(Event::Attached { owner: owner.id(), moves: 0 });
         self.processes.insert(owner.id(), Process { owner, running: None });

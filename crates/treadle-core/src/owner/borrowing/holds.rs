@@ -38,7 +38,6 @@ impl Holds {
     pub fn note(&mut self, record: RecordId, new: bool) {
         if new {
             *self.lenders.entry(record.owner).or_default() += 1;
-            self.lull.count_lenders(self.lenders.len());
         }
         if self.changed.last() != Some(&record) {
             self.changed.push(record);
@@ -72,9 +71,17 @@ impl Holds {
 }
 
 impl Owner {
-    pub(crate) fn lenders_to_watch(&self) -> impl Iterator<Item = OwnerId> {
+    /// A driver is not one of hundreds that do the same, and it tends to keep its refs.
+    pub(crate) fn tend_lull(&mut self) {
+        if !self.id.is_driver() {
+            self.holds.lull.tick(self.now, self.holds.lenders.len(), || self.tickets.oldest_read());
+        }
+    }
+
+    pub(crate) fn lenders_to_watch(&mut self) -> impl Iterator<Item = OwnerId> {
         let only_reads_wait = self.tasks.active == 0 && self.tickets.are_all_reading();
-        let lenders = (!self.holds.lull.is_on() || !only_reads_wait).then(|| self.holds.lenders.keys());
+        let lenders =
+            (!only_reads_wait || self.holds.lull.take_turn_to_ask(self.now)).then(|| self.holds.lenders.keys());
         lenders.into_iter().flatten().chain(self.holds.unconfirmed.values()).copied()
     }
 
@@ -96,7 +103,7 @@ impl Owner {
         if record.refs.is_empty() && record.pins == 0 && record.rare.as_ref().is_none_or(|it| it.registered.is_empty())
         {
             crate::count_down(&mut self.holds.lenders, id.owner);
-            self.holds.lull.count_lenders(self.holds.lenders.len());
+            self.holds.lull.lost_a_lender(self.holds.lenders.len());
             self.recovery.forget(id);
             self.remove_record(id);
         } else {
@@ -106,7 +113,6 @@ impl Owner {
     }
 
     pub(crate) fn tend_holds(&mut self) {
-        self.holds.lull.tick(self.now, || self.tickets.oldest_read());
         self.holds.round_due |= !self.holds.changed.is_empty() && (self.holds.has_dropped || !self.holds.lull.is_on());
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
         let Holds { unconfirmed, lenders, .. } = &mut self.holds;

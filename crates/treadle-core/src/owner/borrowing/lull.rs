@@ -1,4 +1,4 @@
-//! Leaving lenders alone, when there are many.
+//! A worker leaves its lenders alone, when there are many.
 //!
 //! A task that reads a piece from each of hundreds of owners will most likely drop them all when it ends. Registering with
 //! each, and asking after each, would cost several times what the reads do. Worse, it would cost that for as long as the
@@ -9,38 +9,50 @@ use std::time::Duration;
 use crate::time::Time;
 
 const MANY_LENDERS: usize = 16;
-/// A waiter that comes at the end of this is still told of a silent lender within 30 s of its silence.
-const LASTS: Duration = Duration::from_secs(8);
+/// Lenders are still asked after this often, so that a silent one is known within 30 s to whoever then comes to wait for it.
+const ASK_EVERY: Duration = Duration::from_secs(7);
+const LASTS: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Lull {
+#[derive(Debug, Default)]
+pub(crate) struct Lull {
+    stage: Stage,
+    /// Since when there have been lenders that were not asked after. Some may outlast many lulls.
+    unasked_since: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Stage {
     #[default]
     FewLenders,
-    /// `None` until the first tick.
-    Until(Option<Time>),
+    Until(Time),
     Over,
 }
 
 impl Lull {
-    pub fn count_lenders(&mut self, lenders: usize) {
-        if lenders < MANY_LENDERS {
-            *self = Self::FewLenders;
-        } else if *self == Self::FewLenders {
-            *self = Self::Until(None);
-        }
-    }
-
     /// A read that began in the lull keeps it up.
-    pub fn tick(&mut self, now: Time, oldest_read: impl FnOnce() -> Option<Time>) {
-        if let Self::Until(end) = self
-            && *end.get_or_insert(now + LASTS) <= now
-            && Some(oldest_read().unwrap_or(now)) >= *end
-        {
-            *self = Self::Over;
-        }
+    pub fn tick(&mut self, now: Time, lenders: usize, oldest_read: impl FnOnce() -> Option<Time>) {
+        self.stage = match self.stage {
+            Stage::FewLenders if lenders >= MANY_LENDERS => Stage::Until(now + LASTS),
+            Stage::Until(end) if end <= now && oldest_read().is_none_or(|since| since >= end) => Stage::Over,
+            stage => stage,
+        };
     }
 
-    pub fn is_on(self) -> bool {
-        matches!(self, Self::Until(_))
+    /// One task's refs may be dropped and the next one's taken between two ticks.
+    pub fn lost_a_lender(&mut self, lenders: usize) {
+        if lenders < MANY_LENDERS {
+            self.stage = Stage::FewLenders;
+        }
+        self.unasked_since.take_if(|_| lenders == 0);
+    }
+
+    pub fn is_on(&self) -> bool {
+        matches!(self.stage, Stage::Until(_))
+    }
+
+    pub fn take_turn_to_ask(&mut self, now: Time) -> bool {
+        let is_due = !self.is_on() || now - *self.unasked_since.get_or_insert(now) >= ASK_EVERY;
+        self.unasked_since.take_if(|_| is_due);
+        is_due
     }
 }
