@@ -52,12 +52,27 @@ frames in each direction of its link showed both causes, in the daemon's pump.
 
 We also tried having a node answer probes for a worker that is busy serving. It doubled the answers and the job still failed, so it was left out.
 
-## What is left
+## When the machines are far too small
 
-`--form puts` **still fails when the machines are far too small for it.** With 33 nodes to a core it ended in `OwnerDiedError` after 41 s;
-the last change above took the give-ups from 27 to 6 (single runs). On 40 real machines of 10 nodes it failed or ran out of time in every try, the last of
-them before the final two changes. Probes are still three times the useful frames there, because a borrower watches every lender for as
-long as it holds a ref. It should watch only those that someone is waiting for. **It has not been run with one node to a machine**, which is what it is for.
+`--form puts` still ended in `OwnerDiedError` with 33 nodes to a core. Counting frames showed probes at three times the useful ones. A
+reducer asked after all 400 lenders for as long as the slowest took to answer, so those that had nothing left to do kept the slowest from
+getting the core. These runs are of 400 nodes on 12 cores, taken in turn on a machine that others were using.
+
+| | Three runs |
+|---|---|
+| As it was | failed, failed, failed |
+| A. A worker that is in the middle of a long frame says so, and its node answers for it | failed, failed, failed |
+| A and B. With many lenders, only those that a read waits for are asked after, and none is registered with during the read | 50, 53, 65 s |
+| A, B and C. Probes are further apart from a party that waits on hundreds, and to a node that many have dialled (4ff208b) | 43, 38, 43 s |
+| **The same, but B only in workers, and all lenders still asked after every 7 s** (`owner/borrowing/lull.rs`) | 34 and 32 s, against 32 and 31 for the row above, on a quieter machine |
+
+- **We expected B to be enough.** With 50 nodes to a core, B and C failed three times in three, yet passed with pieces of 128 bytes. A hot
+  reducer's 80 MB is one frame, too large for the hatch, and its worker heard no probe until all of it had crossed the socket. Drivers
+  on slow links already had the remedy, which is A. With it, two runs in three ended at 50 to a core.
+- **B as first built was wrong,** and a staged cut caught it. A lender that nobody asked after could be silent for as long as a read lasted,
+  and whoever then waited for it needed 15 s more.
+- **Left:** a machine that is starved enough still has healthy owners given up on. One registration also leads to the next, since a worker
+  lets go of nothing until its newer holds are confirmed; about one reducer in ten still registers.
 
 ## How it is checked
 
