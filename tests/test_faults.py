@@ -117,6 +117,11 @@ def test_a_long_get_that_goes_round_a_cut_still_hears_of_a_loss_further_on(slowl
         print(partings.look_past_a_cut(slowly, fleet))
 
 
+def test_a_long_get_tries_a_cut_in_thirty_seconds_though_its_turn_is_far_off():
+    with driving(3, networked=True) as fleet:
+        print(partings.try_a_cut_far_ahead(fleet))
+
+
 def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starting():
     need(disk=True)
     with driving(1) as fleet:

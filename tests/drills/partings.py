@@ -71,3 +71,18 @@ def look_past_a_cut(slowly: bool, fleet: Fleet) -> float:
     assert told_s <= PROMISE_S
     assert home.metrics()["fetched_bytes_total"] < 2 * MIB, "what is read ahead is thrown away"
     return round(told_s, 1)
+
+
+def try_a_cut_far_ahead(fleet: Fleet) -> float:
+    """A get is held up for 80 s, and its last object is beyond the cut. Returns the seconds until it tried to cross."""
+    home, slow, parted = fleet.members
+    refs = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET)), *made_on(parted, [MIB])]
+    reader = add_reader(fleet)
+    fleet.network.throttle(slow.host, mbit_s=8)
+
+    struck_at = time.monotonic()
+    fleet.network.cut([reader.host], [parted.host])
+    getting = pinned(Keeper, reader).remote(refs).call.remote(lambda items: len(treadle.get(items[0])))
+    eventually(lambda: home.metrics()["fetched_bytes_total"] >= MIB, within_s=PROMISE_S)
+    assert not treadle.wait([getting], timeout=0)[0]
+    return round(time.monotonic() - struck_at, 1)

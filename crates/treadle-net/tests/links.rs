@@ -12,11 +12,13 @@ use std::{fs, thread};
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::net::UnixListener;
 use treadle_core::PROTOCOL_VERSION;
 use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
-use treadle_core::wire::{Blobs, SHARE_FROM_BYTES};
+use treadle_core::wire::{Blob, Blobs, Recurring, SHARE_FROM_BYTES};
 use treadle_net::memory::{self, Buffer, fill_blocks};
 use treadle_net::{
     Arrival, ClusterKey, Connection, Endpoint, Error, Hello, Result, Welcome, connect_tls, connect_unix,
@@ -33,6 +35,10 @@ struct Server {
 
 impl Server {
     fn start() -> Self {
+        Self::start_echoing::<Blobs>()
+    }
+
+    fn start_echoing<T: Serialize + DeserializeOwned + Send + 'static>() -> Self {
         let (key, folder) = (ClusterKey::generate(), tempfile::tempdir().unwrap());
         let socket = folder.path().join("socket");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -44,8 +50,8 @@ impl Server {
             loop {
                 let endpoint = endpoint.clone();
                 tokio::select! {
-                    Ok((caller, _)) = tcp.accept() => tokio::spawn(async move { echo(endpoint.answer_tcp(caller).await?).await }),
-                    Ok((caller, _)) = unix.accept() => tokio::spawn(async move { echo(endpoint.answer_unix(caller).await?).await }),
+                    Ok((caller, _)) = tcp.accept() => tokio::spawn(async move { echo::<T>(endpoint.answer_tcp(caller).await?).await }),
+                    Ok((caller, _)) = unix.accept() => tokio::spawn(async move { echo::<T>(endpoint.answer_unix(caller).await?).await }),
                 };
             }
         };
@@ -71,11 +77,11 @@ impl Server {
     }
 }
 
-async fn echo(arrival: Arrival) -> Result<()> {
+async fn echo<T: Serialize + DeserializeOwned>(arrival: Arrival) -> Result<()> {
     let (id, host, resources) = (NodeId::from_bits(1), "loom".to_owned(), Default::default());
     let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: Some((3, 11)) };
     let mut link = arrival.welcome(&Welcome { member, owner: None }).await?;
-    let mut frames = Vec::<Blobs>::new();
+    let mut frames = Vec::<T>::new();
     loop {
         poll_fn(|cx| link.poll_receive(cx, &mut frames)).await?;
         frames.drain(..).for_each(|frame| link.queue(&frame));
@@ -150,6 +156,23 @@ fn a_block_is_not_filled_again_while_it_is_held_and_a_full_hatch_holds_nobody_up
 
     let kept = memory::to_keep(held[1].clone()).unwrap();
     assert!(kept == held[1] && file_behind(&kept).is_none());
+}
+
+#[test]
+fn what_is_kept_outlasts_the_block_or_the_address_that_it_had() {
+    type Frame = (Recurring, Recurring, Blob);
+    let server = Server::start_echoing::<Frame>();
+    let filled = |byte: u8| Blob::from(vec![byte; 200_000]);
+    let shared = Recurring(Blob(patterned(Buffer::shared(SHARE_FROM_BYTES).unwrap())));
+    for connection in server.connect_both_ways(&server.key) {
+        let (mut connection, lasting) = (connection.unwrap(), Recurring(filled(255)));
+        for round in 0..40 {
+            // The others are dropped each time, and are of its size, so the next would fit where any of them was.
+            let passing = if round % 3 == 0 { shared.clone() } else { Recurring(filled(round)) };
+            let sent = (lasting.clone(), passing, filled(100 + round));
+            assert!(connection.request::<Frame>(&sent, PATIENCE).unwrap() == sent, "round {round}");
+        }
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use treadle_core::frame::Frame;
 use treadle_core::ids::{RecordId, Span};
 use treadle_core::message::{Message, NodeToNode};
 use treadle_core::node::Event;
-use treadle_core::owner::{Answer, Status, Step};
+use treadle_core::owner::{Answer, Hints, Status, Step};
 use treadle_core::task::{Strategy, Template};
 use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
 use treadle_core::wire::SHARE_FROM_BYTES;
@@ -153,5 +153,29 @@ fn tasks_are_told_in_time_if_the_way_round_is_cut_too() {
     let cut_at = crowd.now;
     let failure = Failure::Lost { object: span.first(), cause: Loss::Unreachable };
     assert_eq!(crowd.pass_to_tasks(span, 50_000), Status::Failed(failure.into()));
+    assert!(crowd.now - cut_at < Duration::from_secs(25), "{:?}", crowd.now - cut_at);
+}
+
+/// A node that has many late peers waits 8 s for a read, so its tasks miss nothing for that long.
+#[test]
+fn a_slow_try_at_the_way_round_does_not_start_the_wait_of_queued_tasks_again() {
+    const RUNNER: usize = READERS.end;
+    const LATE: Range<usize> = READERS.start..READERS.end - 3;
+    let (mut crowd, span) = Crowd::with_a_large_loan();
+    crowd.start_node();
+    let put = |host: usize| crowd.hosts[host].driver(crowd.now).put(vec![0].into(), Vec::new(), true).span();
+    let watched: Vec<Span> = LATE.map(put).collect();
+    crowd.run_for(GIVE_UP_AFTER);
+    crowd.hosts[RUNNER].driver(crowd.now).acquire(&watched, Hints::default());
+    assert!(!crowd.hosts[RUNNER].watched.contains(&crowd.members[OWNER].id), "only the try may show this cut");
+
+    crowd.cut = Some(|one, other| one == RUNNER && other < READERS.start);
+    let (cut_at, submitter, template) = (crowd.now, READERS.end - 1, crowd.tie(template(1), RUNNER));
+    let inputs = iter::repeat_n(vec![span.first()], 5000);
+    let tasks = submit_as(crowd.hosts[submitter].driver(crowd.now), template, &Default::default(), inputs);
+    crowd.run_for(Duration::from_secs(9));
+    crowd.cut = Some(|one, other| one == RUNNER && other < LATE.end);
+    let failure = Status::Failed(Failure::Lost { object: span.first(), cause: Loss::Unreachable }.into());
+    assert!(tasks.into_iter().all(|task| crowd.await_task(submitter, task) == failure));
     assert!(crowd.now - cut_at < Duration::from_secs(25), "{:?}", crowd.now - cut_at);
 }
