@@ -213,11 +213,15 @@ looks for failures meanwhile, and is told in 15 s.
 objects there now belong to an actor whose node is cut off from the reader's too. The waiters and limits are the same: its tasks and
 calls are told in 18.1 to 18.6 s, and the borrower's get in 15.7 to 15.9, of a silent owner.
 
+**Its review:** the old drill had become wrong (its waiters got their values), and the new one still fails when queued tasks are not told. But it was
+**looser**: with a long get's reading ahead taken out, it and the new drills all passed. `try_a_cut_far_ahead` now fails on that.
+
 **One other drill failed once,** on a machine with a load of about 700: what had been cut off was not all read within 5 s of the heal.
 At that load the code before this change failed the same line in 9 of 48 runs, and the code after it in none of 48.
 
 **Still open.** The way is not taken when one holder is beyond the cut and the other answers from a stalled disk. And the account of
 misses is kept by reader and holder, so a queued task can be failed for misses of another owner's object that had no way round.
+Nothing bounds what the owner's node holds for its readers: with a store of 64 MiB, it grew to 1,011 MiB for one slow reader's get of 1,000.
 
 ## A second review
 

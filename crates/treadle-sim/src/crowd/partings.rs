@@ -176,6 +176,8 @@ fn a_slow_try_at_the_way_round_does_not_start_the_wait_of_queued_tasks_again() {
     crowd.run_for(Duration::from_secs(9));
     crowd.cut = Some(|one, other| one == RUNNER && other < LATE.end);
     let failure = Status::Failed(Failure::Lost { object: span.first(), cause: Loss::Unreachable }.into());
-    assert!(tasks.into_iter().all(|task| crowd.await_task(submitter, task) == failure));
+    for task in tasks {
+        assert_eq!(crowd.await_task(submitter, task), failure, "after {:?}", crowd.now - cut_at);
+    }
     assert!(crowd.now - cut_at < Duration::from_secs(25), "{:?}", crowd.now - cut_at);
 }
