@@ -192,3 +192,22 @@ fn a_waiter_has_many_lenders_watched_from_the_start() {
     let answer = crowd.hosts[22].worker(crowd.now).take_answer(ticket);
     assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }
+
+/// A reader that fetches from the owner's node has a link to it, and then no crossing vouches for the owner.
+#[test]
+fn an_owner_whose_node_once_fell_behind_is_not_suspected_ever_after() {
+    let (mut crowd, values) = Crowd::with_a_value_on_each();
+    let large = |crowd: &mut Crowd| crowd.hosts[45].driver(crowd.now).put(vec![0; 200_000].into(), Vec::new(), false);
+    let suspicions = |crowd: &Crowd| crowd.hosts[22].node.report().counters.peers_suspected;
+    crowd.borrow(&values, |_, _| true);
+    crowd.hosts[45].away_until = crowd.now + Duration::from_secs(3);
+    crowd.run_for(3 * GIVE_UP_AFTER);
+
+    let (stored, before) = ([large(&mut crowd).span()], suspicions(&crowd));
+    let reader = crowd.hosts[22].driver(crowd.now);
+    reader.acquire(&stored, Hints::default());
+    assert!(matches!(reader.get(&stored, None), Step::Pending(_)));
+    crowd.run_for(GIVE_UP_AFTER);
+    assert!(crowd.hosts[22].node.report().counters.bytes_fetched >= 200_000);
+    assert_eq!(suspicions(&crowd), before);
+}

@@ -181,3 +181,32 @@ fn a_slow_try_at_the_way_round_does_not_start_the_wait_of_queued_tasks_again() {
     }
     assert!(crowd.now - cut_at < Duration::from_secs(25), "{:?}", crowd.now - cut_at);
 }
+
+#[test]
+fn the_way_round_serves_every_task_though_the_owners_node_once_fell_behind() {
+    const PIECES: u32 = 300;
+    let (mut crowd, [owner, submitter, runner, holder]) = (Crowd::gather(100), [45, 33, 22, 77]);
+    let making = crowd.tie(Template { second_copy: false, ..template(PIECES) }, holder);
+    let driver = crowd.hosts[owner].driver(crowd.now);
+    let record = submit_as(driver, making, &vec![0; 1000].into(), iter::once(Vec::new()))[0];
+    assert_eq!(crowd.await_task(owner, record), Status::Saved);
+    let span = record.span(0..PIECES);
+    for borrower in (0..100).filter(|&host| host != owner) {
+        let hints = crowd.hosts[owner].driver(crowd.now).hints(&[span]);
+        crowd.hosts[borrower].driver(crowd.now).acquire(&[span], hints);
+    }
+    crowd.run_for(SUSPECT_AFTER);
+    crowd.hosts[owner].away_until = crowd.now + Duration::from_secs(3);
+    crowd.run_for(3 * GIVE_UP_AFTER);
+
+    crowd.cut = Some(|one, other| (one, other) == (22, 77));
+    let (reading, mut tasks) = (crowd.tie(template(1), runner), Vec::new());
+    for object in span.objects() {
+        let driver = crowd.hosts[submitter].driver(crowd.now);
+        tasks.extend(submit_as(driver, reading.clone(), &Default::default(), iter::once(vec![object])));
+        crowd.run_for(Duration::from_millis(100));
+    }
+    let failed: Vec<_> =
+        tasks.into_iter().map(|task| crowd.await_task(submitter, task)).filter(|it| *it != Status::Saved).collect();
+    assert!(failed.is_empty(), "{} failed: {:?}", failed.len(), failed[0]);
+}

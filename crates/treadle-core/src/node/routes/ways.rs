@@ -71,7 +71,8 @@ impl Ways {
 
     /// Whether repeated probes can do no good, since a crossing vouches for it, or may be what keeps it behind.
     pub fn spares_probes(&self, node: NodeId, crossing: Option<NodeId>) -> bool {
-        self.routes.get(&node).is_some_and(|route| route.is_popular || (crossing.is_some() && route.blocked.is_empty()))
+        let spares = |route: &Route| if route.blocked.is_empty() { crossing.is_some() } else { route.is_popular };
+        self.routes.get(&node).is_some_and(spares)
     }
 
     /// Whether a crossing has lately failed to reach it. The other may not have had time to notice.
