@@ -71,6 +71,8 @@ getting the core. These runs are of 400 nodes on 12 cores, taken in turn on a ma
   on slow links already had the remedy, which is A. With it, two runs in three ended at 50 to a core.
 - **B as first built was wrong,** and a staged cut caught it. A lender that nobody asked after could be silent for as long as a read lasted,
   and whoever then waited for it needed 15 s more.
+- **So was C,** and a reviewer caught it. A node that had once been late stayed "popular" for good, so its idle owners were suspected between
+  the thinned probes, and with a later cut 84 of 300 simulated tasks failed. Probes are now thinned only while a way is blocked.
 - **Left:** a machine that is starved enough still has healthy owners given up on. One registration also leads to the next, since a worker
   lets go of nothing until its newer holds are confirmed; about one reducer in ten still registers.
 

@@ -221,7 +221,9 @@ At that load the code before this change failed the same line in 9 of 48 runs, a
 
 **Still open.** The way is not taken when one holder is beyond the cut and the other answers from a stalled disk. And the account of
 misses is kept by reader and holder, so a queued task can be failed for misses of another owner's object that had no way round.
-Nothing bounds what the owner's node holds for its readers: with a store of 64 MiB, it grew to 1,011 MiB for one slow reader's get of 1,000.
+
+At first nothing bounded what the owner's node held for its readers: with a store of 64 MiB, it grew to 1,011 MiB for one slow reader's get of
+1,000. Each reader's node now asks for about 4 MiB at a time. The sum still grows with the number of readers that are cut off.
 
 ## A second review
 

@@ -210,3 +210,25 @@ fn the_way_round_serves_every_task_though_the_owners_node_once_fell_behind() {
         tasks.into_iter().map(|task| crowd.await_task(submitter, task)).filter(|it| *it != Status::Saved).collect();
     assert!(failed.is_empty(), "{} failed: {:?}", failed.len(), failed[0]);
 }
+
+#[test]
+fn the_owners_node_is_asked_for_a_little_at_a_time() {
+    const PIECES: u32 = 64;
+    for piece_bytes in [SHARE_FROM_BYTES / 2, SHARE_FROM_BYTES] {
+        let (mut crowd, span) = Crowd::with_a_loan(Template { second_copy: false, ..template(PIECES) }, piece_bytes);
+        crowd.cut = Some(PARTED);
+        let Step::Pending(ticket) = crowd.hosts[READERS.start].driver(crowd.now).get(&[span], None) else { panic!() };
+        let fetched = |crowd: &Crowd, host: usize| crowd.hosts[host].node.report().counters.bytes_fetched;
+        let (started, mut most_in_hand) = (crowd.now, 0);
+        let answer = loop {
+            assert!(crowd.now - started < GIVE_UP_AFTER, "the reader has had no answer");
+            crowd.step();
+            most_in_hand = most_in_hand.max(fetched(&crowd, OWNER) - fetched(&crowd, READERS.start));
+            if let Some(answer) = crowd.hosts[READERS.start].driver(crowd.now).take_answer(ticket) {
+                break answer;
+            }
+        };
+        assert!(matches!(answer, Answer::Pieces(got, _) if got.iter().map(number_in).eq(0..PIECES.into())));
+        assert!((piece_bytes as u64..=4 << 20).contains(&most_in_hand), "{most_in_hand}");
+    }
+}

@@ -5,6 +5,7 @@ use std::mem;
 use bytes::Bytes;
 
 use super::gather::Slot;
+use super::go_between::Turns;
 use crate::ids::{Attempt, NodeId, ObjectId, Party, Version};
 use crate::member::Health;
 use crate::message::{LIST_LIMIT, Manner, NodeToNode, NodeToOwner, Referral, RequestId};
@@ -22,6 +23,7 @@ pub(crate) struct Errands {
     /// Wants pile up during a turn, and go out together at its end.
     unsent: Map<Source, Vec<Want>>,
     open: Map<RequestId, Errand>,
+    pub(super) turns: Turns,
     /// When the disk should finish the first read that it was given after it last finished any.
     disk_due_at: Option<Time>,
 }
@@ -46,6 +48,8 @@ struct Errand {
 pub(crate) struct Want {
     pub(super) version: Version,
     index: u32,
+    /// The mean of its record's pieces, if that is known.
+    pub(super) likely_bytes: u64,
     /// `None` if it goes to the cache, and from there to all who wait.
     pub(super) slot: Option<Slot>,
     pub(super) careful: bool,
@@ -75,7 +79,8 @@ impl Want {
             Outcome::Stored(seal) => {
                 let large = slot.is_none() && seal.mean_piece_bytes() >= SHARE_FROM_BYTES as u64;
                 let referral = if large { Referral::Accepted } else { Referral::Refused };
-                Self { holders: seal.holders(seal.stripe_of(object.index)), referral, ..local(seal.attempt) }
+                let holders = seal.holders(seal.stripe_of(object.index));
+                Self { holders, referral, likely_bytes: seal.mean_piece_bytes(), ..local(seal.attempt) }
             }
             _ => Self { next: Next::Owner, ..local(Attempt::default()) },
         }
@@ -84,8 +89,20 @@ impl Want {
     /// Looks only in this node's store.
     pub fn local(version: Version, index: u32, slot: Option<Slot>, careful: bool) -> Self {
         let (next, holders, referral) = (Next::Store, Holders::new(), Referral::Refused);
-        let (has_suspect_holder, is_for_another, reading) = Default::default();
-        Self { version, index, slot, careful, next, holders, has_suspect_holder, referral, is_for_another, reading }
+        let (likely_bytes, has_suspect_holder, is_for_another, reading) = Default::default();
+        Self {
+            version,
+            index,
+            likely_bytes,
+            slot,
+            careful,
+            next,
+            holders,
+            has_suspect_holder,
+            referral,
+            is_for_another,
+            reading,
+        }
     }
 
     pub(super) fn object(&self) -> ObjectId {
@@ -116,6 +133,7 @@ impl Node {
                 .map(|owner| Source::Peer(owner, Manner::default())),
         };
         match source {
+            Some(Source::GoBetween(node, manner)) => self.errands.turns.join(node, manner, want),
             Some(source) => self.errands.unsent.entry(source).or_default().push(want),
             None => self.settle(&want, None),
         }
@@ -196,12 +214,15 @@ impl Node {
     pub(crate) fn send_errands(&mut self) {
         while !self.errands.unsent.is_empty() {
             for (source, mut wants) in mem::take(&mut self.errands.unsent) {
-                let alone = matches!(source, Source::Peer(_, manner) | Source::GoBetween(_, manner) if manner.referral != Referral::Refused);
+                let alone = matches!(source, Source::Peer(_, manner) if manner.referral != Referral::Refused);
                 while !wants.is_empty() {
                     let some = wants.split_off(wants.len().saturating_sub(if alone { 1 } else { LIST_LIMIT }));
                     self.send_errand(source, some);
                 }
             }
+        }
+        for (source, wants) in self.errands.turns.take_next(|id| self.errands.open.contains_key(&id)) {
+            self.send_errand(source, wants);
         }
     }
 
@@ -217,6 +238,7 @@ impl Node {
             Source::GoBetween(node, manner) => {
                 let pieces = wants.iter().map(|want| (want.version, want.index, want.holders.clone())).collect();
                 self.liveness.watch(self.now, node.into());
+                self.errands.turns.began(node, id);
                 self.tell_node(node, NodeToNode::FetchFor { id, pieces, manner });
             }
             Source::Peer(Party::Owner(owner), _) => {
@@ -308,7 +330,10 @@ impl Node {
             }
         }
         for id in hopeless {
-            let Some(Errand { source, wants, .. }) = self.errands.open.remove(&id) else { continue };
+            let Some(Errand { source, mut wants, .. }) = self.errands.open.remove(&id) else { continue };
+            if let Source::GoBetween(node, _) = source {
+                wants.extend(self.errands.turns.give_up(node));
+            }
             let has_suspect_holder = matches!(source, Source::Peer(peer, _) if self.health(peer) == Health::Suspect);
             wants.into_iter().for_each(|want| self.pursue(Want { has_suspect_holder, ..want }));
         }
