@@ -13,7 +13,7 @@ import treadle
 from check import client, journal
 from check.clock import now
 from check.flood import flood
-from check.scenes import CURTAIN, THREADS
+from check.scenes import CROWD, CURTAIN, THREADS, crowd
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # Time for a scene to end, though one of its requests takes as long as it may.
@@ -25,7 +25,7 @@ def drive(address: str, name: str, *, floods: bool) -> None:
     signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
     treadle.init(address=address)
     journal.note("hello", job=name, floods=floods, cpus=client.cpus_by_host())
-    rows = [[flood]] if floods else THREADS
+    rows = [[flood]] if floods else _rows()
     threads = [
         threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(rows)
     ]
@@ -36,6 +36,13 @@ def drive(address: str, name: str, *, floods: bool) -> None:
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
     journal.note("bye", stuck=sum(thread.is_alive() for thread in threads), working=_roll_call())
+
+
+def _rows() -> Sequence[Sequence[Callable[[str, Random], None]]]:
+    """A crowd takes many processes, so in a small cluster only the driver with no node of its own gathers one."""
+    hosts = client.cpus_by_host()
+    gathers = len(hosts) >= CROWD or os.environ[journal.HOST_VARIABLE] not in hosts
+    return [*THREADS, [crowd]] if gathers else THREADS
 
 
 def _play(name: str, row: Sequence[Callable[[str, Random], None]]) -> None:

@@ -2,70 +2,67 @@
 
 from check.history import HEAL_S, REPAIR_S, SKEW_S, Fault, History, Process, Request, process_of
 
-# A task that has missed an input for so long fails, unless its owner can have a copy passed round the cut.
+# A task that has missed an input for so long fails.
 _MISSED_S = 18
-# A reader that cannot reach a copy that the owner can is told no sooner than that, and no later than this.
-_TOLD_S = 25
+# The owner's node fetches an object for a reader that has heard from no holder for so long.
+_ROUND_S = 10
 
 
 def parted_late(history: History, request: Request, name: str) -> bool:
-    """Whether the probe found those who had to talk, or the reader and all copies, parted during the request."""
+    """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
     pairs = [
         late.hosts for late in history.late_heals if late.start <= request.end and request.start <= late.end + HEAL_S
     ]
-    hosts, reader = {host for host, _ in _parties(history, request, name)}, request.ask["host"]
-    beyond = {host for pair in pairs if reader in pair for host in pair} - {reader}
+    hosts, declared = {host for host, _ in _parties(history, request, name)}, history.objects[name]
     if any(pair <= hosts for pair in pairs):
         return True
-    declared = history.objects[name]
-    can_remake = declared.get("pure") and process_of(declared) == process_of(request.ask)
-    return "ObjectLostError" in request.error and not can_remake and _copies_may_be_on(history, request, name, beyond)
+    seekers = {request.ask["host"], *history.nodes_of(process_of(declared), request.start, request.end)}
+    beyond = [{host for pair in pairs if seeker in pair for host in pair} - {seeker} for seeker in seekers]
+    out_of_reach = all(_copies_may_be_on(history, request, name, far) for far in beyond)
+    return "ObjectLostError" in request.error and not declared.get("pure") and out_of_reach
 
 
 def parted_unseen(history: History, request: Request, name: str, ancestor: str, cut: Fault) -> str | None:
     """Why a cut with two `sides` may have failed the request for `name`, by way of that object or an input of it.
 
-    Nothing is relayed, and a driver stays with a node that answers it, so each party is where its node is.
+    A driver stays with a node that answers it, so each party is where its node is. A reader that is parted only from
+    the copies has no excuse: the owner's node fetches one for it.
     """
     declared, until = history.objects[ancestor], min(request.end, cut.end + HEAL_S)
     parties = _parties(history, request, ancestor) | _parties(history, request, name) | {history.driver_of(ancestor)}
     places = {node for party in parties for node in history.nodes_of(party, cut.start, until)}
-    owners = history.nodes_of(process_of(declared), cut.start, until)
     if any(cut.beyond(place) & places for place in places):
         return "a cut parted those who had to talk"
     # The rest is a loss, and what was saved can be read again once the cut has healed.
     healed = not cut.overlaps(request.start, request.end, lingering=HEAL_S) and history.saved_at(name) < request.start
     if healed or "ObjectLostError" not in request.error:
         return None
-    # An owner that misses every copy computes it again if it can. A reader cannot.
-    seekers = places - owners if declared.get("pure") else places
-    if any(_copies_may_be_on(history, request, ancestor, cut.beyond(place)) for place in seekers):
-        return "all its copies may have been beyond a cut"
-    if ancestor == name and _only_the_reader_is_parted(history, request, name, cut):
-        return "its owner had left the reader's side of a cut, and all its copies may have been beyond"
+    # A task may have missed its input before anyone asked for its result.
+    since = max(cut.start, min(request.start, until) - HEAL_S) if ancestor == name else cut.start
+    beyond_owner = [cut.beyond(place) for place in history.nodes_of(process_of(declared), since, until)]
+    # An owner that misses every copy computes it again if it can.
+    if not declared.get("pure") and any(_copies_may_be_on(history, request, ancestor, far) for far in beyond_owner):
+        return "all its copies may have been beyond a cut from its owner"
+    # The history does not say where a task waited: on any node that its own owner could reach.
+    submitters = history.nodes_of(process_of(history.objects[name]), cut.start, until)
+    stranded = any(far & history.nodes - cut.beyond(place) for far in beyond_owner for place in submitters)
     borrowed = process_of(declared) != process_of(history.objects[name])
-    missed = ancestor != name and until - cut.start > _MISSED_S - SKEW_S
-    at_the_cut = owners & cut.nodes or any(_copies_may_be_on(history, request, ancestor, side) for side in cut.sides)
-    if missed and at_the_cut and (borrowed or declared.get("copies") == 1):
-        return "its task may have missed an input that cannot be passed round a cut"
+    if borrowed and stranded and until - cut.start > _MISSED_S - SKEW_S:
+        return "its task may have been beyond a cut from the owner of an input"
     return None
 
 
-def _only_the_reader_is_parted(history: History, request: Request, name: str, cut: Fault) -> bool:
-    """Whether the owner reached both sides throughout the request, wherever it was before, and the error was on time.
-
-    Such an owner misses no copy, so it computes nothing again, and neither it nor a `wait` has a loss to tell of.
-    """
-    if request.ask["verb"] != "get" or "ObjectFetchTimedOutError" not in request.error:
+def went_round(history: History, request: Request) -> bool:
+    """Whether a borrower's `get` seems to have had a value by way of the owner's node. Counted, and excuses nothing."""
+    if request.end - request.start < _ROUND_S:
         return False
-    owners = history.nodes_of(process_of(history.objects[name]), request.start, request.end)
-    if owners & cut.nodes or not cut.overlaps(request.end, request.end, lingering=HEAL_S):
-        return False
-    missed_for = request.end - max(request.start, cut.start, history.made_at(name))
-    readers = history.nodes_of(process_of(request.ask), request.start, request.end)
-    return _MISSED_S - SKEW_S <= missed_for <= _TOLD_S + SKEW_S and all(
-        history.makers(name) <= far and _copies_may_be_on(history, request, name, far)
-        for far in map(cut.beyond, readers)
+    return any(
+        cut.start + _ROUND_S < request.end < cut.end
+        and history.made_at(name) < request.end - _ROUND_S
+        and set() < history.makers(name) <= cut.beyond(request.ask["host"])
+        and not history.nodes_of(process_of(history.objects[name]), request.start, request.end) & cut.nodes
+        for name in request.answer.get("digests", [])
+        for cut in history.faults
     )
 
 

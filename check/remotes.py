@@ -1,5 +1,6 @@
 """The tasks and actors that are clients themselves: they borrow, lend, submit and call."""
 
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -28,6 +29,12 @@ def borrow(name: str, objects: list[Named], hops: int) -> None:
     client.get(objects)
     if further:
         client.get(further)
+
+
+def hold(name: str, objects: list[Named], seconds: float) -> None:
+    """Keeps what it has borrowed for a while before it first reads it."""
+    time.sleep(seconds)
+    client.get(objects)
 
 
 def nest(name: str, depth: int) -> None:
@@ -64,12 +71,29 @@ class Handle:
         """Objects that the actor owns, one of them still pending. Empty if the call failed."""
         journal.note("declare", names=[name], actor=self.name)
         receipt, loan = self.actor.lend.options(num_returns=2).remote(name)
-        if not client.get([Named(name, receipt)]):
-            return []
-        try:
-            return list(treadle.get(loan, timeout=30))
-        except treadle.exceptions.RayError:
-            return []
+        return _open([Named(name, receipt)], [loan])
+
+
+def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
+    """A `put` from each, which it owns. Empty if a call failed."""
+    names = [f"{name}/{index}" for index in range(len(lenders))]
+    receipts, loans = [], []
+    for each, lender in zip(names, lenders, strict=True):
+        journal.note("declare", names=[each], actor=lender.name)
+        receipt, loan = lender.actor.offer.options(num_returns=2).remote(each, size, exposed=lender is lenders[0])
+        receipts.append(Named(each, receipt))
+        loans.append(loan)
+    return _open(receipts, loans)
+
+
+def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
+    """Only the receipts are recorded, since a loan holds refs and has no digest."""
+    if not client.get(receipts):
+        return []
+    try:
+        return [each for loan in treadle.get(loans, timeout=30) for each in loan]
+    except treadle.exceptions.RayError:
+        return []
 
 
 def call(name: str, actor_name: str, actor: Any) -> None:
@@ -105,4 +129,12 @@ class _Counter:
         mine = f"{name}/{journal.unique()}"
         loan = client.put(f"{mine}/small", SMALL) + client.put(f"{mine}/stored", STORED)
         loan += client.submit([f"{mine}/slow"], STORED, delay=1.0)
+        return client.make([name], SMALL, mine)[0], loan
+
+    def offer(self, name: str, size: int, *, exposed: bool) -> tuple[Any, list[Named]]:
+        """Only one of a crowd is `exposed` to the faults that single out an owner, or they would find no other."""
+        if exposed:
+            journal.note("lending")
+        mine = f"{name}/{journal.unique()}"
+        loan = client.put(mine, size)
         return client.make([name], SMALL, mine)[0], loan

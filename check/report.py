@@ -7,7 +7,8 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from check.excuses import excuse, harms_in_life
-from check.history import BOUND_S, History
+from check.history import BOUND_S, History, process_of
+from check.partings import went_round
 from check.rules import RULES
 from check.work_rules import WORK_RULES
 
@@ -74,6 +75,9 @@ def _coverage(history: History) -> Counter[str]:
             counts[f"requests of tasks, interrupted by {request.answer['interrupted']}"] += 1
         if request.error and "PlannedError" not in request.error:
             counts[f"errors: {excuse(history, request) or 'no excuse'}"] += 1
+        counts["gets that went round a cut"] += went_round(history, request)
+        owners = {process_of(history.objects[name]) for name in request.ask["names"]}
+        counts["gets from 16 owners or more"] += len(owners) >= 16
         for name in request.answer.get("digests", []):
             failures = [each for each in harms_in_life(history, name, request) if each.nodes]
             if not history.objects[name].get("pure") and any(each.start > history.saved_at(name) for each in failures):

@@ -12,6 +12,8 @@ from check.remotes import Handle
 # Set when the run is over, to cut the long scenes short.
 CURTAIN = threading.Event()
 _LEAST_CARGO, _MOST_CARGO = 64 << 10, 24 << 20
+# A worker that borrows from 16 owners or more asks after them less often.
+CROWD = 20
 
 
 def shuffle(name: str, chance: Random) -> None:
@@ -173,6 +175,34 @@ def loan(name: str, chance: Random) -> None:
     journal.note("released", actor=name)
 
 
+def errand(name: str, chance: Random) -> None:
+    """Others read what the owner never does, so a cut between them and the copies has to be got round."""
+    plan: dict[str, Any] = {"pure": chance.random() < 0.5, "copies": chance.choice([1, 2])}
+    objects = [client.submit([f"{name}/{index}"], STORED, **plan)[0] for index in range(3)]
+    if client.wait(objects, len(objects)):
+        readers = [remotes.spawn(remotes.hold, f"{name}/borrower{index}", objects, 0) for index in range(2)]
+        client.get(readers + client.submit([f"{name}/dependent"], SMALL, objects))
+    CURTAIN.wait(0.5)
+
+
+def crowd(name: str, chance: Random) -> None:
+    """One task reads a `put` of each of many owners: as its inputs, at once, or after it has held them for a while."""
+    lenders = [Handle.create(f"{name}/lender{index}", restarts=True, retries=True) for index in range(CROWD)]
+    for turn in range(40):
+        if CURTAIN.wait(0.5):
+            break
+        chance.shuffle(lenders)
+        if objects := remotes.collect(f"{name}/loan{turn}", lenders, chance.choice([SMALL, SMALL, SMALL, STORED])):
+            seconds = chance.choice([0, 0, 0, 2, 9])
+            readers = client.submit([f"{name}/dependent{turn}"], SMALL, objects) if chance.random() < 0.5 else []
+            readers.append(remotes.spawn(remotes.hold, f"{name}/borrower{turn}", objects, seconds))
+            del objects
+            time.sleep(seconds)  # Or the hold would count against this waiter's 30 s.
+            client.get(readers)
+    for lender in lenders:
+        journal.note("released", actor=lender.name)
+
+
 # A driver has a thread for each row.
 THREADS = [
     [shuffle, chain, failure],
@@ -183,4 +213,5 @@ THREADS = [
     [hoard],
     [counter],
     [loan],
+    [errand],
 ]

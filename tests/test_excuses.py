@@ -146,40 +146,48 @@ CLOCKS: Cases = {
 }
 
 RESULT = [declare(X, pure=True), made(X, "n1")]
+DRAWN = [declare(X, 1, "n4"), made(X, "n1")]
 HEALED = fault("cut", 5, 20, "n1", "n2", "n3")
-BOTH_COPIES = loss("n4", *RESULT, HEALED, *outages("n4", "n1", "n2"))
+BOTH_COPIES = loss("n4", *DRAWN, HEALED, *outages("n4", "n1", "n2"))
 LATE_HEALS: Cases = {
-    "one copy was in reach": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n1"))),
-    "it was made on the near side": (BOTH_COPIES, loss("n4", *RESULT, HEALED, *outages("n4", "n2", "n3"))),
+    "one copy was in reach": (BOTH_COPIES, loss("n4", *DRAWN, HEALED, *outages("n4", "n1"))),
+    "it was made on the near side": (BOTH_COPIES, loss("n4", *DRAWN, HEALED, *outages("n4", "n2", "n3"))),
     "and only other nodes have failed": (
-        loss("n4", *RESULT, HEALED, fault("kill", 3, 4, "n1"), *outages("n4", "n2", "n3")),
-        loss("n4", *RESULT, HEALED, fault("kill", 3, 4, "n2"), *outages("n4", "n2", "n3")),
+        loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n1"), *outages("n4", "n2", "n3")),
+        loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n2"), *outages("n4", "n2", "n3")),
     ),
     "the reader's own cut moves no copy": (
-        loss("n4", *RESULT, fault("cut", 5, 20, "n4"), *outages("n4", "n1", "n3")),
-        loss("n4", *RESULT, fault("cut", 5, 20, "n4"), *outages("n4", "n2", "n3")),
+        loss("n4", *DRAWN, fault("cut", 5, 20, "n4"), *outages("n4", "n1", "n3")),
+        loss("n4", *DRAWN, fault("cut", 5, 20, "n4"), *outages("n4", "n2", "n3")),
     ),
     "its owner could compute it again": (
-        loss("n4", declare(X, 1, "n4"), RESULT[1], HEALED, *outages("n4", "n1", "n2")),
-        loss("n4", declare(X, 1, "n4", pure=True), RESULT[1], HEALED, *outages("n4", "n1", "n2")),
+        BOTH_COPIES,
+        loss("n4", declare(X, 1, "n4", pure=True), DRAWN[1], HEALED, *outages("n4", "n1", "n2")),
+    ),
+    "its owner's node was healed, and could fetch it": (
+        loss("n0", *DRAWN, HEALED, *outages("n0", "n1", "n2"), *outages("n4", "n1", "n2")),
+        loss("n0", *DRAWN, HEALED, *outages("n0", "n1", "n2")),
     ),
     "the error is not a loss": (
         BOTH_COPIES,
-        [*RESULT, HEALED, *outages("n4", "n1", "n2"), *get(30, 31, "n4", error=CANCELLED)],
+        [*DRAWN, HEALED, *outages("n4", "n1", "n2"), *get(30, 31, "n4", error=CANCELLED)],
     ),
-    "it had not been made": (BOTH_COPIES, loss("n4", RESULT[0], HEALED, *outages("n4", "n1", "n2"))),
+    "it had not been made": (BOTH_COPIES, loss("n4", DRAWN[0], HEALED, *outages("n4", "n1", "n2"))),
     "it was in its owner's memory": (BOTH_COPIES, [*BOTH_COPIES, made(X, "n1", 200)]),
     "the probe was killed long before": (
         BOTH_COPIES,
-        loss("n4", *RESULT, HEALED, *outages("n4", "n1", "n2", until=24)),
+        loss("n4", *DRAWN, HEALED, *outages("n4", "n1", "n2", until=24)),
     ),
 }
+# Or the cut would excuse the loss of what was never saved, however soon it healed.
+SAVED = get(3, 4, digests={X: ""})
+LATE_HEALS = {name: (SAVED + excused, SAVED + broken) for name, (excused, broken) in LATE_HEALS.items()}
 
 GROUPS, PAIR = parting(["n3", "n4"], ["n1", "n2"]), parting(["n4"], ["n1"])
-OWNER_FROM_COPIES = parting(["n0"], ["n1", "n2"])
 BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
 OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
 NEW_ACTOR = [event("actor", 20, actor="job/a", restarts=False, retries=False), declare(X, 22, actor="job/a")]
+OWNER_PARTED = loss("n4", *DRAWN, GROUPS)
 UNSEEN_CUTS: Cases = {
     "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
     "a driver has left the node that is parted": (
@@ -190,59 +198,52 @@ UNSEEN_CUTS: Cases = {
         loss("n4", *NEW_ACTOR, event("born", 21, "n1", 7, actor="job/a"), PAIR),
         loss("n4", *NEW_ACTOR, event("born", 21, "n2", 7, actor="job/a"), PAIR),
     ),
-    "the reader reaches one copy": (loss("n4", *RESULT, GROUPS), loss("n4", *RESULT, PAIR)),
-    "it has two copies": (loss("n4", declare(X, copies=1), RESULT[1], PAIR), loss("n4", declare(X), RESULT[1], PAIR)),
-    "the reader is on neither side": (loss("n4", *RESULT, GROUPS), loss("n0", *RESULT, GROUPS)),
-    "the owner can compute it again": (
-        loss("n0", declare(X), RESULT[1], OWNER_FROM_COPIES),
-        loss("n0", *RESULT, OWNER_FROM_COPIES),
-    ),
+    "the owner reaches one copy": (OWNER_PARTED, loss("n4", *DRAWN, PAIR)),
+    "it has two copies": (loss("n4", declare(X, 1, "n4", copies=1), DRAWN[1], PAIR), loss("n4", *DRAWN, PAIR)),
+    "the owner can compute it again": (OWNER_PARTED, loss("n4", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS)),
     "the owner can pass a copy round": (loss("n0", *BORROWED, PAIR), loss("n0", *OWN, PAIR)),
     "a task gives up before 18 s": (loss("n0", *BORROWED, PAIR), loss("n0", *BORROWED, PAIR, at=20)),
-    "copies beyond the cut cancel nothing": (
-        loss("n4", *RESULT, GROUPS),
-        [*RESULT, GROUPS, *get(30, 31, "n4", error=CANCELLED)],
-    ),
+    "copies beyond the cut cancel nothing": (OWNER_PARTED, [*DRAWN, GROUPS, *get(30, 31, "n4", error=CANCELLED)]),
     "what was saved during the cut is lost long after": (
-        loss("n4", *RESULT, *get(12, 13, digests={X: ""}), GROUPS),
-        loss("n4", *RESULT, *get(12, 13, digests={X: ""}), GROUPS, at=100),
+        [*OWNER_PARTED, *get(12, 13, digests={X: ""})],
+        loss("n4", *DRAWN, *get(12, 13, digests={X: ""}), GROUPS, at=100),
     ),
-    "the cut has healed": (
-        loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=52),
-        loss("n4", *RESULT, *get(3, 4, digests={X: ""}), GROUPS, at=54),
-    ),
+    "the cut has healed": (loss("n4", *DRAWN, *SAVED, GROUPS, at=52), loss("n4", *DRAWN, *SAVED, GROUPS, at=54)),
 }
 
 
-def after_moves(moves: dict[int, str], seconds: float = 19, *, reader: str = "n4", cut: Event = GROUPS) -> list[Event]:
-    """The owner begins at n4 and moves at those times. A borrower asks at 15, and is told of a loss so much later."""
-    attached = [event("attached", time, node=node) for time, node in ({0: "n4"} | moves).items()]
-    return [*RESULT, cut, *attached, *get(15, 15 + seconds, reader, error=["ObjectFetchTimedOutError", *LOST])]
+def after_a_move(time: float, *, pure: bool = False) -> list[Event]:
+    """The owner leaves n4 for n0. A borrower on n4 asks at 20, and is told of a loss 19 s later."""
+    moves = [event("attached", 0, node="n4"), event("attached", time, node="n0")]
+    told = get(20, 39, "n4", error=["ObjectFetchTimedOutError", *LOST])
+    return [declare(X, pure=pure), made(X, "n1"), GROUPS, *moves, *told]
 
 
-def altered(events: list[Event], kind: str, **fields: Any) -> list[Event]:
-    return [each | fields if each["event"] == kind else each for each in events]
+def missed_input(owner: str, cut: Event = PAIR, **fields: Any) -> list[Event]:
+    return loss("n0", declare(INPUT, 0, owner, **fields), *BORROWED[1:], cut)
 
 
-LEFT = {12: "n0"}
-MOVED = after_moves(LEFT)
-MOVED_OWNERS: Cases = {
-    "the owner stays on the reader's node": (MOVED, after_moves({})),
-    "it leaves only during the request": (MOVED, after_moves({16: "n0"})),
-    "it comes back during the request": (MOVED, after_moves(LEFT | {20: "n4", 22: "n0"})),
-    "it has left, and the error is early": (after_moves(LEFT, 18), after_moves(LEFT, 17.5)),
-    "it has left, and the error is late": (after_moves(LEFT, 25), after_moves(LEFT, 25.5)),
-    "it has left, and the object is too new": (MOVED, altered(MOVED, "made", time=17)),
-    "it has left, and is said to be dead": (MOVED, altered(MOVED, "answer", error=["OwnerDiedError", *LOST])),
-    "it has left, and the object is said to be freed": (
-        MOVED,
-        altered(MOVED, "answer", error=["ObjectFreedError", *LOST]),
+WAYS_ROUND: Cases = {
+    "the owner's node can fetch it": (OWNER_PARTED, loss("n4", declare(X), DRAWN[1], GROUPS)),
+    "or a result that can be computed again": (OWNER_PARTED, loss("n4", *RESULT, GROUPS)),
+    "or an only copy": (OWNER_PARTED, loss("n4", declare(X, copies=1), DRAWN[1], PAIR)),
+    "an owner beside the reader can compute it again": (
+        loss("n3", *DRAWN, GROUPS),
+        loss("n3", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS),
     ),
-    "it has left, and the reader only waits": (MOVED, altered(MOVED, "ask", verb="wait")),
-    "it has left, and the object was made on the reader's node too": (MOVED, [*MOVED, made(X, "n4")]),
-    "it has left, and the reader is on neither side": (MOVED, after_moves(LEFT, reader="n0")),
-    "it has left, and the reader reaches one copy": (MOVED, after_moves(LEFT, cut=PAIR)),
-    "it has left, and the cut has healed": (MOVED, after_moves(LEFT, cut=parting(["n3", "n4"], ["n1", "n2"], 28))),
+    "only the driver is parted from the copies": (
+        loss("n0", *DRAWN, GROUPS),
+        loss("n0", *DRAWN, parting(["n0"], ["n1", "n2"])),
+    ),
+    "the owner had left the reader's side": (after_a_move(21), after_a_move(12)),
+    "it had left, and could compute it again too": (after_a_move(21), after_a_move(12, pure=True)),
+    "the owner of a borrowed input reaches both sides": (missed_input("n1"), missed_input("n2", copies=1)),
+    "so does that of a task's own input, with one copy": (missed_input("n1"), missed_input("n0", copies=1)),
+    "no task is sent where its own owner cannot reach": (
+        missed_input("n1"),
+        missed_input("n1", parting(["n4"], ["n0", "n1"])),
+    ),
+    "or to a host with no node": (missed_input("n1"), missed_input("n1", parting(["far"], ["n1"]))),
 }
 RUMOURS: Cases = {
     "a third party believes that a node is dead": (
@@ -259,7 +260,7 @@ CASES = {
     name: (rule, *histories)
     for rule, cases in [
         (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
-        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | MOVED_OWNERS),
+        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | WAYS_ROUND),
         (rules.healthy_nodes_stay, RUMOURS),
     ]
     for name, histories in cases.items()
