@@ -497,3 +497,33 @@ The rules hold promises 1 to 4, 6 and 7, and of 5 only that healthy nodes stay. 
 | 6 | Room for a million small tasks, and the limit on large arguments. |
 | 7 | The repair of copies, hardly: two failures within 30 s excuse a loss, as they did 407 times in the three runs above. `OutOfDiskError`, which no client saw in the first two. That what a dead process held is freed in 30 s, beyond the soak's staying flat. A finite `max_restarts`. |
 | Others | Fair shares between jobs, threaded and `async` actors, `treadle stop`, and the README's figures. The load's largest shuffle is 12 by 12, and the largest cluster has 72 nodes, so nothing here answers the failures at 400 in [scale.md](scale.md). |
+
+## After the way round a cut
+
+By someone who wrote none of Treadle, and read none of its source. The promises were listed again from the documents. Two things
+were new since the last check, and the check was changed for both **before** anything ran. Nobody else has reviewed these changes.
+
+- **A reader that is parted only from the copies has no excuse now**, after a partial cut or a late heal. What is left: the owner itself
+  is parted from every copy of what it cannot compute again, or a task may be parted from the owner of a borrowed input. The rules only
+  narrow. Twelve doctored histories that passed the old ones fail them, and so does the real record of i. The stalled disk behind which there
+  is no way round gets no excuse, since the deck never deals both at once.
+- **The load has two more scenes.** In one a task reads a `put` of each of 20 owners. In the other, only borrowers and tasks read what the owner made.
+
+Each run was made once, on a release build of **769ca43**, on 28 shared cores at a load of 18 to 43.
+
+| Run | Faults | Gets | Of 16 owners or more | Round a cut | Actor calls | Findings |
+|---|---|---|---|---|---|---|
+| Seeds 81001-81002, 100 s, to try the new load | 22 | 28,616 | 84 | 1 | 10,081 | none |
+| Seeds 82310-82316, 1,050 s | 568 | 902,519 | 2,071 | 1 | 323,794 | **failed:** 15, all j |
+| The licences (`tests/test_licences.py`) | | | | | | none |
+| The default suite's minute of faults, on two cores and at 0bdb131 | | | | | | none |
+
+Because of j, seeds 82410-82416 were stopped after 2 minutes and the soak (seed 71873) after 25, and neither was judged. The runs with 72 nodes,
+on one machine and on 24, and the attacks were not begun. **So this is not a whole check.** Nor did it try the way round much: two gets seem to have taken it.
+
+- **j. A cut kills an actor that is just starting** (promise 7: an actor "survives a pause or a cut"; `no_needless_error`, by the old
+  rules too). Three actors with no restarts, in seeds 82310, 82311 and 82314, were created 0.3 to 1.3 s into a partial cut of 38 s,
+  and sent to a node beyond it. No constructor ran, and that node lived throughout. Yet 15 s into the cut their calls raised `ActorDiedError`, "node
+  was lost while it was starting", which is for good. An actor that has started gives `ActorUnavailableError` instead. The documents list no such limit.
+- **An older excuse hides the same thing**: any other fault before an actor's birth excuses its death. That error ended four more actors in this
+  run, after a cut or a freeze, and four after cuts in the 1,115 faults at cf583ba. So it is not new.
