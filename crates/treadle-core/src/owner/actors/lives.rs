@@ -17,6 +17,8 @@ use crate::{Map, Set};
 
 /// For clocks that run at slightly different rates.
 const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// A constructor may be what silences its node, so it is not sent round the whole cluster.
+const MOST_FALSE_STARTS: u8 = 3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Actors {
@@ -34,6 +36,8 @@ struct Actor {
     followers: Set<OwnerId>,
     named: bool,
     has_run: bool,
+    /// How often the node that was to start this instance has gone silent.
+    false_starts: u8,
 }
 
 impl Actors {
@@ -43,6 +47,15 @@ impl Actors {
 
     pub fn has_run(&self, id: RecordId) -> bool {
         self.all.get(&id).is_some_and(|actor| actor.has_run)
+    }
+
+    /// An instance that we never heard from has been sent no call and has no state to lose, so this is no restart.
+    pub fn may_start_elsewhere(&self, id: RecordId) -> bool {
+        self.all.get(&id).is_some_and(|actor| actor.false_starts < MOST_FALSE_STARTS)
+    }
+
+    pub fn note_false_start(&mut self, id: RecordId) {
+        self.all.entry(id).and_modify(|actor| actor.false_starts += 1);
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
@@ -80,8 +93,8 @@ impl Owner {
     /// Makes the record, so that those who find the actor's name can hold it and follow it.
     pub(super) fn conceive(&mut self, id: RecordId, named: bool) {
         self.create(id, 1);
-        let actor =
-            Actor { whereabouts: Whereabouts::Starting, host: None, followers: Set::default(), named, has_run: false };
+        let (host, followers, has_run, false_starts) = Default::default();
+        let actor = Actor { whereabouts: Whereabouts::Starting, host, followers, named, has_run, false_starts };
         self.actors.all.insert(id, actor);
     }
 
@@ -143,7 +156,7 @@ impl Owner {
             self.shed_arguments(id);
         }
         let actor = self.actors.all.get_mut(&id).expect("a constructor is out only while its actor lives");
-        (actor.host, actor.has_run) = (Some((node, version.attempt)), true);
+        (actor.host, actor.has_run, actor.false_starts) = (Some((node, version.attempt)), true, 0);
         self.publish(id, Whereabouts::At { node, epoch: version.attempt });
     }
 
