@@ -225,6 +225,18 @@ misses is kept by reader and holder, so a queued task can be failed for misses o
 At first nothing bounded what the owner's node held for its readers: with a store of 64 MiB, it grew to 1,011 MiB for one slow reader's get of
 1,000. Each reader's node now asks for about 4 MiB at a time. The sum still grows with the number of readers that are cut off.
 
+## An actor that is starting when its node falls silent
+
+The independent check found that a cut ended such an actor for good, though one that had started would have survived it. Its constructor was
+written off like any task's attempt, and with no restarts that was its death.
+
+| Option | Result |
+|---|---|
+| Start it elsewhere, using no restart: it has taken no call (27ea02e) | Its callers lose only 15 s. But **7 of 10,000 seeds failed**: with `max_restarts=0`, a constructor ran twice. |
+| **Leave the constructor out, and call the actor unavailable** | It runs once, and behaves as a started actor does. No seed failed. |
+
+**The price:** on a node that was killed without proof, such an actor stays unavailable instead of dying, as a started one does.
+
 ## A second review
 
 | Change | Verdict |

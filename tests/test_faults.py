@@ -24,7 +24,7 @@ from drills.main_job import drill
 from drills.waiters import pinned
 from faultkit import Fleet, can_make_disks, can_make_networks, flip_in_memory
 from treadle import _daemon
-from treadle.exceptions import OutOfDiskError
+from treadle.exceptions import ActorUnavailableError, OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
@@ -122,17 +122,23 @@ def test_a_long_get_tries_a_cut_in_thirty_seconds_though_its_turn_is_far_off():
         print(partings.try_a_cut_far_ahead(fleet))
 
 
-def test_an_actor_that_was_sent_to_a_silent_node_starts_elsewhere_or_once_that_is_back():
+def test_an_actor_that_was_sent_to_a_silent_node_is_unavailable_until_that_is_back():
     with driving(1) as fleet:
-        [silent] = fleet.start(resources="rare=1")
+        [silent] = fleet.start()
         eventually(lambda: silent.node_id in living_node_ids())
         silent.freeze()
-        anywhere = Keeper.options(scheduling_strategy=NodeAffinitySchedulingStrategy(silent.node_id, soft=True))
-        moved, stayed = anywhere.remote(), Keeper.options(resources={"rare": 1}).remote()
-        calls = [moved.pid.remote(), stayed.pid.remote()]
-        treadle.get(calls[0], timeout=30)
+        there = Keeper.options(scheduling_strategy=NodeAffinitySchedulingStrategy(silent.node_id, soft=True))
+        waits, moves = there.remote(), there.options(max_restarts=1).remote()
+        with pytest.raises(ActorUnavailableError):
+            treadle.get(waits.pid.remote(), timeout=30)
+        treadle.get(moves.pid.remote(), timeout=30)
         silent.thaw()
-        assert treadle.get(calls, timeout=30) == treadle.get([moved.pid.remote(), stayed.pid.remote()])
+
+        def answers():
+            with contextlib.suppress(ActorUnavailableError):
+                return treadle.get(waits.pid.remote(), timeout=30)
+
+        eventually(answers)
 
 
 def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starting():

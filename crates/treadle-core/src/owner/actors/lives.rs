@@ -17,8 +17,6 @@ use crate::{Map, Set};
 
 /// For clocks that run at slightly different rates.
 const LEASE_SLACK: Duration = Duration::from_secs(1);
-/// A constructor may be what silences its node, so it is not sent round the whole cluster.
-const MOST_FALSE_STARTS: u8 = 3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Actors {
@@ -36,8 +34,6 @@ struct Actor {
     followers: Set<OwnerId>,
     named: bool,
     has_run: bool,
-    /// How often the node that was to start this instance has gone silent.
-    false_starts: u8,
 }
 
 impl Actors {
@@ -47,15 +43,6 @@ impl Actors {
 
     pub fn has_run(&self, id: RecordId) -> bool {
         self.all.get(&id).is_some_and(|actor| actor.has_run)
-    }
-
-    /// An instance that we never heard from has been sent no call and has no state to lose, so this is no restart.
-    pub fn may_start_elsewhere(&self, id: RecordId) -> bool {
-        self.all.get(&id).is_some_and(|actor| actor.false_starts < MOST_FALSE_STARTS)
-    }
-
-    pub fn note_false_start(&mut self, id: RecordId) {
-        self.all.entry(id).and_modify(|actor| actor.false_starts += 1);
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
@@ -93,8 +80,8 @@ impl Owner {
     /// Makes the record, so that those who find the actor's name can hold it and follow it.
     pub(super) fn conceive(&mut self, id: RecordId, named: bool) {
         self.create(id, 1);
-        let (host, followers, has_run, false_starts) = Default::default();
-        let actor = Actor { whereabouts: Whereabouts::Starting, host, followers, named, has_run, false_starts };
+        let actor =
+            Actor { whereabouts: Whereabouts::Starting, host: None, followers: Set::default(), named, has_run: false };
         self.actors.all.insert(id, actor);
     }
 
@@ -156,7 +143,7 @@ impl Owner {
             self.shed_arguments(id);
         }
         let actor = self.actors.all.get_mut(&id).expect("a constructor is out only while its actor lives");
-        (actor.host, actor.has_run, actor.false_starts) = (Some((node, version.attempt)), true, 0);
+        (actor.host, actor.has_run) = (Some((node, version.attempt)), true);
         self.publish(id, Whereabouts::At { node, epoch: version.attempt });
     }
 
@@ -249,8 +236,19 @@ impl Owner {
                 Health::Dead => self.restart_or_end(id, format!("node {node} died")),
             }
         }
+        self.tend_starting_actors();
         for (node, asked) in std::mem::take(&mut self.actors.ungranted) {
             self.on_renew_lease(node, asked);
+        }
+    }
+
+    /// A constructor with no restart left stays out while its node is silent, as a running instance would.
+    fn tend_starting_actors(&mut self) {
+        let is_starting = |actor: &Actor| actor.host.is_none() && !matches!(actor.whereabouts, Whereabouts::Dead(_));
+        for id in self.actors.all.iter().filter(|(_, it)| is_starting(it)).map(|(id, _)| *id).collect::<Vec<_>>() {
+            let is_cut_off = !self.has_no_node()
+                && self.flights.of(id.serial).iter().any(|it| self.health(it.node) == Health::GivenUp);
+            self.publish(id, if is_cut_off { Whereabouts::Unavailable } else { Whereabouts::Starting });
         }
     }
 }

@@ -23,11 +23,8 @@ impl Owner {
             match (self.health(flight.node), task.template.kind) {
                 // Calls are written off together, by their caller.
                 (_, Kind::Method) => {}
-                (Health::GivenUp, Kind::Actor) if self.actors.may_start_elsewhere(version.record) => {
-                    self.abandon(version);
-                    self.actors.note_false_start(version.record);
-                    self.try_again(version.record);
-                }
+                // It may not run again, and unlike a task it can wait: its callers are told that it is unavailable.
+                (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
                 (Health::GivenUp | Health::Dead, _) => {
                     self.abandon(version);
                     self.retry_or_fail(version.record, Failure::NodeDied(flight.node), true);
