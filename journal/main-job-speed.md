@@ -46,7 +46,12 @@ Round trips and many owners are 3 to 13% slower by their medians; that was noise
 | Actor round trips a second | 8,164, 7,258, 9,252 | 6,545, 8,191, 7,893 |
 | Tasks from many owners, thousands a second | 434, 509, 505 | 438, 455, 426 |
 
-The README's 2.2 s is from a third such machine. Ray was not timed again beside it, so the 69 x above stands for ff7172e alone.
+The README's figures are from a third such machine, at 26b37a5, in turn with b79f088. Its host was busy during the first runs of both.
+
+| Seconds | b79f088 | 26b37a5 | Ray, once |
+|---|---|---|---|
+| One node | 4.89, 3.10, 1.92 | 3.73, 2.08, 1.86 | 151, or 73 times the median |
+| 32 nodes | 6.95, 4.29, 2.88 | 6.14, 3.01, 2.94 | |
 
 **Three runs were too few.** We suspected the pump's extra reads, and a map entry that is written for each packet between nodes, though
 `micro.py` has one node. Thirty runs of each commit, in turn, on a machine that ran nothing else, show no loss. Nor do counts for all

@@ -10,9 +10,10 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 4,000 nodes on one machine | run, with slowed clocks: joining, a million waits, and a smaller job with a cut |
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
-| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` fail** |
-| 400 machines | run: the main job, 40 at once and the faults are within their limits; **`--form puts` fails, and heartbeats miss theirs** |
-| 1,000 machines | **not run**: we could not get them |
+| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` failed**, and were not run again after the fixes |
+| 100 machines | run with the newest routing: every answer right, `--form puts` and the storms' heartbeats included; **the headline is 4 x its floor** |
+| 400 machines | run, **before messages went through crossings**: the main job, 40 at once and the faults were within their limits; **`--form puts` failed, and heartbeats missed theirs** |
+| 1,000 machines | **not run**: we asked twice, and could not get them |
 
 The machines are virtual, with one core and 4 GiB. Their network is a tunnel that uses that core, and gives each about
 100 MB/s. Processors differ by up to a factor of two, and we had three sets of 40, the second slowest. On 40 machines each
@@ -213,14 +214,33 @@ and the tunnel took the core from the Python that would have filled those packet
 ## Since the night on 400
 
 Three of those failures have been worked on: borrowing and the driver's heartbeats in [crossings.md](crossings.md), and the million waits and
-the bare exchange in [storms.md](storms.md). **None of that has run on more than 40 machines.** We asked for 1,000 machines, and later for 100,
-and got none, so the table above is still the last word at 400.
+the bare exchange in [storms.md](storms.md). **None of that has run on more than [100 machines](#100-machines).** We meant to repeat these rows on
+400 of the 1,000, and never got those, so the table above is still the last word at 400.
 
 | 40 machines of 10 nodes, with crossings (single runs; the lines were not kept) | Result |
 |---|---|
 | The headline at 4b0eb99, and at 01a83bb on 39 machines | 17.3 s cold, then 8.8 to 12.0 s; 13.0 s, then 8.0 to 10.6 s. One suspicion in the ten jobs. Digests not checked. |
 | One machine cut off, at 01a83bb | 16.7 s against 10.8 |
 | `--form puts`, in every try | **`OwnerDiedError`, or out of time** |
+
+## 100 machines
+
+One node each, at 0bdb131 (`100x1`). That is enough for crossings to be used. Each machine has four times the work that it would on 400.
+
+| Run | Result | Limit on 400 |
+|---|---|---|
+| The floor, medians of three: refs + exchange | 0.40 + 0.75 s; in two hops over a grid, 0.40 + 1.36 s | |
+| The headline, five jobs | 5.19 (cold), 4.96, 4.28, 4.20, 4.69 s: **4.1 x the floor**, or 2.7 x that in two hops | 3 x |
+| Its small tasks' p99; none missed | 59 ms | 250 |
+| `--form puts` | right; 8.4 s; driver 282 MiB; nobody suspected | right; 2 GiB |
+| One cut off; one loses power; ten go | 7.0 against 4.4; 5.6 against 4.6; 9.9 against 5.0 | 6 s for one |
+| Half against half | told in 17.9 s; all back 2.1 s after the heal | 30; 30 |
+| A million waits | right; no machine's heartbeats over 100 ms; released in 6.5 s; small gets 89 ms; one suspicion | 100 ms |
+| 50,000 tasks on one object | right; no machine over; nobody suspected | 100 ms |
+| A death with 200,000 waiters | told in 15.5 s; no living machine over, counting those answered; **small gets 526 ms** | 100 ms |
+
+The floor leaves out the job's own Python, which is about 25 core-seconds, and we send each byte twice so that it has two copies. Two machines'
+heartbeats were over 100 ms during the headline, and all hundred's during the bare exchange. The rows with 40 jobs, and 5,000 x 5,000, were not run.
 
 ## 4,000 nodes on one machine
 
@@ -256,7 +276,7 @@ joining, each machine's first node is still spoken to directly, and a job in tha
 
 ## On the way to 100,000
 
-- **A driver's node still asks after every node that it uses,** every 3 s, though through 2√N links. A borrower does the same for its lenders.
+- **A driver's node still asks after every node that it uses,** every 3 s, though through 2√N links. A worker does the same for its lenders, every 7 s.
   The crossings should answer for whole columns.
 - **Links are never closed,** so the node that all join through keeps one to each, and a job of another shape leaves its own behind.
 - **Every node, and every driver, holds the whole roster** and hears of every change: 18 MiB each at 100,000, if it stays in
