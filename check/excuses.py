@@ -3,6 +3,7 @@
 import math
 from itertools import pairwise
 
+from check.actors import call_may_fail
 from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
 from check.partings import parted_late, parted_unseen
 
@@ -68,7 +69,7 @@ def _excuse_object(history: History, request: Request, name: str, ancestor: str)
         return "its driver was hit"
     if _job_was_orphaned(history, request, ancestor):
         return "its driver was hit"
-    if "actor" in declared and history.saved_at(name) > request.end and _actor_may_fail(history, request, ancestor):
+    if "actor" in declared and history.saved_at(name) > request.end and call_may_fail(history, request, ancestor):
         return "its actor was hit"
     for cut in (each for each in felt if each.sides):
         if reason := parted_unseen(history, request, name, ancestor, cut):
@@ -95,22 +96,4 @@ def _overwhelming(faults: list[Fault]) -> bool:
     """Whether two nodes failed with no time between them to repair copies. Damage is not found until it is read."""
     return any(len(fault.nodes) > 1 for fault in faults) or any(
         later.start - earlier.end < REPAIR_S or earlier.kind == "damage" for earlier, later in pairwise(faults)
-    )
-
-
-def _actor_may_fail(history: History, request: Request, call: str) -> bool:
-    name = history.objects[call]["actor"]
-    actor, births = history.actors[name], history.births[name]
-    if actor["retries"]:
-        return False
-    # One that restarts fails only the calls made before it is back. One that does not fails all from then on.
-    called = history.objects[call]["time"]
-    earlier = [birth["time"] for birth in births if birth["time"] < called]
-    since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
-    first_born = births[0]["time"] if births else request.end
-    places = [process_of(actor), *map(process_of, births)]
-    return any(
-        fault.start < first_born or any(history.hits(fault, place) for place in places)
-        for fault in history.harms
-        if not (fault.of_disks or fault.sides) and fault.overlaps(since, request.end, lingering=HEAL_S)
     )

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable
 
+from check.actors import may_have_died
 from check.excuses import harms_in_life, ways_to_fail
 from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Findings, History, Process, Request, process_of
 
@@ -47,6 +48,15 @@ def failures_have_a_cause(history: History) -> Findings:
             for each in history.lineage(name)
         ):
             yield str(request)
+
+
+def actors_outlast_cuts(history: History) -> Findings:
+    """A death is for good, so it is not excused by a cut or a freeze of anyone: the reader, the owner or the actor."""
+    for request in history.requests:
+        if "ActorDiedError" in request.error:
+            needed = (history.objects[each] for name in request.ask["names"] for each in history.lineage(name))
+            if not any(may_have_died(history, each["actor"], request.end) for each in needed if "actor" in each):
+                yield str(request)
 
 
 def tasks_run_once(history: History) -> Findings:
@@ -94,6 +104,7 @@ WORK_RULES: list[Callable[[History], Findings]] = [
     held_values_stay,
     outcomes_never_change,
     failures_have_a_cause,
+    actors_outlast_cuts,
     tasks_run_once,
     cpus_are_a_limit,
     submissions_return,

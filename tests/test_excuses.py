@@ -1,10 +1,11 @@
 """The check's excuses have edges. Each case is a history that is excused, and one much like it that is not."""
 
+from functools import partial
 from typing import Any
 
 import pytest
 
-from check import rules
+from check import rules, work_rules
 from check.history import Event, History
 
 LOST, CANCELLED = ["ObjectLostError", "RayError"], ["TaskCancelledError", "RayError"]
@@ -245,6 +246,63 @@ WAYS_ROUND: Cases = {
     ),
     "or to a host with no node": (missed_input("n1"), missed_input("n1", parting(["far"], ["n1"]))),
 }
+
+
+def on_an_actor(
+    error: str, *events: Event, restarts: bool = False, called: float = 11, at: float = 26, reader: str = "n0"
+) -> list[Event]:
+    """It is created at 11, and has not started unless `events` say so."""
+    actor = event("actor", 11, actor="job/a", restarts=restarts, retries=False)
+    kinds = [error, "RayActorError", "RayError"] if error.startswith("Actor") else [error, "RayError"]
+    return [actor, declare(X, called, actor="job/a"), *events, *get(called, at, reader, error=kinds)]
+
+
+dead, unavailable = partial(on_an_actor, "ActorDiedError"), partial(on_an_actor, "ActorUnavailableError")
+CUT, FREEZE, KILL = (fault(kind, 10, 48, "n1") for kind in ("cut", "freeze", "kill"))
+FROM_OWNER, BORN = parting(["n0"], ["n1"]), event("born", 12, "n1", 7, actor="job/a")
+STARTS: Cases = {
+    "a cut kills a starting actor": (unavailable(CUT), dead(CUT)),
+    "a freeze does": (unavailable(FREEZE), dead(FREEZE)),
+    "a partial cut does": (unavailable(FROM_OWNER), dead(FROM_OWNER)),
+    "only its node's death does": (dead(KILL), dead(CUT, fault("kill", 2, 3, "n1"))),
+    "a cut kills an actor that has started": (unavailable(BORN, CUT), dead(BORN, CUT)),
+    "its node is not yet given up on": (unavailable(CUT), unavailable(CUT, at=20)),
+    "nor is one beyond a partial cut": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, at=20)),
+    "a short cut holds up a start": (unavailable(CUT), unavailable(fault("cut", 10, 13, "n1"))),
+    "a host with no node does": (unavailable(CUT), unavailable(fault("cut", 10, 48, "far"))),
+    "a cut that its owner does not see does": (unavailable(FROM_OWNER), unavailable(PAIR)),
+    "it could start elsewhere": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, restarts=True)),
+    "it had started within reach": (unavailable(CUT), unavailable(BORN | {"host": "n2"}, fault("cut", 12.5, 48, "n1"))),
+    "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
+    "it has not started after the heal": (unavailable(CUT, called=52, at=55), unavailable(CUT, called=54, at=55)),
+    "it does not carry on after the heal": (
+        unavailable(BORN, CUT, called=52, at=55),
+        unavailable(BORN, CUT, called=54, at=55),
+    ),
+    "it started on a node that lives": (unavailable(KILL), unavailable(BORN | {"host": "n2"}, KILL)),
+}
+DEATHS: Cases = {
+    "its node is only cut off": (dead(KILL), dead(CUT)),
+    "or frozen": (dead(BORN, KILL), dead(BORN, FREEZE)),
+    "or parted from its owner": (dead(KILL), dead(FROM_OWNER)),
+    "only a disk is damaged": (dead(KILL), dead(fault("damage", 10, 13, "n1"))),
+    "its caller is cut off": (dead(KILL, reader="n1"), dead(CUT, reader="n1")),
+    "its owner is cut off": (
+        dead(fault("power", 12, 48, "n0"), restarts=True, reader="n2"),
+        dead(fault("cut", 12, 48, "n0"), restarts=True, reader="n2"),
+    ),
+    "another node is killed": (dead(BORN, KILL), dead(BORN | {"host": "n2"}, KILL)),
+    "its node was killed before it started there": (dead(BORN, KILL), dead(BORN, fault("kill", 9, 10, "n1"))),
+    "a node is killed well before": (dead(fault("kill", 9, 10, "n1")), dead(fault("kill", 7, 8, "n1"), CUT)),
+    "or afterwards": (dead(fault("kill", 20, 21, "n1")), dead(CUT, fault("kill", 50, 51, "n1"))),
+    "another job's driver is killed": (
+        dead(kill_owner(12)),
+        dead(kill_owner(12), event("hello", 0, "n1", job="other")),
+    ),
+    "it may restart": (dead(BORN, KILL), dead(BORN, KILL, restarts=True)),
+    "it is let go only later": (dead(event("released", 20, actor="job/a")), dead(event("released", 30, actor="job/a"))),
+    "its job ends only later": (dead(event("bye", 20), reader="n2"), dead(event("bye", 30), reader="n2")),
+}
 RUMOURS: Cases = {
     "a third party believes that a node is dead": (
         [PAIR, event("given_up", 30, "n4", node="n1")],
@@ -260,7 +318,8 @@ CASES = {
     name: (rule, *histories)
     for rule, cases in [
         (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
-        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | WAYS_ROUND),
+        (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | WAYS_ROUND | STARTS),
+        (work_rules.actors_outlast_cuts, DEATHS),
         (rules.healthy_nodes_stay, RUMOURS),
     ]
     for name, histories in cases.items()

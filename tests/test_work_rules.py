@@ -178,6 +178,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         MOVED + request(22, "job/call", error=LOST),
         request(30, "job/call", error=LOST),
     ),
+    "an actor dies of a cut": (work_rules.actors_outlast_cuts, MOVED, request(8, "job/call", error=["ActorDiedError"])),
     "an owner stays out of reach after its cut": (
         rules.no_needless_error,
         LOAN + request(33, "job/loan", error=LOST),

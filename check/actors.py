@@ -1,0 +1,63 @@
+"""What a fault may do to an actor. Only a death ends it; a cut or a freeze makes it unavailable, started or not."""
+
+from check.history import HEAL_S, Event, Fault, History, Request, process_of
+
+# A node is given up on after 15 s of silence, and still gets work in the first 2.
+_GIVEN_UP_S, _TRUSTED_S = 15, 2
+
+
+def may_have_died(history: History, name: str, until: float) -> bool:
+    """Whether its owner had ended or let it go or, if it cannot restart, its process may have been killed."""
+    actor, births = history.actors[name], history.births[name]
+    owner = process_of(actor)
+    ends = [each for each in history.events["bye"] if process_of(each) == owner]
+    ends += [each for each in history.events["released"] if each["actor"] == name]
+    harms = (each for each in history.harms if each.overlaps(actor["time"], until, lingering=_TRUSTED_S))
+    kills = [each for each in harms if each.destroys]
+    if any(each["time"] < until for each in ends) or any(history.hits(kill, owner) for kill in kills):
+        return True
+    if actor["restarts"]:
+        return False
+    if not births:
+        return any(_kills_workers(history, kill) for kill in kills)
+    return any(
+        history.hits(kill, process_of(birth)) and kill.overlaps(birth["time"], until)
+        for kill in kills
+        for birth in births
+    )
+
+
+def call_may_fail(history: History, request: Request, call: str) -> bool:
+    """For want of its actor. partings.py has the cuts with two sides, once the actor has started."""
+    name, called = history.objects[call]["actor"], history.objects[call]["time"]
+    actor, births = history.actors[name], history.births[name]
+    if actor["retries"] or ("ActorDiedError" in request.error and not may_have_died(history, name, request.end)):
+        return False
+    # One that restarts fails only the calls made before it is back. One that does not carries on unless it was killed.
+    earlier = [birth["time"] for birth in births if birth["time"] < called]
+    since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
+    places = [process_of(actor), *map(process_of, births)]
+    return any(
+        any(history.hits(fault, place) for place in places) or _may_hold_up_start(history, request, actor, fault)
+        for fault in history.harms
+        if fault.overlaps(since if actor["restarts"] or fault.destroys else called, request.end, lingering=HEAL_S)
+    )
+
+
+def _may_hold_up_start(history: History, request: Request, actor: Event, fault: Fault) -> bool:
+    """The history does not say where an actor was sent, so it may be to any node that its owner has given up on."""
+    births = history.births[actor["actor"]]
+    if fault.of_disks or fault.start >= (births[0]["time"] if births else request.end):
+        return False
+    if fault.destroys:
+        return "RayActorError" in request.error and _kills_workers(history, fault) and (actor["restarts"] or not births)
+    until, silent = min(request.end, fault.end + HEAL_S), fault.nodes
+    if fault.sides:
+        owners = history.nodes_of(process_of(actor), fault.start, until)
+        silent = frozenset(host for place in owners for host in fault.beyond(place) if not actor["restarts"])
+    given_up = bool(silent & history.nodes) and until - fault.start > _GIVEN_UP_S - _TRUSTED_S
+    return given_up and "ActorUnavailableError" in request.error
+
+
+def _kills_workers(history: History, fault: Fault) -> bool:
+    return not fault.of_disks and (bool(fault.nodes) or not all(map(history.is_driver, fault.processes)))
