@@ -4,6 +4,7 @@
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
+**The clean run is of 26b37a5:** see [the last section](#the-check-of-26b37a5).
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -527,3 +528,59 @@ on one machine and on 24, and the attacks were not begun. **So this is not a who
   was lost while it was starting", which is for good. An actor that has started gives `ActorUnavailableError` instead. The documents list no such limit.
 - **An older excuse hides the same thing**: any other fault before an actor's birth excuses its death. That error ended four more actors in this
   run, after a cut or a freeze, and four after cuts in the 1,115 faults at cf583ba. So it is not new.
+
+j was **fixed in 26b37a5**: see "An actor that is starting when its node falls silent" in [faults.md](faults.md).
+
+### The review of those rules, and runs of 0bdb131
+
+A second checker reviewed the tightened rules (371c60d). All 57 older doctored histories still fail, and the 12 new ones had passed the old rules.
+In 60,000 random histories the new rules never excused what the old refused, and refused 2,036 more. It noted that the way round a cut is barely exercised.
+
+On 0bdb131, which still had j, it ran 72 nodes on one machine (seed 93472: 68 faults, 117,029 gets, no findings) and the attacks (22 passed).
+Seeds 93210-93216 and its soak (seed 93117) were stopped, and not judged, because the code had changed.
+
+## The check of 26b37a5
+
+By a third checker, who wrote none of Treadle and read none of its source. Each run was made once, on one release build of **26b37a5**, with
+fresh seeds and the load unchanged. The local runs shared 28 cores, at a load of about 30. **No run had a finding**, by the rules as they
+stood or by the narrowed ones below.
+
+| Run | Faults | Gets | Of 16 owners or more | Round a cut | Waits and polls | Actor calls | Refusals | Findings |
+|---|---|---|---|---|---|---|---|---|
+| Seeds 94100-94106, 1,050 s | 564 | 909,360 | 2,112 | 0 | 374,257 | 326,898 | 224 | none |
+| Seeds 94200-94206, 1,050 s | 566 | 899,106 | 2,155 | 2 | 372,467 | 319,901 | 227 | none |
+| 72 nodes on one machine, seed 94372, 800 s | 55 | 118,845 | 860 | 0 | 46,154 | 43,686 | 24 | none |
+| 72 nodes on 24 one-core machines, 10 minutes | 11 | 185,661 | 1,308 | 3 | 72,946 | 67,695 | 15 | none |
+| `make check-attacks` | | | | | | | | none: 22 passed |
+| The licences (`tests/test_licences.py`) | | | | | | | | none: 2 passed |
+
+The 1,196 faults were 445 kills, 152 freezes, 276 cuts, 70 partial cuts, 159 faults of disks, 67 of clocks, 23 drains, 3 power losses that
+each took three nodes, and a spell of 5% packet loss. 136 lasted over 30 s. No short pause overran 10.25 s, and the probe found no late heal.
+The real machines had the same plan of faults as at cf583ba.
+
+### The excuse that hid j
+
+Set beside the documents again, the rules lacked one new promise: that an actor survives a cut from when it is sent to a node. They were
+changed for it while the runs were recording, and before any result was seen. **Nobody else has reviewed this change.**
+
+- A new rule, `actors_outlast_cuts`, allows `ActorDiedError` only after the end of the actor's owner or handle, or a kill that may have hit it.
+  No cut or freeze excuses it, even of the reader.
+- A cut or a freeze before an actor's birth now excuses only `ActorUnavailableError`, and only once a node may have been given up on.
+- An actor that cannot restart must carry on 5 s after a heal. Before, one cut excused all its later calls.
+- **One excuse is wider**, as the documents now are: that same error, for an actor with no restarts that may have been sent beyond a partial cut
+  from its owner. That happened twice, and the old rules excuse both on other grounds, one of them by the very excuse that hid j.
+
+28 doctored histories in `tests/test_excuses.py` fail these rules, and 20 of them had passed the old ones. Judged again, the real record of 769ca43
+now fails for seven actors: the three of j, and the four that were hidden.
+
+At 26b37a5 a long cut or freeze caught ten actors before they had started, twice a partial cut. Each gave `ActorUnavailableError` after 14 to 15 s.
+Of 24,238 actors 234 were reported dead, each for a cause that the new rule allows. None with no restarts ran its constructor twice.
+
+### Not covered
+
+All of "Promised, and not checked here" still stands, save that one client saw an `OutOfDiskError`. Two failures within 30 s excused a loss 563 times. Also:
+
+- **That such an actor starts once the cut heals.** The load drops an actor whose first calls all fail, so none of the ten was called after the heal.
+- The history does not say where an actor was sent. One that never started is excused by a kill of any node or worker, from 2 s before it was created.
+- **The way round a cut, hardly:** 5 of 2,112,972 gets seem to have taken it. Its 12 s and its 4 MiB are not measured.
+- The real machines had no freezes, no faults of disks and no wrong clocks.
