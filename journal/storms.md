@@ -103,3 +103,5 @@ Each host now records when its own were slow, and how many, so that a storm can 
 **The fan-out's slow heartbeats are not mended.** About a hundred machines reached 250 to 500 ms while the 32 MiB object spread. We guessed
 that heartbeats queue behind it in the tunnel, and they do behind the bare exchange, which put all of 40 machines over the limit. But on 40
 machines the fan-out itself stayed within it, and send buffers of 400 KB changed little: the worst machine's p99 was under 50 ms, not 100.
+On 100 machines, with crossings, no machine was over the limit in any of the three storms ([scale.md](scale.md#100-machines)). We changed nothing that
+was aimed at the fan-out, and it has not been run on 400 again.
