@@ -13,7 +13,7 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` failed**, and were not run again after the fixes |
 | 100 machines | run with the newest routing: every answer right, `--form puts` and the storms' heartbeats included; **the headline is 4 x its floor** |
 | 400 machines | run, **before messages went through crossings**: the main job, 40 at once and the faults were within their limits; **`--form puts` failed, and heartbeats missed theirs** |
-| 1,000 machines | **not run**: we asked twice, and could not get them |
+| 1,000 machines | **not run**: we asked three times, and could not get them |
 
 The machines are virtual, with one core and 4 GiB. Their network is a tunnel that uses that core, and gives each about
 100 MB/s. Processors differ by up to a factor of two, and we had three sets of 40, the second slowest. On 40 machines each
