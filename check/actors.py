@@ -45,7 +45,7 @@ def call_may_fail(history: History, request: Request, call: str) -> bool:
 
 
 def _may_hold_up_start(history: History, request: Request, actor: Event, fault: Fault) -> bool:
-    """The history does not say where an actor was sent, so it may be to any node that its owner has given up on."""
+    """Until an actor starts, the history does not say where it was sent: to any node that still got work then."""
     births = history.births[actor["actor"]]
     if fault.of_disks or fault.start >= (births[0]["time"] if births else request.end):
         return False
@@ -55,7 +55,10 @@ def _may_hold_up_start(history: History, request: Request, actor: Event, fault: 
     if fault.sides:
         owners = history.nodes_of(process_of(actor), fault.start, until)
         silent = frozenset(host for place in owners for host in fault.beyond(place) if not actor["restarts"])
-    given_up = bool(silent & history.nodes) and until - fault.start > _GIVEN_UP_S - _TRUSTED_S
+    if births and not actor["restarts"] and births[0]["time"] < min(request.end, fault.end):
+        silent &= {births[0]["host"]}
+    since = max(fault.start, actor["time"] - _TRUSTED_S)
+    given_up = bool(silent & history.nodes) and until - since > _GIVEN_UP_S - _TRUSTED_S
     return given_up and "ActorUnavailableError" in request.error
 
 

@@ -249,10 +249,16 @@ WAYS_ROUND: Cases = {
 
 
 def on_an_actor(
-    error: str, *events: Event, restarts: bool = False, called: float = 11, at: float = 26, reader: str = "n0"
+    error: str,
+    *events: Event,
+    restarts: bool = False,
+    created: float = 11,
+    called: float = 11,
+    at: float = 26,
+    reader: str = "n0",
 ) -> list[Event]:
-    """It is created at 11, and has not started unless `events` say so."""
-    actor = event("actor", 11, actor="job/a", restarts=restarts, retries=False)
+    """It has not started unless `events` say so."""
+    actor = event("actor", created, actor="job/a", restarts=restarts, retries=False)
     kinds = [error, "RayActorError", "RayError"] if error.startswith("Actor") else [error, "RayError"]
     return [actor, declare(X, called, actor="job/a"), *events, *get(called, at, reader, error=kinds)]
 
@@ -273,6 +279,13 @@ STARTS: Cases = {
     "a cut that its owner does not see does": (unavailable(FROM_OWNER), unavailable(PAIR)),
     "it could start elsewhere": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, restarts=True)),
     "it had started within reach": (unavailable(CUT), unavailable(BORN | {"host": "n2"}, fault("cut", 12.5, 48, "n1"))),
+    "it started within reach during a cut": (unavailable(BORN, CUT), unavailable(BORN | {"host": "n2"}, CUT)),
+    "or during a partial one": (unavailable(BORN, FROM_OWNER), unavailable(BORN | {"host": "n2"}, FROM_OWNER)),
+    "it was sent to a node long silent": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, created=25, called=25)),
+    "it was created after the heal": (
+        unavailable(FROM_OWNER, called=50, at=51),
+        unavailable(FROM_OWNER, created=50, called=50, at=51),
+    ),
     "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
     "it has not started after the heal": (unavailable(CUT, called=52, at=55), unavailable(CUT, called=54, at=55)),
     "it does not carry on after the heal": (
