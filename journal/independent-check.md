@@ -561,7 +561,7 @@ The real machines had the same plan of faults as at cf583ba.
 ### The excuse that hid j
 
 Set beside the documents again, the rules lacked one new promise: that an actor survives a cut from when it is sent to a node. They were
-changed for it while the runs were recording, and before any result was seen. **Nobody else has reviewed this change.**
+changed for it while the runs were recording, and before any result was seen. A checker who did not write it has since reviewed it: see below.
 
 - A new rule, `actors_outlast_cuts`, allows `ActorDiedError` only after the end of the actor's owner or handle, or a kill that may have hit it.
   No cut or freeze excuses it, even of the reader.
@@ -575,6 +575,10 @@ now fails for seven actors: the three of j, and the four that were hidden.
 
 At 26b37a5 a long cut or freeze caught ten actors before they had started, twice a partial cut. Each gave `ActorUnavailableError` after 14 to 15 s.
 Of 24,238 actors 234 were reported dead, each for a cause that the new rule allows. None with no restarts ran its constructor twice.
+
+**The review** found the rest at least as strict as before, and the wider excuse too wide: it covered an actor that had started within reach, and one
+created long into the cut or after its heal. Four more doctored histories showed that, and now fail. Judged again by the tightened rules, which nobody
+else has reviewed, all 16 histories above have no finding. Still loose: a node may count as given up on after 13 s, not 15, with the heal's 5 s included.
 
 ### Not covered
 
