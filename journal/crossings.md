@@ -73,6 +73,9 @@ getting the core. These runs are of 400 nodes on 12 cores, taken in turn on a ma
   and whoever then waited for it needed 15 s more.
 - **So was C,** and a reviewer caught it. A node that had once been late stayed "popular" for good, so its idle owners were suspected between
   the thinned probes, and with a later cut 84 of 300 simulated tasks failed. Probes are now thinned only while a way is blocked.
+- **It was not enough for 40 real machines of 10 nodes,** where the job still failed, after 56 s. There the network costs the same core too, and
+  every machine's heartbeats were slow. Two nodes of one machine were given up on, and the busiest machine had 1,748 connections against a median of 681, so our reading,
+  not tested, is that dialling a node that is behind is the amplifier that remains. On 100 machines of one node the job is right, in 8.4 s.
 - **Left:** a machine that is starved enough still has healthy owners given up on. One registration also leads to the next, since a worker
   lets go of nothing until its newer holds are confirmed; about one reducer in ten still registers.
 

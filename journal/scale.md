@@ -10,7 +10,7 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 4,000 nodes on one machine | run, with slowed clocks: joining, a million waits, and a smaller job with a cut |
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
-| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; 40 jobs and `--form puts` failed**, and were not run again after the fixes |
+| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; `--form puts` fails, with the newest code too; 40 jobs failed**, and were not run again |
 | 100 machines | run with the newest routing: every answer right, `--form puts` and the storms' heartbeats included; **the headline is 4 x its floor** |
 | 400 machines | run, **before messages went through crossings**: the main job, 40 at once and the faults were within their limits; **`--form puts` failed, and heartbeats missed theirs** |
 | 1,000 machines | **not run**: we asked three times, and could not get them |
@@ -222,6 +222,7 @@ the bare exchange in [storms.md](storms.md). **None of that has run on more than
 | The headline at 4b0eb99, and at 01a83bb on 39 machines | 17.3 s cold, then 8.8 to 12.0 s; 13.0 s, then 8.0 to 10.6 s. One suspicion in the ten jobs. Digests not checked. |
 | One machine cut off, at 01a83bb | 16.7 s against 10.8 |
 | `--form puts`, in every try | **`OwnerDiedError`, or out of time** |
+| The same at 26b37a5, once (kept, in `40x10-tenth`) | **`ObjectFetchTimedOutError` after 56 s**; 8,623 suspicions, 557 give-ups |
 
 ## 100 machines
 
