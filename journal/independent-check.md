@@ -4,7 +4,7 @@
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
-**The clean run is of 26b37a5:** see [the last section](#the-check-of-26b37a5).
+**The newest run is of 26b37a5. Its faults and attacks were clean, but its soak failed:** see [the last section](#the-check-of-26b37a5).
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -542,8 +542,8 @@ Seeds 93210-93216 and its soak (seed 93117) were stopped, and not judged, becaus
 ## The check of 26b37a5
 
 By a third checker, who wrote none of Treadle and read none of its source. Each run was made once, on one release build of **26b37a5**, with
-fresh seeds and the load unchanged. The local runs shared 28 cores, at a load of about 30. **No run had a finding**, by the rules as they
-stood or by the narrowed ones below.
+fresh seeds and the load unchanged. The local runs shared 28 cores, at a load of about 30. **None of its runs had a finding**, by the rules as they
+stood or by the narrowed ones below. **The soak, which was run beside them, failed.**
 
 | Run | Faults | Gets | Of 16 owners or more | Round a cut | Waits and polls | Actor calls | Refusals | Findings |
 |---|---|---|---|---|---|---|---|---|
@@ -557,6 +557,16 @@ stood or by the narrowed ones below.
 The 1,196 faults were 445 kills, 152 freezes, 276 cuts, 70 partial cuts, 159 faults of disks, 67 of clocks, 23 drains, 3 power losses that
 each took three nodes, and a spell of 5% packet loss. 136 lasted over 30 s. No short pause overran 10.25 s, and the probe found no late heal.
 The real machines had the same plan of faults as at cf583ba.
+
+### The soak failed
+
+Seed 26639, 60 minutes, 15,770 jobs, 115 workers and 57 nodes killed. No answer was wrong, and descriptors, memory and time per job stayed within
+their leeway. But one node's mappings went from 90 to 111, which is beyond theirs. **It has not been fixed, or run again.**
+
+It was one step and not a slope. In the 45th minute that node had 22 threads for a moment, against its usual 6 to 12; the least count of mappings
+was 88 before that, and 108 in every three minutes after. Our reading, not tested, is that the C library keeps the stacks of threads that have
+ended. We do not know what started them; bounding them would be the fix. The three nodes' private memory rose by 0.5 to 0.9 MiB between the second
+quarter and the last, against 1.0 to 1.2 in the soak before.
 
 ### The excuse that hid j
 
