@@ -15,8 +15,8 @@ task so that it could drop the oldest, and a handle keeps the task's memory afte
 when it seemed full, at 2,048. Now it looks whenever it has doubled. The long-lived job had nothing to do with it: what
 the node kept for jobs was level after three minutes, and its neighbour had the same teeth.
 
-**The arenas** were for C code alone, since the node's Rust uses mimalloc. Its threads now share one. glibc still keeps up to 40 MiB
-of unused stacks, so a burst of threads larger than any before adds two mappings for each.
+**The arenas** were for C code alone, since the node's Rust uses mimalloc. Its threads now share one. glibc still kept up to 40 MiB
+of unused stacks: see [The stacks](#the-stacks).
 
 ## The pool
 
@@ -49,6 +49,22 @@ back, with channels that the node no longer had, where it should have been told.
 
 **An owner still forgets nobody.** It cannot tell a worker that exited from one that was silent for an hour, and to forget the second
 would revive it in the same way. It keeps at most one slot for every 64 workers that a node starts, and none once that node is dead.
+
+## The stacks
+
+We knew that a burst of threads larger than any before added two mappings for each, and left it, since it had a bound. Then
+[an hour's soak](independent-check.md#the-check-of-26b37a5) **failed** on it: at minute 44 one node had 22 threads, which is its usual 6 and
+all 16 that may wait for the disk, and its mappings went from 90 to 111 for good. Stalling a node's disk while it deletes 32 spill
+files shows the same in three seconds.
+
+| Option | |
+|---|---|
+| Sixteen threads that never end | Not built. Started early, every idle node pays for them. Started late, they are the same step. |
+| Fewer threads | Not built. It hides the step, and a node that spills would have fewer reads in flight. |
+| Turn off glibc's cache | That is read from the environment as a process starts, so `treadle node` would have to run itself again. |
+| **Stacks of 16 MiB, of which the cache holds two** | After the stall, 12 stacks for 5 threads in ten runs of ten, where there had been 26 and 29 |
+
+The threads that free large values come in bursts too, and have the same stacks.
 
 ## Found by reading
 

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 
+import psutil
 import pytest
 
 import treadle
@@ -152,6 +153,30 @@ def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starti
         assert treadle.get([spread.remote(number) for number in range(20)], timeout=20) == list(range(20))
         disk.resume()
         assert stalling.metrics()["workers_started_total"] > 0
+
+
+def count_stacks(process):
+    """By their guard pages."""
+    return sum(each.perms == "---p" and each.size <= 64 * KIB for each in process.memory_maps(grouped=False))
+
+
+def test_the_threads_that_waited_for_a_stalled_disk_leave_no_stacks_behind():
+    need(disk=True)
+    with driving(1) as fleet:
+        disk = fleet.add_disk(64 * MIB)
+        [stalling] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
+        eventually(lambda: stalling.node_id in living_node_ids())
+        spilled = backlogs.made_on(stalling, [MIB] * 32)
+        eventually(lambda: stalling.metrics()["store_memory_bytes"] <= MIB)
+        node = psutil.Process(stalling.pid)
+
+        disk.stall()
+        spilled.clear()
+        eventually(lambda: node.num_threads() >= 16)
+        disk.resume()
+        eventually(lambda: node.num_threads() <= 8)
+        # A thread has two stacks, one of them for signals. A few more are kept for the next threads.
+        eventually(lambda: count_stacks(node) <= 2 * node.num_threads() + 6)
 
 
 @pytest.mark.parametrize("reader", ["get", "task"])

@@ -28,4 +28,4 @@ pub use key::ClusterKey;
 pub use link::{Arrival, Endpoint, Link};
 pub use socket::listen;
 pub use spin::Spin;
-pub use system::{cores, host_name, now, pid_namespace, random, unix_seconds};
+pub use system::{BURST_STACK_BYTES, cores, host_name, now, pid_namespace, random, unix_seconds};

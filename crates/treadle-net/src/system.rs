@@ -8,6 +8,10 @@ use std::{fs, thread};
 use rustix::time::{ClockId, clock_gettime};
 use treadle_core::time::Time;
 
+/// For threads that come in bursts. glibc keeps 40 MiB of ended threads' stacks for good: twenty of the usual size,
+/// but only two of these. Pages that are never touched cost nothing.
+pub const BURST_STACK_BYTES: usize = 16 << 20;
+
 /// The time to give the state machines.
 pub fn now() -> Time {
     let now = clock_gettime(ClockId::Boottime);

@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::mapping::{Mapping, pointer};
 use super::spares;
+use crate::BURST_STACK_BYTES;
 
 /// Freeing takes the kernel about 0.1 ms a MiB. From this size on, whoever drops a view is not made to wait for it.
 const FREE_ASIDE_FROM_BYTES: usize = 16 << 20;
@@ -140,6 +141,7 @@ impl Drop for View {
 }
 
 pub(super) fn drop_aside(memory: impl Send + 'static) {
+    let thread = thread::Builder::new().name("treadle-free".into()).stack_size(BURST_STACK_BYTES);
     // If no thread can be started, the closure is dropped here, to the same effect.
-    let _ = thread::Builder::new().name("treadle-free".into()).spawn(move || drop(memory));
+    let _ = thread.spawn(move || drop(memory));
 }

@@ -29,7 +29,8 @@ impl Threads {
             treadle_net::memory::expect_many_threads();
         }
         let mut builder = if count > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-        builder.worker_threads(count).event_interval(TASKS_BETWEEN_POLLS).thread_keep_alive(IDLE_THREAD_LIFE);
+        builder.worker_threads(count).event_interval(TASKS_BETWEEN_POLLS);
+        builder.thread_keep_alive(IDLE_THREAD_LIFE).thread_stack_size(treadle_net::BURST_STACK_BYTES);
         let runtime = builder.thread_name("treadle").enable_all().build()?;
         let main = runtime.handle().clone();
         Ok((runtime, Self { main, count }))
