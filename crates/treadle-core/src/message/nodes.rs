@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::RequestId;
+use super::{LIST_LIMIT, RequestId};
 use crate::ids::{NodeId, OwnerId, Version};
 use crate::member::Listing;
 use crate::seal::Holders;
@@ -74,6 +74,13 @@ pub struct Manner {
     /// The reader has somewhere else to try, so do not keep it waiting on a slow disk.
     pub hurried: bool,
     pub referral: Referral,
+}
+
+impl Manner {
+    /// A referral speaks for a whole fetch, so a piece that may be referred is fetched alone.
+    pub fn most_pieces(self) -> usize {
+        if self.referral == Referral::Refused { LIST_LIMIT } else { 1 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

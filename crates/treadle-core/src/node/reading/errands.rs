@@ -58,7 +58,7 @@ pub(crate) struct Want {
     pub(super) holders: Holders,
     /// So a miss will not count against the reader, and need not be avoided at any price.
     has_suspect_holder: bool,
-    /// One that is large and shared is fetched alone, and may come from another reader.
+    /// One that is large and shared may come from another reader.
     pub(super) referral: Referral,
     /// We are the go-between. The reader has waited long already, so no stalled disk is waited for.
     pub(super) is_for_another: bool,
@@ -214,9 +214,9 @@ impl Node {
     pub(crate) fn send_errands(&mut self) {
         while !self.errands.unsent.is_empty() {
             for (source, mut wants) in mem::take(&mut self.errands.unsent) {
-                let alone = matches!(source, Source::Peer(_, manner) if manner.referral != Referral::Refused);
+                let most = if let Source::Peer(_, manner) = source { manner.most_pieces() } else { LIST_LIMIT };
                 while !wants.is_empty() {
-                    let some = wants.split_off(wants.len().saturating_sub(if alone { 1 } else { LIST_LIMIT }));
+                    let some = wants.split_off(wants.len().saturating_sub(most));
                     self.send_errand(source, some);
                 }
             }

@@ -15,7 +15,7 @@ use super::gather::Purpose;
 use crate::Map;
 use crate::ids::{NodeId, Version};
 use crate::member::Health;
-use crate::message::{LIST_LIMIT, Manner, NodeToNode, Referral, RequestId};
+use crate::message::{Manner, RequestId};
 use crate::node::Node;
 use crate::seal::Holders;
 
@@ -66,10 +66,9 @@ impl Turns {
 impl Line {
     fn take_turn(&mut self) -> Option<(Manner, Vec<Want>)> {
         let (manner, first) = self.waiting.pop_front()?;
-        let most = if manner.referral == Referral::Refused { LIST_LIMIT } else { 1 };
         let (mut bytes, mut wants) = (first.likely_bytes, vec![first]);
         while let Some((_, want)) = self.waiting.pop_front_if(|(its_manner, want)| {
-            *its_manner == manner && wants.len() < most && bytes + want.likely_bytes <= BYTES_A_TURN
+            *its_manner == manner && wants.len() < manner.most_pieces() && bytes + want.likely_bytes <= BYTES_A_TURN
         }) {
             bytes += want.likely_bytes;
             wants.push(want);
@@ -109,10 +108,10 @@ impl Node {
         wanted: Vec<(Version, u32, Holders)>,
         manner: Manner,
     ) {
-        if let (&[(version, index, _)], Referral::Accepted) = (&wanted[..], manner.referral)
-            && let Some(to) = self.cache.refer(self.now, version.record.object(index), reader)
+        if let [(version, index, _)] = wanted[..]
+            && self.try_to_refer(reader, id, version.record.object(index), manner)
         {
-            return self.tell_node(reader, NodeToNode::Referral { id, to });
+            return;
         }
         let slot = self.gathering.open(Purpose::Serve(reader, id), vec![Bytes::new(); wanted.len()], None);
         for (position, (version, index, holders)) in wanted.into_iter().enumerate() {

@@ -14,14 +14,22 @@ impl Node {
         let purpose = Purpose::Serve(reader, id);
         let &[(version, index)] = wanted else { return self.serve_from_store(purpose, wanted, manner) };
         let object = version.record.object(index);
-        match manner.referral {
-            Referral::Refused => self.serve_from_store(purpose, wanted, manner),
-            Referral::Followed => self.serve_from_cache(purpose, object),
-            Referral::Accepted => match self.cache.refer(self.now, object, reader) {
-                Some(to) => self.tell_node(reader, NodeToNode::Referral { id, to }),
-                None => self.serve_from_store(purpose, wanted, manner),
-            },
+        if manner.referral == Referral::Followed {
+            self.serve_from_cache(purpose, object);
+        } else if !self.try_to_refer(reader, id, object, manner) {
+            self.serve_from_store(purpose, wanted, manner);
         }
+    }
+
+    /// Sends the reader to an earlier one, if it will go and there is one. Says whether it did.
+    pub(super) fn try_to_refer(&mut self, reader: NodeId, id: RequestId, object: ObjectId, manner: Manner) -> bool {
+        if manner.referral == Referral::Accepted
+            && let Some(to) = self.cache.refer(self.now, object, reader)
+        {
+            self.tell_node(reader, NodeToNode::Referral { id, to });
+            return true;
+        }
+        false
     }
 
     /// The piece may still be on its way here.
