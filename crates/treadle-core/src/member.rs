@@ -35,6 +35,12 @@ impl Member {
     fn at(&self, port: u16) -> String {
         if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
     }
+
+    #[cfg(test)]
+    pub(crate) fn sample(id: NodeId) -> Arc<Self> {
+        let (host, resources) = Default::default();
+        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None })
+    }
 }
 
 /// What the roster says of a node. Short of `Dead` it is a hint for placement, and never fails a waiter.

@@ -199,9 +199,9 @@ mod tests {
 
     #[test]
     fn a_worker_that_is_deaf_behind_a_long_frame_tells_its_node_that_it_is_alive() {
-        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
-        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
-        let (mut worker, mut effects) = (Owner::worker(OwnerId::worker(id, 1), member.into(), 0, Time(0)), Vec::new());
+        let id = NodeId::from_bits(1);
+        let (mut worker, mut effects) =
+            (Owner::worker(OwnerId::worker(id, 1), Member::sample(id), 0, Time(0)), Vec::new());
         for now in (1..=20).map(|nth| Time(0) + BEAT * nth / 4) {
             worker.mid_frame(now);
             worker.poll(now, &mut effects);

@@ -199,13 +199,10 @@ mod tests {
     use super::super::{Answer, Step};
     use super::*;
     use crate::ids::OwnerId;
-    use crate::resources::Resources;
     use crate::time::TICK;
 
     fn listing(standing: Standing, edition: u32) -> Listing {
-        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Resources::default());
-        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
-        Listing { member: member.into(), edition, standing }
+        Listing { member: Member::sample(NodeId::from_bits(1)), edition, standing }
     }
 
     fn reported(owner: &mut Owner) -> Standing {

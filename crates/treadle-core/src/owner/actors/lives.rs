@@ -220,35 +220,42 @@ impl Owner {
     }
 
     pub(crate) fn tend_actors(&mut self) {
-        let hosted = self.actors.all.iter().filter_map(|(id, actor)| Some((*id, actor.host?, &actor.whereabouts)));
-        let changed = hosted.filter(|(_, (node, _), at)| {
-            self.health(*node) >= Health::GivenUp || !matches!(at, Whereabouts::At { .. })
-        });
-        for (id, (node, epoch)) in changed.map(|(id, host, _)| (id, host)).collect::<Vec<_>>() {
-            let lease_over =
-                self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
-            match self.health(node) {
-                Health::Fine | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
-                Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
-                // Callers that heard nothing would give up on it before it could be restarted.
-                Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
-                Health::GivenUp => self.restart_or_end(id, format!("node {node} does not answer")),
-                Health::Dead => self.restart_or_end(id, format!("node {node} died")),
+        let is_settled = |actor: &Actor| match actor.whereabouts {
+            Whereabouts::At { node, .. } => self.health(node) < Health::GivenUp,
+            Whereabouts::Starting | Whereabouts::Unavailable => false,
+            Whereabouts::Dead(_) => true,
+        };
+        let unsettled = self.actors.all.iter().filter(|(_, actor)| !is_settled(actor));
+        for (id, host) in unsettled.map(|(id, actor)| (*id, actor.host)).collect::<Vec<_>>() {
+            match host {
+                Some((node, epoch)) => self.tend_instance(id, node, epoch),
+                // Another actor's end may have been this one's too.
+                None if self.actors.is_alive(id) => self.tend_constructor(id),
+                None => {}
             }
         }
-        self.tend_starting_actors();
         for (node, asked) in std::mem::take(&mut self.actors.ungranted) {
             self.on_renew_lease(node, asked);
         }
     }
 
-    /// A constructor with no restart left stays out while its node is silent, as a running instance would.
-    fn tend_starting_actors(&mut self) {
-        let is_starting = |actor: &Actor| actor.host.is_none() && !matches!(actor.whereabouts, Whereabouts::Dead(_));
-        for id in self.actors.all.iter().filter(|(_, it)| is_starting(it)).map(|(id, _)| *id).collect::<Vec<_>>() {
-            let is_cut_off = !self.has_no_node()
-                && self.flights.of(id.serial).iter().any(|it| self.health(it.node) == Health::GivenUp);
-            self.publish(id, if is_cut_off { Whereabouts::Unavailable } else { Whereabouts::Starting });
+    fn tend_instance(&mut self, id: RecordId, node: NodeId, epoch: Attempt) {
+        let lease_over =
+            self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
+        match self.health(node) {
+            Health::Fine | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
+            Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
+            // Callers that heard nothing would give up on it before it could be restarted.
+            Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
+            Health::GivenUp => self.restart_or_end(id, format!("node {node} does not answer")),
+            Health::Dead => self.restart_or_end(id, format!("node {node} died")),
         }
+    }
+
+    /// One with no restart left stays out while its node is silent, as a running instance would.
+    fn tend_constructor(&mut self, id: RecordId) {
+        let is_cut_off =
+            !self.has_no_node() && self.flights.of(id.serial).iter().any(|it| self.health(it.node) == Health::GivenUp);
+        self.publish(id, if is_cut_off { Whereabouts::Unavailable } else { Whereabouts::Starting });
     }
 }

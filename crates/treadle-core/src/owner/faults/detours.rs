@@ -107,14 +107,11 @@ mod tests {
     use crate::message::{Message, OwnerToNode, RequestId};
     use crate::owner::objects::record::State;
     use crate::owner::{Effect, Owner};
-    use crate::resources::Resources;
     use crate::seal::Seal;
     use crate::time::Time;
 
     fn listing(id: NodeId) -> Listing {
-        let (host, resources) = (String::new(), Resources::default());
-        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
-        Listing { member: member.into(), edition: 0, standing: Standing::Alive }
+        Listing { member: Member::sample(id), edition: 0, standing: Standing::Alive }
     }
 
     fn copies_asked_for(owner: &mut Owner) -> Vec<(RequestId, RecordId)> {
