@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 import treadle
-from support import ON_RAY
+from support import ON_RAY, living_node_ids
+from support.tasks import echo
 
 if ON_RAY:
     pytest.skip("treadle_only: the grid is Treadle's own", allow_module_level=True)
@@ -61,5 +62,25 @@ def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
             fleet.heal()
             time.sleep(losses.HEALS_IN_S)
             read_among(NODES)
+        finally:
+            treadle.shutdown()
+
+
+@pytest.mark.skipif(not can_make_networks(), reason="network namespaces cannot be made here")
+def test_a_node_that_all_others_call_silent_lives_for_the_one_that_hears_from_it():
+    """With so many nodes, that one is seldom among the few with which it gossips."""
+    with Fleet(networked=True, object_store_memory="64MiB") as fleet:
+        home, *others, parted = fleet.start(NODES)
+        treadle.init(address=home.address)
+        try:
+            lender = pinned(Lender, parted).remote()
+            treadle.get(lender.lend.remote(0))
+            fleet.network.cut([parted.host], [node.host for node in others])
+            until = time.monotonic() + 22
+            while time.monotonic() < until:
+                assert parted.node_id in living_node_ids()
+                time.sleep(0.2)
+            assert fleet.total("peers_given_up_total", others) > 0
+            assert treadle.get(pinned(echo, parted).remote(1), timeout=10) == 1
         finally:
             treadle.shutdown()

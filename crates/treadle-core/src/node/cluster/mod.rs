@@ -1,7 +1,8 @@
 //! Who is in the cluster, and who is answering.
 //!
-//! In the order to read them: `roster`, `gossip`, `reunion`, `liveness`, `verdicts`, `drain`.
+//! In the order to read them: `roster`, `gossip`, `reunion`, `liveness`, `verdicts`, `accusations`, `drain`.
 
+pub(super) mod accusations;
 pub(super) mod drain;
 pub(super) mod gossip;
 pub(super) mod liveness;
