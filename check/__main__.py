@@ -55,11 +55,12 @@ def main() -> None:
     driver.add_argument("address")
     driver.add_argument("name")
     driver.add_argument("--flood", action="store_true", help="do nothing but overload it; needs 1 GiB")
+    driver.add_argument("--ambush", metavar="HOST", help="lie in wait for a cut of that host, until SIGUSR1")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
     if options.command == "drive":
-        drive(options.address, options.name, floods=options.flood)
+        drive(options.address, options.name, floods=options.flood, ambushed=options.ambush)
     elif options.command == "probe":
         asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):

@@ -1,9 +1,11 @@
 """What a fault may do to an actor. Only a death ends it; a cut or a freeze makes it unavailable, started or not."""
 
-from check.history import HEAL_S, Event, Fault, History, Request, process_of
+from check.history import HEAL_S, SKEW_S, Event, Fault, History, Request, process_of
 
 # A node is given up on after 15 s of silence, and still gets work in the first 2.
 _GIVEN_UP_S, _TRUSTED_S = 15, 2
+# Or in the first 4, when so many peers are late together.
+_MANY_PEERS, _TRUSTED_AMONG_MANY_S = 8, 4
 
 
 def may_have_died(history: History, name: str, until: float) -> bool:
@@ -57,9 +59,19 @@ def _may_hold_up_start(history: History, request: Request, actor: Event, fault: 
         silent = frozenset(host for place in owners for host in fault.beyond(place) if not actor["restarts"])
     if births and not actor["restarts"] and births[0]["time"] < min(request.end, fault.end):
         silent &= {births[0]["host"]}
-    since = max(fault.start, actor["time"] - _TRUSTED_S)
-    given_up = bool(silent & history.nodes) and until - since > _GIVEN_UP_S - _TRUSTED_S
+    given_up = bool(silent & history.nodes) and _may_be_given_up(history, fault, actor["time"], request.end)
     return given_up and "ActorUnavailableError" in request.error
+
+
+def _may_be_given_up(history: History, fault: Fault, trusted_at: float, until: float) -> bool:
+    """Whether a node that still got work at one time may have been silent for 15 s by another.
+
+    A healthy node is heard often enough to get work, so its silence outlasts the fault by that at most at each end.
+    """
+    many = sum(len(event["nodes"]) for event in history.events["cluster"]) > _MANY_PEERS
+    trusted = _TRUSTED_AMONG_MANY_S if many else _TRUSTED_S
+    last_heard = max(fault.start - _TRUSTED_S, trusted_at - min(trusted + SKEW_S, _TRUSTED_AMONG_MANY_S))
+    return min(until, fault.end + trusted) - last_heard > _GIVEN_UP_S
 
 
 def _kills_workers(history: History, fault: Fault) -> bool:

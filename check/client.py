@@ -39,6 +39,11 @@ def host_of(node: Mapping[str, Any]) -> str:
     return next(str(key).removeprefix("host:") for key in node["Resources"] if key.startswith("host:"))
 
 
+def pinned(host: str | None) -> dict[str, Any]:
+    """The options that keep a task or an actor to that host, if one is given."""
+    return {"resources": {f"host:{host}": 0.01}} if host else {}
+
+
 @functools.cache
 def cpus_by_host() -> dict[str, float]:
     return {host_of(node): node["Resources"]["CPU"] for node in treadle.nodes() if node["Alive"]}
@@ -84,13 +89,14 @@ def submit(
     cpus: float = 1,
     once: bool = False,
     timeout: float | None = None,
+    host: str | None = None,
 ) -> list[Named]:
     """One task, with a result for each name. Unless it is `pure`, each run of it gives other bytes."""
     given = [each.name for each in inputs]
     plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
     journal.note("declare", **plan, copies=copies, once=once, timeout=timeout)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
-    options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {})
+    options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {}) | pinned(host)
     task: Any = _produce.options(num_returns=len(names), num_cpus=cpus, scheduling_strategy="SPREAD", **options)
     asked = now()
     try:
@@ -143,6 +149,13 @@ def get(objects: Sequence[Named]) -> dict[str, Any]:
         reply["digests"] = {name: digest(value) for name, value in named.items()}
         return named
     return {}
+
+
+def error_of(target: Named) -> list[str]:
+    """Gets it. The class of what that raised and its bases, or nothing."""
+    with _request("get", [target]) as reply:
+        reply["digests"] = {target.name: digest(treadle.get(target.ref, timeout=_PATIENCE_S))}
+    return list(reply.get("error", []))
 
 
 def wait(objects: Sequence[Named], count: int) -> list[Named]:

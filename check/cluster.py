@@ -134,10 +134,12 @@ class Cluster(contextlib.ExitStack):
         machine.node = None
 
     def start_driver(self, machine: Machine) -> None:
+        machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else [])
+
+    def launch_driver(self, machine: Machine, options: Sequence[str]) -> psutil.Popen:
         address = (machine if machine.node else self.nodes[2]).address
         name = f"{machine.name}-{len(self._started)}"
-        floods = ["--flood"] if machine is self.nodes[-1] else []
-        machine.driver = self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *floods])
+        return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
 
     def stop_drivers(self) -> None:
         for machine in self.clients:

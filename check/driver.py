@@ -1,16 +1,16 @@
 """One client program: runs the scenes side by side until it gets SIGTERM, then sees that every node still works."""
 
 import itertools
-import os
 import signal
 import threading
 import time
 import traceback
 from collections.abc import Callable, Sequence
+from functools import partial, update_wrapper
 from random import Random
 
 import treadle
-from check import client, journal
+from check import ambush, client, journal
 from check.clock import now
 from check.flood import flood
 from check.scenes import CROWD, CURTAIN, THREADS, crowd
@@ -19,13 +19,16 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 # Time for a scene to end, though one of its requests takes as long as it may.
 FINISH_S = 45
 _REST_S = 0.3
+_Scene = Callable[[str, Random], None]
 
 
-def drive(address: str, name: str, *, floods: bool) -> None:
+def drive(address: str, name: str, *, floods: bool, ambushed: str | None = None) -> None:
+    """`ambushed` is a host that is about to be cut off. SIGUSR1 says that it has been."""
     signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
+    signal.signal(signal.SIGUSR1, lambda *_: ambush.SPRUNG.set())
     treadle.init(address=address)
     journal.note("hello", job=name, floods=floods, cpus=client.cpus_by_host())
-    rows = [[flood]] if floods else _rows()
+    rows = [[flood]] if floods else [[_part_in_ambush(ambushed)]] if ambushed else _rows()
     threads = [
         threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(rows)
     ]
@@ -38,14 +41,19 @@ def drive(address: str, name: str, *, floods: bool) -> None:
     journal.note("bye", stuck=sum(thread.is_alive() for thread in threads), working=_roll_call())
 
 
-def _rows() -> Sequence[Sequence[Callable[[str, Random], None]]]:
+def _part_in_ambush(ambushed: str) -> _Scene:
+    detour = update_wrapper(partial(ambush.detour, ambushed), ambush.detour)
+    return ambush.muster if journal.host() == ambushed else detour
+
+
+def _rows() -> Sequence[Sequence[_Scene]]:
     """A crowd takes many processes, so in a small cluster only the driver with no node of its own gathers one."""
     hosts = client.cpus_by_host()
-    gathers = len(hosts) >= CROWD or os.environ[journal.HOST_VARIABLE] not in hosts
+    gathers = len(hosts) >= CROWD or journal.host() not in hosts
     return [*THREADS, [crowd]] if gathers else THREADS
 
 
-def _play(name: str, row: Sequence[Callable[[str, Random], None]]) -> None:
+def _play(name: str, row: Sequence[_Scene]) -> None:
     chance = Random(name)
     for turn in itertools.count():
         if CURTAIN.wait(_REST_S):
@@ -90,4 +98,4 @@ def _roll_call() -> list[str]:
 
 @treadle.remote
 def _echo() -> str:
-    return os.environ[journal.HOST_VARIABLE]
+    return journal.host()

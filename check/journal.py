@@ -24,7 +24,11 @@ def append(folder: Path, host: str, event: str, **fields: Any) -> None:
 
 
 def note(event: str, **fields: Any) -> None:
-    append(Path(os.environ[FOLDER_VARIABLE]), os.environ[HOST_VARIABLE], event, **fields)
+    append(Path(os.environ[FOLDER_VARIABLE]), host(), event, **fields)
+
+
+def host() -> str:
+    return os.environ[HOST_VARIABLE]
 
 
 def unique() -> str:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -13,11 +14,14 @@ import psutil
 
 from check import journal
 from check.cluster import Cluster, Machine, signal_all
-from check.history import BOUND_S, PAUSE_S
+from check.driver import FINISH_S
+from check.history import BOUND_S, HEAL_S, PAUSE_S
 from check.onlooker import Onlooker
 
 # Long enough that a waiter who is freed only by the fault's end is late.
 _LONG_S = BOUND_S + 8
+# For each so many seconds of the deck, there is an ambush after it.
+_AMBUSH_EVERY_S = 200
 _CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
 _WAYS = ("both", "in", "out")
 _Fault = Callable[[float], None]
@@ -38,6 +42,8 @@ class Nemesis:
                     fault(length)
                     self._onlooker.await_waiters()
         time.sleep(5)
+        for _ in range(int(seconds // _AMBUSH_EVERY_S) if self._cluster.network else 0):
+            self._ambush()
 
     def _deck(self) -> list[tuple[_Fault, float]]:
         pauses: list[_Fault] = [self._freeze_node, self._freeze_owner, self._freeze_driver]
@@ -116,6 +122,27 @@ class Nemesis:
             self._cluster.cut(near, far, way)
             time.sleep(seconds)
             self._cluster.network.heal()
+
+    def _ambush(self) -> None:
+        """Parts a node from all others but one, just when a new driver on each of the two is ready for that."""
+        assert self._cluster.network
+        near, bystander, *far = self._chance.sample(self._cluster.nodes, len(self._cluster.nodes))
+        way, sides = self._chance.choice(_WAYS), [[near.name], [machine.name for machine in far]]
+        drivers: list[psutil.Popen] = []
+        with self._probed([near], far):
+            for machine in (bystander, near):
+                drivers.append(self._cluster.launch_driver(machine, [f"--ambush={near.name}"]))
+                self._onlooker.await_all("poised", {drivers[-1].pid})
+            with self._noted("cut", f"1 parted from all nodes but 1, {way}", [near, *far], sides=sides):
+                self._cluster.cut([near], far, way)
+                for driver in drivers:
+                    driver.send_signal(signal.SIGUSR1)
+                time.sleep(_LONG_S)
+                self._cluster.network.heal()
+        self._onlooker.await_waiters()
+        time.sleep(HEAL_S)
+        signal_all(drivers, "terminate")
+        psutil.wait_procs(drivers, timeout=FINISH_S + 40)
 
     def _fill_disks(self, count: int, seconds: float) -> None:
         """They are topped up, since a node makes room whenever it deletes a file."""
@@ -227,7 +254,7 @@ class Nemesis:
     def _probed(self, near: Sequence[Machine], far: Sequence[Machine]) -> Iterator[None]:
         """A crowd has probes only for the length of a cut. They show that it was real, and excuse nothing."""
         probes = [self._cluster.start_probe(machine, far) for machine in near if self._cluster.crowded]
-        self._onlooker.await_start({probe.pid for probe in probes})
+        self._onlooker.await_all("probing", {probe.pid for probe in probes})
         yield
         signal_all(probes, "kill")
         psutil.wait_procs(probes)
@@ -241,7 +268,7 @@ class Nemesis:
             journal.append(self._cluster.history, "nemesis", "fault", **fields)
 
     def _await_drivers(self) -> None:
-        self._onlooker.await_start({machine.driver.pid for machine in self._cluster.clients if machine.driver})
+        self._onlooker.await_all("hello", {each.driver.pid for each in self._cluster.clients if each.driver})
 
 
 def _flip_a_bit(path: Path) -> None:

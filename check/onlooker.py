@@ -3,6 +3,7 @@
 import contextlib
 import json
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from check.history import BOUND_S, Event
@@ -15,7 +16,7 @@ class Onlooker:
         # When each unanswered request was made, and last known to be waiting.
         self._open: dict[str, tuple[float, float]] = {}
         self._lenders: list[int] = []
-        self._started: set[int] = set()
+        self._announced: dict[str, set[int]] = defaultdict(set)
 
     def lenders(self) -> list[int]:
         """The processes that have lent objects, the latest last."""
@@ -32,12 +33,12 @@ class Onlooker:
             time.sleep(0.2)
         self._open = {request: times for request, times in self._open.items() if times[0] >= ended}
 
-    def await_start(self, pids: set[int]) -> None:
-        """Of drivers or probes."""
+    def await_all(self, event: str, pids: set[int]) -> None:
+        """Until those drivers have said `hello` or `poised`, or those probes `probing`."""
         deadline = time.time() + 60
-        while not pids <= self._started:
+        while not pids <= self._announced[event]:
             if time.time() > deadline:
-                raise TimeoutError(f"A driver or a probe did not start: see the logs in {self._history}")
+                raise TimeoutError(f"A process never noted `{event}`: see the logs in {self._history}")
             time.sleep(0.2)
             self._catch_up()
 
@@ -61,5 +62,5 @@ class Onlooker:
                 self._open.pop(event["request"], None)
             case "lending":
                 self._lenders.append(event["pid"])
-            case "hello" | "probing":
-                self._started.add(event["pid"])
+            case "hello" | "probing" | "poised":
+                self._announced[event["event"]].add(event["pid"])

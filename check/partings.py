@@ -3,9 +3,9 @@
 from check.history import HEAL_S, REPAIR_S, SKEW_S, Fault, History, Process, Request, process_of
 
 # A task that has missed an input for so long fails.
-_MISSED_S = 18
+MISSED_S = 18
 # The owner's node fetches an object for a reader that has heard from no holder for so long.
-_ROUND_S = 10
+ROUND_S = 10
 
 
 def parted_late(history: History, request: Request, name: str) -> bool:
@@ -47,18 +47,18 @@ def parted_unseen(history: History, request: Request, name: str, ancestor: str, 
     submitters = history.nodes_of(process_of(history.objects[name]), cut.start, until)
     stranded = any(far & history.nodes - cut.beyond(place) for far in beyond_owner for place in submitters)
     borrowed = process_of(declared) != process_of(history.objects[name])
-    if borrowed and stranded and until - cut.start > _MISSED_S - SKEW_S:
+    if borrowed and stranded and until - cut.start > MISSED_S - SKEW_S:
         return "its task may have been beyond a cut from the owner of an input"
     return None
 
 
 def went_round(history: History, request: Request) -> bool:
     """Whether a borrower's `get` seems to have had a value by way of the owner's node. Counted, and excuses nothing."""
-    if request.end - request.start < _ROUND_S:
+    if request.end - request.start < ROUND_S:
         return False
     return any(
-        cut.start + _ROUND_S < request.end < cut.end
-        and history.made_at(name) < request.end - _ROUND_S
+        cut.start + ROUND_S < request.end < cut.end
+        and history.made_at(name) < request.end - ROUND_S
         and set() < history.makers(name) <= cut.beyond(request.ask["host"])
         and not history.nodes_of(process_of(history.objects[name]), request.start, request.end) & cut.nodes
         for name in request.answer.get("digests", [])

@@ -49,11 +49,12 @@ class Handle:
         self.name, self.actor, self._caller, self._calls = name, actor, caller, 0
 
     @classmethod
-    def create(cls, name: str, *, restarts: bool, retries: bool) -> "Handle":
+    def create(cls, name: str, *, restarts: bool, retries: bool, host: str | None = None, delay: float = 0) -> "Handle":
+        """`delay` is how long its constructor takes."""
         journal.note("actor", actor=name, restarts=restarts, retries=retries)
         options = {"max_restarts": -restarts, "max_task_retries": -retries, "scheduling_strategy": "SPREAD"}
         actor: Any = treadle.remote(_Counter)
-        return cls(name, actor.options(**options).remote(name), name)
+        return cls(name, actor.options(**options, **client.pinned(host)).remote(name, delay), name)
 
     def count(self, size: int, inputs: Sequence[Named] = ()) -> Named:
         self._calls += 1
@@ -66,6 +67,11 @@ class Handle:
         """`value` is the object called `given`, or a ref to it."""
         journal.note("declare", names=[name], actor=self.name, inputs=[given])
         return Named(name, self.actor.keep.remote(name, given, value))
+
+    def run(self, body: Any, name: str, *arguments: Any) -> Named:
+        """Has the actor run `body(*arguments)`."""
+        journal.note("declare", names=[name], actor=self.name)
+        return Named(name, self.actor.run.remote(name, body, arguments))
 
     def lend(self, name: str) -> list[Named]:
         """Objects that the actor owns, one of them still pending. Empty if the call failed."""
@@ -104,11 +110,12 @@ def call(name: str, actor_name: str, actor: Any) -> None:
 
 
 class _Counter:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, delay: float) -> None:
         self._identity = {"actor": name, "instance": journal.unique()}
         self._count = 0
         self._kept: dict[str, Any] = {}
         journal.note("born", **self._identity)
+        time.sleep(delay)
 
     def count(self, name: str, caller: str, number: int, size: int, given: list[str], *inputs: Any) -> Any:
         """The reply depends on the instance and on its count, so no two runs of a call give the same one."""
@@ -122,6 +129,10 @@ class _Counter:
         journal.note("started", names=[name], digests={given: client.digest(value)})
         self._kept[given] = value
         client.look(self._kept)
+        return client.make([name], SMALL, "")[0]
+
+    def run(self, name: str, body: Any, arguments: Sequence[Any]) -> Any:
+        body(*arguments)
         return client.make([name], SMALL, "")[0]
 
     def lend(self, name: str) -> tuple[Any, list[Named]]:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from check import cut_rules
 from check.excuses import excuse, harms_in_life
 from check.history import BOUND_S, History, process_of
 from check.partings import went_round
@@ -31,7 +32,8 @@ def report(folders: Sequence[Path]) -> bool:
 
 def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
     history = History.load(folder)
-    findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in RULES + WORK_RULES}
+    rules = RULES + WORK_RULES + cut_rules.CUT_RULES
+    findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in rules}
     lines = [f"{rule}: {finding}\n" for rule, found in findings.items() for finding in found]
     (folder / "violations.txt").write_text("".join(lines))
     counts = _coverage(history)
@@ -56,6 +58,7 @@ def _coverage(history: History) -> Counter[str]:
     counts = Counter(
         f"faults: {fault.label}{', over 30 s' if fault.end - fault.start > BOUND_S else ''}" for fault in history.faults
     )
+    counts.update(cut_rules.coverage(history))
     counts["faults"] = len(history.faults)
     counts["outages between two hosts, by the probe"] = len(history.outages)
     counts["pairs of hosts that a heal reached over 1 s late"] = sum(

@@ -2,11 +2,13 @@
 
 import threading
 import time
+from collections.abc import Callable
 from random import Random
 from typing import Any
 
 from check import client, journal, remotes
 from check.client import LARGE, SMALL, STORED, Named
+from check.history import HEAL_S
 from check.remotes import Handle
 
 # Set when the run is over, to cut the long scenes short.
@@ -161,6 +163,21 @@ def counter(name: str, chance: Random) -> None:
             return
 
 
+def recruit(name: str, _chance: Random) -> None:
+    """Now and then a fault catches it while it starts."""
+    call_until_answered(Handle.create(name, restarts=False, retries=False))
+    CURTAIN.wait(1.2)
+
+
+def call_until_answered(actor: Handle) -> None:
+    """Or until it is dead, or has failed once more when the faults are well over."""
+    last = False
+    while (error := client.error_of(actor.count(SMALL))) and "ActorDiedError" not in error and not last:
+        if last := CURTAIN.wait(1):
+            time.sleep(HEAL_S + 1)
+    journal.note("awaited", actor=actor.name)
+
+
 def loan(name: str, chance: Random) -> None:
     """Waits in every way on objects whose owner is an actor, which faults single out."""
     lender = Handle.create(name, restarts=False, retries=False)
@@ -204,7 +221,7 @@ def crowd(name: str, chance: Random) -> None:
 
 
 # A driver has a thread for each row.
-THREADS = [
+THREADS: list[list[Callable[[str, Random], None]]] = [
     [shuffle, chain, failure],
     [gamble, relay, nested],
     [wide, stream, verdicts],
@@ -214,4 +231,5 @@ THREADS = [
     [counter],
     [loan],
     [errand],
+    [recruit],
 ]

@@ -598,3 +598,27 @@ All of "Promised, and not checked here" still stands, save that one client saw a
 - The history does not say where an actor was sent. One that never started is excused by a kill of any node or worker, from 2 s before it was created.
 - **The way round a cut, hardly:** 5 of 2,112,972 gets seem to have taken it. Its 12 s and its 4 MiB are not measured.
 - The real machines had no freezes, no faults of disks and no wrong clocks.
+
+## Ambushes, for what chance seldom met
+
+By a fourth checker, who wrote none of Treadle and read none of its source. Nobody else has reviewed these changes.
+
+- **81ee193 is right.** Its four doctored histories pass the rule before it, and taking out either of its clauses lets two through again. In 100,000
+  random histories it excused nothing new, and refused 7,616 more. It counted one allowance of 2 s twice.
+- **Giving up takes longer.** A starting actor may be unavailable 12.75 s after its creation, not 11, and after a cut of 11 s, not 8. With more than
+  eight nodes those are 11 and 9 s. The 13 s from the start of a cut stay, since the documents let a healthy node be 2 s silent before it. That refused
+  1,917 more of those random histories, and excused none. Eight of the 16 histories of 26b37a5 were judged again for needless errors, and have none.
+- **After the deck, a node is parted from all but one**, with readers and new actors ready for it. Each driver also starts actors, and calls them until they
+  answer. Two rules judge these. The deck and its seeds are as they were.
+
+Each run was made once, on a release build of ba56482, on a shared machine. The first and last had almost no deck.
+
+| Run | Ambushes | Gets round a cut: both holders, only copy | Starting actors unavailable, then answered | Findings |
+|---|---|---|---|---|
+| Seeds 61001-61002 | 2 | 12 (undercounted), 40 | 20 | none |
+| Seeds 61100-61102, 220 s | 3 | 17 (undercounted), 60 | 32 | none |
+| 72 nodes, seed 61172 | 3 | 61 (undercounted), 60 | 41 | **failed:** 3, all k |
+
+- **k. A node that is in reach is reported dead** (`healthy_nodes_stay`, which is unchanged). Among 72 nodes, one heard nothing from 70 others, and
+  was not cut from the last. In all three such cuts, `nodes()` on that last node said after 16.6 to 17.1 s that it was dead. A driver there had an
+  actor on it, which had answered 1 to 7 s before. No error was traced to it.

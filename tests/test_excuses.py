@@ -266,6 +266,7 @@ def on_an_actor(
 dead, unavailable = partial(on_an_actor, "ActorDiedError"), partial(on_an_actor, "ActorUnavailableError")
 CUT, FREEZE, KILL = (fault(kind, 10, 48, "n1") for kind in ("cut", "freeze", "kill"))
 FROM_OWNER, BORN = parting(["n0"], ["n1"]), event("born", 12, "n1", 7, actor="job/a")
+MORE_NODES = event("cluster", 0, nodes=NODES)
 STARTS: Cases = {
     "a cut kills a starting actor": (unavailable(CUT), dead(CUT)),
     "a freeze does": (unavailable(FREEZE), dead(FREEZE)),
@@ -285,6 +286,18 @@ STARTS: Cases = {
     "it was created after the heal": (
         unavailable(FROM_OWNER, called=50, at=51),
         unavailable(FROM_OWNER, created=50, called=50, at=51),
+    ),
+    "it is unavailable 12 s after it was sent": (
+        unavailable(CUT, created=14, called=14, at=27),
+        unavailable(CUT, created=14, called=14, at=26),
+    ),
+    "or 10 s, among many nodes": (
+        unavailable(CUT, MORE_NODES, created=14, called=14, at=26),
+        unavailable(CUT, MORE_NODES, created=14, called=14, at=24),
+    ),
+    "a node is given up on well after a cut of 9 s": (
+        unavailable(fault("cut", 10, 22, "n1"), created=10, at=24),
+        unavailable(fault("cut", 10, 19, "n1"), created=10, at=24),
     ),
     "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
     "it has not started after the heal": (unavailable(CUT, called=52, at=55), unavailable(CUT, called=54, at=55)),

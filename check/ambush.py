@@ -1,0 +1,62 @@
+"""Scenes for two drivers that lie in wait for one cut, of a node from all others but one. Chance seldom times it so."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from random import Random
+
+from check import client, journal
+from check.client import LARGE, STORED, Named
+from check.remotes import Handle
+from check.scenes import CURTAIN, call_until_answered
+
+# Set when the cut has been made.
+SPRUNG = threading.Event()
+_FIRST_READS, _LATER_READS, _ARGUMENTS = 32, 12, 4
+_EARLY_ACTORS, _LATE_ACTORS, _CONSTRUCTOR_S = 5, 10, 4
+# Far more than the nemesis takes to cut.
+_PATIENCE_S = 90
+
+
+def detour(reader_host: str, name: str, chance: Random) -> None:
+    """On the node that reaches all. An actor on the one that is cut off borrows what was made beyond the cut."""
+    reader = Handle.create(f"{name}/reader", restarts=False, retries=False, host=reader_host)
+    far = sorted(set(client.cpus_by_host()) - {reader_host, journal.host()})
+    makers = chance.sample(far, min(3, len(far)))
+    objects: list[Named] = []
+    for index in range(_FIRST_READS + _LATER_READS + _ARGUMENTS):
+        # Nothing says where a second copy is, but an only copy is surely beyond the cut.
+        copies = 2 if index < _FIRST_READS and index % 4 else 1
+        size, pure, host = chance.choice([STORED] * 7 + [LARGE]), chance.random() < 0.3, makers[index % len(makers)]
+        objects += client.submit([f"{name}/{index}"], size, pure=pure, copies=copies, host=host)
+    client.wait(objects, len(objects))
+    client.get([reader.run(_read_each, f"{name}/nothing", [], 1)])
+    _lie_in_wait()
+    client.get([reader.run(_read_each, f"{name}/first", objects[:_FIRST_READS], _FIRST_READS)])
+    client.get([reader.run(_read_each, f"{name}/later", objects[_FIRST_READS:-_ARGUMENTS], 1)])
+    client.get([reader.keep(f"{each.name}/kept", each.name, each.ref) for each in objects[-_ARGUMENTS:]])
+    CURTAIN.wait()
+
+
+def muster(name: str, _chance: Random) -> None:
+    """On the node that is cut off. Some actors are in their constructors at the cut, and more are sent just after."""
+    create = partial(Handle.create, restarts=False, retries=False)
+    time.sleep(1)
+    actors = [create(f"{name}/early{at}", delay=_CONSTRUCTOR_S) for at in range(_EARLY_ACTORS)]
+    _lie_in_wait()
+    actors += [create(f"{name}/late{at}") for at in range(_LATE_ACTORS)]
+    with ThreadPoolExecutor(len(actors)) as pool:
+        list(pool.map(call_until_answered, actors))
+    CURTAIN.wait()
+
+
+def _lie_in_wait() -> None:
+    journal.note("poised")
+    if not SPRUNG.wait(_PATIENCE_S):
+        raise TimeoutError("The cut was never made")
+
+
+def _read_each(objects: list[Named], threads: int) -> None:
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(client.get, ([each] for each in objects)))

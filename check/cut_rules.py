@@ -1,0 +1,92 @@
+"""Rules of PROMISES.md for what a cut only delays: a read that has to go round it, and an actor that is starting."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from check.actors import may_have_died
+from check.history import HEAL_S, Fault, Findings, History, Request, process_of
+from check.partings import MISSED_S, ROUND_S
+
+# With a holder in reach a read waits for a silent one for 2 s, or 8 at most.
+_OTHER_COPY_S = 8
+
+
+def cuts_are_got_round(history: History) -> Findings:
+    """A first read takes "about 12 s longer". It is allowed the 18 s after which a reader with no way round is told."""
+    for cut in history.faults:
+        opened: dict[tuple[str, ...], float] = {}
+        for request in sorted(_reads_across(history, cut), key=lambda each: each.end):
+            [name] = request.ask["names"]
+            # Only of an only copy is the holder known.
+            way = (request.ask["host"], *sorted(history.makers(name))) if history.objects[name]["copies"] == 1 else ()
+            later = bool(way) and opened.setdefault(way, request.end) < request.start
+            if "ObjectLostError" in request.error or request.end - request.start > (ROUND_S if later else MISSED_S):
+                yield f"{'A later' if later else 'A first'} read did not get round a cut in time: {request}"
+
+
+def starting_actors_answer(history: History) -> Findings:
+    """One that is called until it answers, or until after the last heal, does answer. No cut excuses it."""
+    calls = _calls(history)
+    for event in history.events["awaited"]:
+        name = event["actor"]
+        if not any(each.confirmed for each in calls[name]) and not may_have_died(history, name, event["time"]):
+            yield f"{name} had answered no call at {event['time']:.2f}"
+
+
+def coverage(history: History) -> Counter[str]:
+    """How often those rules had something to judge."""
+    reads = [each for cut in history.faults for each in _reads_across(history, cut) if each.confirmed]
+    twice = [each for each in reads if history.objects[each.ask["names"][0]]["copies"] > 1]
+    calls = _calls(history)
+    told = {
+        event["actor"]: request.end
+        for event in history.events["awaited"]
+        for request in reversed(calls[event["actor"]])
+        if "ActorUnavailableError" in request.error and calls[event["actor"]][-1].confirmed
+    }
+    return Counter(
+        {
+            "gets round a cut, of an only copy": len(reads) - len(twice),
+            "gets round a cut, from both holders": sum(each.end - each.start > _OTHER_COPY_S + 1 for each in twice),
+            "starting actors that were unavailable, and then answered": len(told),
+            "starting actors that were unavailable before their constructor began, and then answered": sum(
+                history.births[name][0]["time"] > time for name, time in told.items()
+            ),
+        }
+    )
+
+
+def _reads_across(history: History, cut: Fault) -> Iterator[Request]:
+    """A task's or an actor's `get` of one stored object that was made beyond the cut, with no other fault in its life.
+
+    It was saved before the cut, and its owner is a driver whose node is on neither side.
+    """
+    others = [each for each in history.faults if each is not cut and each.kind != "clock"]
+    for request in history.requests if cut.sides else []:
+        if request.ask["verb"] != "get" or len(request.ask["names"]) > 1 or not cut.start < request.start < cut.end:
+            continue
+        [name] = request.ask["names"]
+        declared, owner = history.objects[name], process_of(history.objects[name])
+        if (
+            "copies" in declared
+            and history.saved_at(name) < cut.start
+            and not history.is_small(name)
+            and not history.is_driver(process_of(request.ask))
+            and set() < history.makers(name) <= cut.beyond(request.ask["host"])
+            and history.is_driver(owner)
+            and not history.nodes_of(owner, cut.start, request.end) & cut.nodes
+            and not any(each.overlaps(declared["time"], request.end, lingering=HEAL_S) for each in others)
+        ):
+            yield request
+
+
+def _calls(history: History) -> dict[str, list[Request]]:
+    """The requests for the replies of each actor, in order."""
+    calls = defaultdict(list)
+    for request in history.requests:
+        if actor := history.objects[request.ask["names"][0]].get("actor"):
+            calls[actor].append(request)
+    return calls
+
+
+CUT_RULES: list[Callable[[History], Findings]] = [cuts_are_got_round, starting_actors_answer]
