@@ -59,19 +59,19 @@ def _may_hold_up_start(history: History, request: Request, actor: Event, fault: 
         silent = frozenset(host for place in owners for host in fault.beyond(place) if not actor["restarts"])
     if births and not actor["restarts"] and births[0]["time"] < min(request.end, fault.end):
         silent &= {births[0]["host"]}
-    given_up = bool(silent & history.nodes) and _may_be_given_up(history, fault, actor["time"], request.end)
+    given_up = bool(silent & history.nodes) and _may_be_given_up(history, fault, actor["time"], until)
     return given_up and "ActorUnavailableError" in request.error
 
 
 def _may_be_given_up(history: History, fault: Fault, trusted_at: float, until: float) -> bool:
     """Whether a node that still got work at one time may have been silent for 15 s by another.
 
-    A healthy node is heard often enough to get work, so its silence outlasts the fault by that at most at each end.
+    A healthy node is heard often enough to get work, so its silence began at most that long before the fault.
     """
     many = sum(len(event["nodes"]) for event in history.events["cluster"]) > _MANY_PEERS
     trusted = _TRUSTED_AMONG_MANY_S if many else _TRUSTED_S
     last_heard = max(fault.start - _TRUSTED_S, trusted_at - min(trusted + SKEW_S, _TRUSTED_AMONG_MANY_S))
-    return min(until, fault.end + trusted) - last_heard > _GIVEN_UP_S
+    return until - last_heard > _GIVEN_UP_S
 
 
 def _kills_workers(history: History, fault: Fault) -> bool:

@@ -1,5 +1,6 @@
 """Rules of PROMISES.md for what a cut only delays: a read that has to go round it, and an actor that is starting."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
@@ -13,14 +14,19 @@ _OTHER_COPY_S = 8
 
 def cuts_are_got_round(history: History) -> Findings:
     """A first read takes "about 12 s longer". It is allowed the 18 s after which a reader with no way round is told."""
+    nodes = Counter(host for event in history.events["cluster"] for host in event["nodes"])
     for cut in history.faults:
         opened: dict[tuple[str, ...], float] = {}
         for request in sorted(_reads_across(history, cut), key=lambda each: each.end):
             [name] = request.ask["names"]
-            # Only of an only copy is the holder known.
-            way = (request.ask["host"], *sorted(history.makers(name))) if history.objects[name]["copies"] == 1 else ()
-            later = bool(way) and opened.setdefault(way, request.end) < request.start
-            if "ObjectLostError" in request.error or request.end - request.start > (ROUND_S if later else MISSED_S):
+            way, took = (request.ask["host"], *sorted(history.makers(name))), request.end - request.start
+            # The history names the two nodes only for an only copy, and only where a host has one node.
+            known = history.objects[name]["copies"] == 1 and all(nodes[host] == 1 for host in way)
+            later = known and opened.get(way, math.inf) < request.start
+            # A quick read may have found a copy that an earlier one left on this side.
+            if known and took > _OTHER_COPY_S:
+                opened.setdefault(way, request.end)
+            if "ObjectLostError" in request.error or took > (ROUND_S if later else MISSED_S):
                 yield f"{'A later' if later else 'A first'} read did not get round a cut in time: {request}"
 
 

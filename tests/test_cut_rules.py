@@ -52,6 +52,14 @@ READS: Cases = {
     ),
     "a later read waits all over again": (FIRST + get("job/next", 24, 25), FIRST + get("job/next", 24, 36)),
     "only a new holder may take as long": (FIRST + get("job/other", 24, 36), FIRST + get("job/next", 24, 36)),
+    "a quick read does not show that the way is open": (
+        get("job/one", 11, 11.1) + get("job/next", 24, 36),
+        FIRST + get("job/next", 24, 36),
+    ),
+    "only another node of the host may take as long": (
+        [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n1"])],
+        [*FIRST, *get("job/next", 24, 36), event("cluster", 0, nodes=["n0"])],
+    ),
     "its owner's node reaches both sides": ([*UNREAD, event("attached", 5, node="n1")], UNREAD),
     "a wrong clock is no second fault": (
         [*UNREAD, fault("kill", 5, 6, "n2")],

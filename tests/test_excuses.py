@@ -295,9 +295,9 @@ STARTS: Cases = {
         unavailable(CUT, MORE_NODES, created=14, called=14, at=26),
         unavailable(CUT, MORE_NODES, created=14, called=14, at=24),
     ),
-    "a node is given up on well after a cut of 9 s": (
-        unavailable(fault("cut", 10, 22, "n1"), created=10, at=24),
+    "a node is given up on well after a cut of 7 s": (
         unavailable(fault("cut", 10, 19, "n1"), created=10, at=24),
+        unavailable(fault("cut", 10, 17, "n1"), created=10, at=24),
     ),
     "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
     "it has not started after the heal": (unavailable(CUT, called=52, at=55), unavailable(CUT, called=54, at=55)),
