@@ -4,7 +4,8 @@
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
-**The newest run is of 26b37a5. Its faults and attacks were clean, but its soak failed:** see [the last section](#the-check-of-26b37a5).
+**The newest runs are of ed91e5d, and one failed:** see [the last section](#the-review-of-the-ambushes-and-the-check-of-ed91e5d).
+The last whole check is [of 26b37a5](#the-check-of-26b37a5). Its faults and attacks were clean, but its soak failed.
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -601,7 +602,7 @@ All of "Promised, and not checked here" still stands, save that one client saw a
 
 ## Ambushes, for what chance seldom met
 
-By a fourth checker, who wrote none of Treadle and read none of its source. Nobody else has reviewed these changes.
+By a fourth checker, who wrote none of Treadle and read none of its source. The next section reviews these changes, and takes one back.
 
 - **81ee193 is right.** Its four doctored histories pass the rule before it, and taking out either of its clauses lets two through again. In 100,000
   random histories it excused nothing new, and refused 7,616 more. It counted one allowance of 2 s twice.
@@ -622,3 +623,38 @@ Each run was made once, on a release build of ba56482, on a shared machine. The 
 - **k. A node that is in reach is reported dead** (`healthy_nodes_stay`, which is unchanged). Among 72 nodes, one heard nothing from 70 others, and
   was not cut from the last. In all three such cuts, `nodes()` on that last node said after 16.6 to 17.1 s that it was dead. A driver there had an
   actor on it, which had answered 1 to 7 s before. No error was traced to it.
+
+## The review of the ambushes, and the check of ed91e5d
+
+By a fifth checker, who wrote none of Treadle or of the ambushes, and read none of Treadle's source. The ambushes take away no load, fault or rule, and
+add no excuse. Doctored histories break both new rules. But two limits were stricter than the documents. Both were changed before any of the runs below
+had a result, and nobody else has reviewed that.
+
+- **A silence may end 5 s after the heal, as before**, and not 2 or 4: the documents promise no less. In 100,000 random histories the rule excuses
+  nothing that it refused at ed91e5d, and refuses 872 more.
+- **A read is "later" only after one that waited over 8 s**, and only where each host has one node. A quick read of a copy already on that side, or a
+  read by another node of the machine, would have held a true first read to 10 s.
+- The 18 s for a first read are our reading of "about 12 s". In the 11 ambushes that we timed, first reads took up to 10.4 s, and later ones 0.03 s.
+- The 12.75 s for a starting actor stay. They are the documents' 15 s less their 2 s, less the error of the record.
+
+Each run was made once, on a release build of ed91e5d, at a load of 30 to 55 on 32 shared cores.
+
+| Run | Faults | Ambushes | Gets | Round a cut: both holders, only copy | Starting actors unavailable, then answered | Findings |
+|---|---|---|---|---|---|---|
+| 72 nodes, seed 61172 again | 4 | 3 | 26,232 | 69, 60 | 40 | none |
+| 72 nodes, seed 62272, 600 s | 40 | 3 | 108,789 | 72, 60 | 44 | none |
+| Seeds 62200-62202, 420 s | 107 | 6 | 196,147 | 74, 120 | 63 | **failed:** 1, l |
+
+**k is fixed** by ed91e5d. The same seed parted the same three nodes. Drivers beyond each cut were told that the node was dead, and the one in reach
+was not. The earlier history still fails three times.
+
+- **l. An actor is sent to a node that has been silent for over 2 s** (`no_needless_error`, seed 62202). A driver's node was parted from three of its
+  four peers, by 0.3 s after the recorded start. The driver made an actor at 2.80 s, and its first call raised `ActorUnavailableError` at 15.23 s, when
+  those peers were given up on. That is after 12.4 s, where the documents imply 13. The actor started beyond the cut after the heal, and answered.
+  The rule at ed91e5d, which allows 11 s, excuses it. **It has not been fixed, and the limit has not been changed.**
+
+  We do not know the cause. On four nearly idle clusters, with an actor made every 0.1 s after such a cut, the soonest error that we saw came after
+  13.08 s. So it needs the load, or a busy machine, which may delay the 2 s. The documents give no allowance for that.
+
+No run was made on real machines. The record from them of 26b37a5 has no finding by the new rules, but gives those nothing to judge. Ambushes are dealt
+only on one machine, and only in runs of 200 s or more, so the suite's one minute has none.
