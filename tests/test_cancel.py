@@ -55,6 +55,19 @@ def test_a_task_cancelled_while_it_waits_for_a_slot_never_runs(gate, log):
     assert log.lines() == []
 
 
+def test_a_task_that_yields_its_returns_can_be_interrupted(gate):
+    @treadle.remote(num_returns=2)
+    def pair():
+        yield 1
+        yield gate.hold()
+
+    first, _ = pair.remote()
+    gate.wait_for()
+    treadle.cancel(first)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(first, timeout=20)
+
+
 def test_a_task_that_no_node_can_run_can_be_cancelled():
     ref = echo.options(resources={"unheard of": 1}).remote(1)
     treadle.cancel(ref)

@@ -3,6 +3,7 @@
 import os
 from dataclasses import dataclass
 
+import numpy as np
 import pytest
 
 import treadle
@@ -120,6 +121,19 @@ def test_a_generator_may_supply_a_fixed_number_of_returns():
         yield from range(3)
 
     assert treadle.get(count.remote()) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("wrap", [lambda array: array, lambda array: [array[:]]], ids=["bare", "inside"])
+def test_each_return_is_as_it_was_when_it_was_yielded(wrap):
+    @treadle.remote(num_returns=3)
+    def steps():
+        state = np.zeros(4, int)
+        for _ in range(3):
+            state += 1
+            yield wrap(state)
+        state[:] = 0
+
+    assert [np.max(each) for each in treadle.get(steps.remote())] == [1, 2, 3]
 
 
 def test_each_return_can_be_used_alone():

@@ -140,6 +140,13 @@ impl Encoded {
         Ok(Self { tag, parts: [head].into_iter().chain(parts).collect(), nested })
     }
 
+    /// Copies the memory that it shares with the value, which may then change.
+    pub fn detach(&mut self) {
+        for part in self.parts.iter_mut().filter(|part| matches!(part, Part::Buffer(_))) {
+            *part = Part::Owned(part.as_slice().to_vec());
+        }
+    }
+
     /// Makes it an object. Does not wait for a large one to be stored.
     pub fn put(mut self, py: Python<'_>, session: &Session, second_copy: bool) -> PyResult<ObjectRef> {
         let piece = pack::pieces(py, slice::from_ref(&self))?;

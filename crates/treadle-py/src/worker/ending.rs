@@ -7,6 +7,7 @@ use std::time::Duration;
 use pyo3::exceptions::asyncio::CancelledError;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTuple};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
@@ -33,7 +34,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
-    let encoded = encode_returns(&task.get().template, value);
+    let encoded = encode_returns(task.get(), value);
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => raised(task, error),
@@ -84,13 +85,21 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     Ok(())
 }
 
-fn encode_returns(template: &Template, value: Bound<'_, PyAny>) -> PyResult<Values> {
-    let py = value.py();
+fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
+    let (py, template) = (value.py(), &task.template);
     match (template.kind, template.returns) {
         (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::repeatable(py.None().bind(py))?]),
         (_, Returns::Fixed(1)) => Ok(smallvec![Encoded::repeatable(&value)?]),
+        (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
+            task.cancellation.exposing(|| split_returns(template, &value, count as usize))
+        }
         (_, Returns::Fixed(count)) => split_returns(template, &value, count as usize),
     }
+}
+
+/// Whether the task's own code may run between its items. That may take long, and may fill the same array again.
+fn is_lazy(returns: &Bound<'_, PyAny>) -> bool {
+    !returns.is_exact_instance_of::<PyList>() && !returns.is_exact_instance_of::<PyTuple>()
 }
 
 fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) -> PyResult<Values> {
@@ -100,7 +109,11 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
     let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
     let mut values = Values::with_capacity(count);
     for item in items.by_ref().take(count) {
-        values.push(Encoded::repeatable(&item?)?);
+        let mut encoded = Encoded::repeatable(&item?)?;
+        if is_lazy(value) {
+            encoded.detach();
+        }
+        values.push(encoded);
     }
     if values.len() < count {
         return Err(wrong(format!("{} values", values.len())));
