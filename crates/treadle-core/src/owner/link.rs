@@ -29,6 +29,8 @@ pub(super) struct Link {
     broken: bool,
     /// The cluster has ended this driver's job, so no node will have it.
     disowned: bool,
+    /// It has asked for that itself.
+    has_said_goodbye: bool,
     unanswered_since: Option<Time>,
     heard_at: Time,
     /// When we last told the node that we are in the middle of a frame.
@@ -47,6 +49,7 @@ impl Link {
             health: Health::Fine,
             broken: false,
             disowned: false,
+            has_said_goodbye: false,
             unanswered_since,
             heard_at,
             receiving_at,
@@ -108,6 +111,7 @@ impl Owner {
     /// The process is about to end in good order. Poll, and send what comes out.
     pub fn leave(&mut self) {
         if self.id.is_driver() {
+            self.link.has_said_goodbye = true;
             self.effects.push(Effect::Send(Frame::Goodbye));
         } else if !self.is_needed() {
             self.release_all_holds();
@@ -115,7 +119,7 @@ impl Owner {
     }
 
     pub(super) fn on_taken_for_dead(&mut self) {
-        if !mem::replace(&mut self.link.disowned, true) {
+        if !mem::replace(&mut self.link.disowned, true) && !self.link.has_said_goodbye {
             let warning = "This driver was out of touch for so long that the cluster ended its job. Call shutdown() and \
                            init() to start another.";
             self.effects.push(Effect::Warn(warning.to_owned()));
@@ -196,6 +200,19 @@ impl Owner {
 mod tests {
     use super::*;
     use crate::ids::{NodeId, OwnerId};
+
+    #[test]
+    fn a_driver_is_warned_that_its_job_has_ended_unless_it_asked_for_that() {
+        for says_goodbye in [false, true] {
+            let id = NodeId::from_bits(1);
+            let mut driver = Owner::worker(OwnerId::driver(id, 1), Member::sample(id), 0, Time(0));
+            if says_goodbye {
+                driver.leave();
+            }
+            driver.on_taken_for_dead();
+            assert_eq!(driver.effects.iter().any(|effect| matches!(effect, Effect::Warn(_))), !says_goodbye);
+        }
+    }
 
     #[test]
     fn a_worker_that_is_deaf_behind_a_long_frame_tells_its_node_that_it_is_alive() {
