@@ -64,7 +64,9 @@ files shows the same in three seconds.
 | Turn off glibc's cache | That is read from the environment as a process starts, so `treadle node` would have to run itself again. |
 | **Stacks of 16 MiB, of which the cache holds two** | After the stall, 12 stacks for 5 threads in ten runs of ten, where there had been 26 and 29 |
 
-The threads that free large values come in bursts too, and have the same stacks.
+The threads that free large values come in bursts too, and have the same stacks: freeing 100 values of 24 MiB took a node from 60
+mappings to 92 before, and to 62 after. **In a worker or a driver such a burst still leaves arenas**, 8 to 28 mappings in that test and no
+resident memory. glibc bounds them at eight a core, and we do not tune the allocator of a user's process.
 
 ## Found by reading
 

@@ -12,7 +12,7 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually, living_node_ids
-from support.processes import driver
+from support.processes import driver, has_few_spare_stacks
 from support.signals import Gate
 from support.tasks import Keeper, echo
 
@@ -155,11 +155,6 @@ def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starti
         assert stalling.metrics()["workers_started_total"] > 0
 
 
-def count_stacks(process):
-    """By their guard pages."""
-    return sum(each.perms == "---p" and each.size <= 64 * KIB for each in process.memory_maps(grouped=False))
-
-
 def test_the_threads_that_waited_for_a_stalled_disk_leave_no_stacks_behind():
     need(disk=True)
     with driving(1) as fleet:
@@ -175,8 +170,7 @@ def test_the_threads_that_waited_for_a_stalled_disk_leave_no_stacks_behind():
         eventually(lambda: node.num_threads() >= 16)
         disk.resume()
         eventually(lambda: node.num_threads() <= 8)
-        # A thread has two stacks, one of them for signals. A few more are kept for the next threads.
-        eventually(lambda: count_stacks(node) <= 2 * node.num_threads() + 6)
+        eventually(lambda: has_few_spare_stacks(node))
 
 
 @pytest.mark.parametrize("reader", ["get", "task"])

@@ -5,10 +5,12 @@ import random
 import subprocess
 
 import numpy as np
+import psutil
 import pytest
 
 import treadle
 from support import GIB, KIB, MIB, eventually, metrics
+from support.processes import has_few_spare_stacks
 from support.tasks import echo, on
 from treadle.exceptions import ObjectStoreFullError, OutOfDiskError
 
@@ -150,3 +152,15 @@ def test_a_full_store_and_disk_refuse_new_objects_lose_none_and_recover(small_di
     saved.clear()
     eventually(lambda: metrics.stored_bytes() == 0)
     assert treadle.get(save(0)) == noise(0, 8 * MIB)
+
+
+@pytest.mark.treadle_only("reads the node's metrics and mappings")
+def test_freeing_many_large_values_at_once_leaves_no_stacks_behind(cluster):
+    [started] = start(cluster, "a", store=2 * GIB)
+    refs = [treadle.put(bytes(24 * MIB)) for _ in range(40)]
+    treadle.wait(refs, num_returns=len(refs))
+    refs.clear()
+    eventually(lambda: metrics.stored_bytes() == 0)
+    node = psutil.Process(started.pid)
+    eventually(lambda: node.num_threads() <= 8)
+    eventually(lambda: has_few_spare_stacks(node))

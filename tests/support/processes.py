@@ -51,3 +51,9 @@ def driver(program: str, environment: Mapping[str, str] | None = None) -> Iterat
             yield started
         finally:
             started.process.kill()
+
+
+def has_few_spare_stacks(process: psutil.Process) -> bool:
+    """Counts their guard pages. A thread has two stacks, one of them for signals."""
+    stacks = sum(each.perms == "---p" and each.size <= 64 << 10 for each in process.memory_maps(grouped=False))
+    return stacks <= 2 * process.num_threads() + 6

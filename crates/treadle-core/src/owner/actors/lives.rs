@@ -229,9 +229,7 @@ impl Owner {
         for (id, host) in unsettled.map(|(id, actor)| (*id, actor.host)).collect::<Vec<_>>() {
             match host {
                 Some((node, epoch)) => self.tend_instance(id, node, epoch),
-                // Another actor's end may have been this one's too.
-                None if self.actors.is_alive(id) => self.tend_constructor(id),
-                None => {}
+                None => self.tend_constructor(id),
             }
         }
         for (node, asked) in std::mem::take(&mut self.actors.ungranted) {
