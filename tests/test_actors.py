@@ -115,6 +115,56 @@ def test_a_call_that_waits_for_an_argument_holds_up_only_its_own_caller(gate):
     assert treadle.get(keeper.all.remote()) == ["another caller", "first", "second"]
 
 
+@pytest.mark.parametrize("options", [{"max_concurrency": 2}, {"allow_out_of_order_execution": True}])
+def test_calls_that_may_pass_do_not_wait_behind_one_that_waits_for_an_argument(gate, options):
+    keeper = Keeper.options(**options).remote()
+    late = keeper.add.remote(after.remote(gate, "late"))
+    assert treadle.get(keeper.add.remote("early"), timeout=20) == 1
+    gate.open()
+    assert treadle.get(late) == 2
+
+
+def test_a_later_call_can_release_the_one_that_an_async_call_needs():
+    @treadle.remote
+    class Latch:
+        def __init__(self):
+            self.event = asyncio.Event()
+
+        async def wait(self):
+            return await self.event.wait()
+
+        async def echo(self, value):
+            return value
+
+        async def open(self):
+            self.event.set()
+
+    latch = Latch.remote()
+    echoed = latch.echo.remote(latch.wait.remote())
+    latch.open.remote()
+    assert treadle.get(echoed, timeout=20) is True
+
+
+@pytest.mark.differs_from_ray("Ray lets any call pass one whose argument is being fetched")
+def test_a_call_whose_arguments_are_all_made_is_not_passed():
+    made = echo.remote(1)
+    treadle.wait([made])
+    keeper = Keeper.options(allow_out_of_order_execution=True).remote()
+    treadle.get(keeper.all.remote())
+    items = [bytes(30_000_000), 1, treadle.put(bytes(30_000_000)), 2, made, 3, treadle.put(4), 5]
+    assert treadle.get([keeper.add.remote(item) for item in items]) == list(range(1, 9))
+
+
+@pytest.mark.differs_from_ray("Ray fails such a call only once its argument is ready")
+def test_a_call_that_was_passed_fails_with_its_actor(gate):
+    keeper = Keeper.options(max_concurrency=2).remote()
+    late = keeper.add.remote(after.remote(gate))
+    treadle.get(keeper.all.remote())
+    treadle.kill(keeper)
+    with pytest.raises(treadle.exceptions.RayActorError):
+        treadle.get(late, timeout=20)
+
+
 def test_order_is_kept_when_an_argument_has_to_be_fetched():
     large = on("c", treadle.remote(lambda: bytes(30_000_000))).remote()
     keeper = on("b", Keeper).remote()

@@ -93,6 +93,7 @@ class Interface:
             self._class_id[:12] + method.number.to_bytes(4),
             options.get("name") or f"{self.class_name}.{name}",
             retries=options.get("max_task_retries", 0),
+            may_be_passed=options["allow_out_of_order_execution"],
             check=method.signature.check,
             **_templates.calling(options, method.yields, name),
         )

@@ -235,6 +235,7 @@ class Template:
         max_calls: int = 0,
         timeout: float | None = None,
         second_copy: bool = True,
+        may_be_passed: bool = False,  # Later calls go ahead of one whose input has yet to be made.
         details: bytes = ...,  # Comes back as `Task.details`.
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
     ) -> Template:

@@ -45,6 +45,7 @@ class ActorOptions(_Placement, total=False):
     max_restarts: int | None
     max_task_retries: int | None
     max_concurrency: int | None
+    allow_out_of_order_execution: bool | None
     copies: Literal[1, 2] | None
 
 
@@ -73,6 +74,7 @@ _ACTOR: dict[str, Check] = {
     "lifetime": _checks.lifetime,
     "max_restarts": _checks.count(-1),
     "max_concurrency": _checks.count(1),
+    "allow_out_of_order_execution": _checks.of_type(bool),
 }
 _CHECKS = {
     "task": _COMMON | _PLACEMENT | _CALL | _TASK,
@@ -90,7 +92,6 @@ _UNSUPPORTED = {
     "object_store_memory": "A full store spills to disk.",
     "concurrency_group": "Use max_concurrency, or a second actor.",
     "concurrency_groups": "Use max_concurrency, or a second actor.",
-    "allow_out_of_order_execution": "Each caller's calls start in the order in which they were made.",
     "max_pending_calls": "Bound the calls in flight with wait().",
     "tensor_transport": "Tensors travel as other values do.",
     "_generator_backpressure_num_objects": "A generator runs ahead of its reader, and a full store spills to disk.",

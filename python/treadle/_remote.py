@@ -56,8 +56,8 @@ def remote(*targets: Any, **options: Any) -> Any:
 
     Options for both: `num_cpus`, `num_gpus`, `resources`, `scheduling_strategy`, `name`, and `copies` (1 gives up a
     result's second copy). For tasks: `num_returns`, `max_retries`, `retry_exceptions`, `max_calls`, and `timeout`
-    (seconds of running time). For actors: `max_restarts`, `max_task_retries`, `max_concurrency`, `namespace`, and
-    `get_if_exists`.
+    (seconds of running time). For actors: `max_restarts`, `max_task_retries`, `max_concurrency`, `namespace`,
+    `get_if_exists`, and `allow_out_of_order_execution`.
     """
     if not targets:
         return lambda target: _make_remote(target, options)

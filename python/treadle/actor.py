@@ -21,6 +21,7 @@ __all__ = ["ActorClass", "ActorHandle", "ActorMethod", "exit_actor", "get_actor"
 F = TypeVar("F", bound=Callable[..., Any])
 
 _DEFAULT_ASYNC_CONCURRENCY = 1000
+_OUT_OF_ORDER = "allow_out_of_order_execution"
 _ANY_ARGUMENTS = Signature("__init__", lambda *_args, **_kwargs: None)
 
 
@@ -35,6 +36,8 @@ class ActorClass(Submitter[Target_co, Out_co]):
         self._definition = definition
         self._methods = methods
         self._options = options
+        self._is_async = any(each.is_async for each in methods.values())
+        self._concurrency = options.get("max_concurrency", _DEFAULT_ASYNC_CONCURRENCY if self._is_async else 1)
 
     def options(self, **options: Unpack[ActorOptions]) -> ActorClass[Target_co, Out_co]:
         """The same class, with these options in place of its own."""
@@ -44,6 +47,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
     def _prepare(self) -> Callable[..., Any]:
         options = self._options
         inherited = {option: value for option, value in options.items() if option in ("max_task_retries", "copies")}
+        inherited[_OUT_OF_ORDER] = options.get(_OUT_OF_ORDER, self._is_async or self._concurrency > 1)
         interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
         template = self._template(interface)
         name = options.get("name")
@@ -62,8 +66,6 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def _template(self, interface: bytes) -> _native.Template:
         options = self._options
-        is_async = any(each.is_async for each in self._methods.values())
-        concurrency = options.get("max_concurrency", _DEFAULT_ASYNC_CONCURRENCY if is_async else 1)
         constructor = self._methods.get("__init__")
         # As in Ray, an actor holds no CPU by default, unless it asks for something else.
         default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
@@ -73,7 +75,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
             f"{self._name}.__init__",
             function=self._definition.pickled(),
             retries=options.get("max_restarts", 0),
-            details=dumps(ActorDetails(options.get("name"), interface, is_async, concurrency)),
+            details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
             **_templates.placement(options, default_cpus),
         )

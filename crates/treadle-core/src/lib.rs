@@ -28,7 +28,7 @@ pub mod time;
 pub mod wire;
 
 /// Peers with another version are refused in the handshake.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// A hash map whose iteration order replays.
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;

@@ -28,6 +28,8 @@ pub struct Template {
     pub timeout: Option<Duration>,
     /// Whether stored results get a second copy.
     pub second_copy: bool,
+    /// For a method: later calls go ahead of one whose input has yet to be made.
+    pub may_be_passed: bool,
     /// What only Python needs: the method's name, the exceptions to retry, an actor's concurrency.
     pub details: Blob,
 }

@@ -66,8 +66,8 @@ impl Template {
     #[new]
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
-        soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, details = b"".as_slice(),
-        check = None,
+        soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
+        details = b"".as_slice(), check = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -84,6 +84,7 @@ impl Template {
         max_calls: u32,
         timeout: Option<f64>,
         second_copy: bool,
+        may_be_passed: bool,
         details: &[u8],
         check: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
@@ -109,6 +110,7 @@ impl Template {
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
+            may_be_passed,
             details: details.to_vec().into(),
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));

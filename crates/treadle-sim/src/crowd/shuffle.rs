@@ -77,6 +77,7 @@ pub fn template(returns: u32) -> Template {
         max_calls: 0,
         timeout: None,
         second_copy: true,
+        may_be_passed: false,
         details: Default::default(),
     }
 }

@@ -1,4 +1,4 @@
-//! An actor has one instance at a time, which takes each caller's calls in order.
+//! An actor has one instance at a time, which takes each caller's calls in order, but for those that may be passed.
 
 use treadle_core::ids::{Attempt, OwnerId, RecordId};
 use treadle_core::time::Time;
@@ -49,8 +49,10 @@ impl Ledger {
         assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
         // A call that is retried after this instance ran it, or after it raised, has had its turn.
         if actor.taken.insert(call) && task.raises == 0 {
-            let earlier = actor.latest_calls.insert(call.owner, task.rank);
-            assert!(earlier < Some(task.rank), "an actor took a caller's calls out of order: {call:?} on {id:?}");
+            let earlier = actor.latest_calls.get(&call.owner).copied();
+            let may_be_late = task.template.may_be_passed && !task.inputs.is_empty();
+            assert!(may_be_late || earlier < Some(task.rank), "an actor took calls out of order: {call:?} on {id:?}");
+            actor.latest_calls.insert(call.owner, task.rank.max(earlier.unwrap_or(0)));
         }
     }
 

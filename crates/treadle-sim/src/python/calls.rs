@@ -164,9 +164,10 @@ impl Script {
 }
 
 pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Template> {
+    let function = u128::from(cx.chance.within(0..4));
     let mut template = Template {
         kind,
-        function: FunctionId(u128::from(cx.chance.within(0..4)).to_le_bytes()),
+        function: FunctionId(function.to_le_bytes()),
         name: String::new(),
         returns,
         demand: Resources::default(),
@@ -175,6 +176,7 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         max_calls: 0,
         timeout: None,
         second_copy: !(cx.features.options && cx.chance.one_in(4)),
+        may_be_passed: kind == Kind::Method && function == 0,
         details: Default::default(),
     };
     if kind == Kind::Function {

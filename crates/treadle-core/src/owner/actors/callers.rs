@@ -1,6 +1,6 @@
 //! What this process knows of each actor that it calls, its own or another's, and where its calls to it stand.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use super::lives::died;
@@ -31,6 +31,8 @@ pub(crate) struct Caller {
     unfinished: usize,
     /// Serials, as are the rest. Those that have finished are skipped.
     pub queue: VecDeque<u64>,
+    /// Out of the queue while they wait for their inputs, so that later calls can pass.
+    pub aside: BTreeSet<u64>,
     /// In the order sent.
     pub sent: VecDeque<u64>,
     pub out: usize,
@@ -102,6 +104,12 @@ impl Callers {
         self.stirred_mut(actor).out -= 1;
     }
 
+    pub fn inputs_came(&mut self, actor: RecordId, serial: u64) {
+        if self.stirred_mut(actor).aside.remove(&serial) {
+            self.requeue(actor, serial);
+        }
+    }
+
     pub fn requeue(&mut self, actor: RecordId, serial: u64) {
         let queue = &mut self.stirred_mut(actor).queue;
         queue.insert(queue.partition_point(|&queued| queued < serial), serial);
@@ -126,6 +134,7 @@ impl Owner {
             round: self.callers.round,
             unfinished: 0,
             queue: VecDeque::new(),
+            aside: BTreeSet::new(),
             sent: VecDeque::new(),
             out: 0,
             limbo: Vec::new(),
@@ -142,8 +151,9 @@ impl Owner {
         }
     }
 
-    pub(crate) fn end_call(&mut self, actor: RecordId) {
+    pub(crate) fn end_call(&mut self, actor: RecordId, serial: u64) {
         let caller = self.callers.stirred_mut(actor);
+        caller.aside.remove(&serial);
         caller.unfinished -= 1;
         if caller.unfinished == 0 {
             caller.interrupted_at = None;

@@ -1,4 +1,4 @@
-//! Sending calls: in order, and straight to the actor's node.
+//! Sending calls: in order, unless one that waits for an input may be passed, and straight to the actor's node.
 //!
 //! A call that may have run is never sent again, unless its options allow it. While the actor is not where we thought,
 //! nothing more is sent until every call that is out has come back or been written off, so order survives a restart.
@@ -14,8 +14,8 @@ use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, RecordId};
 use crate::member::Health;
 use crate::message::{Call, Whereabouts};
-use crate::owner::Owner;
 use crate::owner::tasks::task::Stage;
+use crate::owner::{Owner, Status};
 
 /// An async actor's calls may wait for each other, so this is far more than a round trip needs.
 const MOST_OUT: usize = 1 << 16;
@@ -117,6 +117,11 @@ impl Owner {
     }
 
     fn work_off_queue(&mut self, actor: RecordId, outlook: &Outlook) {
+        if matches!(outlook, Outlook::Fail(_)) {
+            for serial in mem::take(&mut self.callers.get_mut(actor).aside).into_iter().rev() {
+                self.callers.requeue(actor, serial);
+            }
+        }
         for _ in 0..BUDGET {
             let caller = self.callers.get_mut(actor);
             let (Some(&serial), round, has_room) = (caller.queue.front(), caller.round, caller.out < MOST_OUT) else {
@@ -133,10 +138,21 @@ impl Owner {
                     caller.sent.push_back(serial);
                     debug_assert_eq!(self.task_mut(id).stage, Stage::Placed);
                 }
+                Outlook::Send(..) if self.lets_others_pass(id) => _ = self.callers.get_mut(actor).aside.insert(serial),
                 _ => return,
             }
             self.callers.get_mut(actor).queue.pop_front();
         }
         self.callers.stir(actor);
+    }
+
+    /// Not for a put that is being stored: to its caller that is made already, and it may be only a large argument.
+    fn lets_others_pass(&self, id: RecordId) -> bool {
+        let is_unmade = |input: RecordId| self.status(input) == Status::Pending && !self.puts.is_on_its_way(input);
+        self.task(id).is_some_and(|task| {
+            task.template.may_be_passed
+                && task.stage == Stage::Waiting
+                && self.inputs(task).any(|input| is_unmade(input.record))
+        })
     }
 }

@@ -32,6 +32,10 @@ struct Storing {
 }
 
 impl Puts {
+    pub fn is_on_its_way(&self, record: RecordId) -> bool {
+        self.storing.contains_key(&record)
+    }
+
     pub fn is_storing(&self, version: Version) -> bool {
         self.storing.get(&version.record).is_some_and(|storing| storing.attempt == version.attempt)
     }

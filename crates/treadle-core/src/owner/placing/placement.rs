@@ -65,7 +65,7 @@ impl Owner {
         self.task_mut(id).stage = Stage::Queued;
         let task = self.task(id).expect("it was just queued");
         if let Target::Actor(actor) = task.target {
-            return self.callers.stir(actor);
+            return self.callers.inputs_came(actor, id.serial);
         }
         let (key, again) = (Key::of(&task.template), task.attempts > 0);
         let function = task.template.function;

@@ -54,7 +54,7 @@ impl Owner {
         self.tasks.active -= 1;
         self.tasks.backlog_bytes -= weight;
         self.tasks.lineage_bytes += weight;
-        actor.into_iter().for_each(|actor| self.end_call(actor));
+        actor.into_iter().for_each(|actor| self.end_call(actor, id.serial));
         if self.records[&id].refs.is_empty() {
             self.lifetimes.unsettle(id);
         }
