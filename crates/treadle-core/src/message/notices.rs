@@ -77,6 +77,8 @@ pub enum NodeToOwner {
     /// Before a driver's first `Roster`: there are no more drivers here than CPUs, so start your tasks here.
     Uncrowded,
     Roster(Vec<Listing>),
+    /// All the nodes that the roster calls silent, though they still answer us.
+    StillHeard(Vec<NodeId>),
     Job(Arc<Job>),
     Define(Arc<Function>),
     ForgetFunctions,

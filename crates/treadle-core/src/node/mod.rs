@@ -69,7 +69,7 @@ pub struct Node {
     roster: cluster::roster::Roster,
     gossip: cluster::gossip::Gossip,
     callers: cluster::reunion::Callers,
-    warned: cluster::accusations::Warned,
+    still_heard: cluster::witness::StillHeard,
     liveness: cluster::liveness::Liveness,
     leaving: cluster::drain::Leaving,
 
@@ -120,7 +120,7 @@ impl Node {
             roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
             callers: Default::default(),
-            warned: Default::default(),
+            still_heard: Default::default(),
             liveness: Default::default(),
             leaving: Default::default(),
             store: Default::default(),

@@ -90,6 +90,8 @@ impl Owner {
             Gathered { id, result } => self.on_gathered(id, result),
             Uncrowded => self.view.has_node_to_itself = true,
             Roster(listings) => self.on_roster(listings),
+            StillHeard(_) if node != self.node().id => {}
+            StillHeard(nodes) => self.view.set_still_heard(nodes),
             Job(job) => self.job = Some(job),
             Define(function) => self.work.define(function),
             ForgetFunctions => self.work.forget_functions(),

@@ -4,11 +4,11 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Owner;
-use crate::Map;
 use crate::ids::{NodeId, Party};
 use crate::member::{Health, Listing, Member, Standing};
 use crate::message::OwnerToNode;
 use crate::time::{SUSPECT_AFTER, Time};
+use crate::{Map, Set};
 
 #[derive(Debug)]
 pub(super) struct View {
@@ -24,6 +24,8 @@ pub(super) struct View {
     left: Option<(NodeId, Time)>,
     /// Who has just been called silent, and may yet refute it. As a cut heals, each side brings stale news of the other.
     newly_accused: Map<NodeId, Time>,
+    /// Called silent, but they still answer our node.
+    still_heard: Set<NodeId>,
     nodes_changed: bool,
     owners_changed: bool,
 }
@@ -41,13 +43,25 @@ impl View {
             verdicts,
             left,
             newly_accused: Map::default(),
+            still_heard: Set::default(),
             nodes_changed,
             owners_changed,
         }
     }
 
     pub fn standing(&self, node: NodeId) -> Option<Standing> {
-        self.listings.get(&node).map(|listing| listing.standing)
+        self.listings.get(&node).map(|listing| self.standing_of(listing))
+    }
+
+    pub fn standing_of(&self, listing: &Listing) -> Standing {
+        match listing.standing {
+            Standing::Silent if self.still_heard.contains(&listing.member.id) => Standing::Alive,
+            standing => standing,
+        }
+    }
+
+    pub fn set_still_heard(&mut self, nodes: Vec<NodeId>) {
+        (self.still_heard, self.nodes_changed) = (nodes.into_iter().collect(), true);
     }
 
     pub fn may_refute(&self, listing: &Listing) -> bool {
@@ -79,6 +93,7 @@ impl View {
         for listing in self.listings.values_mut().filter(|listing| listing.standing == Standing::Silent) {
             listing.standing = Standing::Alive;
         }
+        self.still_heard.clear();
         self.note_change_in_everyone();
     }
 

@@ -119,6 +119,7 @@ impl Node {
         if owner.is_driver() && self.links.drivers() <= self.cpus() {
             self.tell_owner(owner, NodeToOwner::Uncrowded);
         }
+        self.bear_witness_to_newcomer(owner);
         self.gossip.add_follower(owner);
     }
 
@@ -134,10 +135,22 @@ impl Node {
         }
     }
 
+    /// The accused is told directly, so that it can refute this however few others come to believe it.
+    pub(super) fn accuse(&mut self, node: NodeId) {
+        self.publish_standing(node, Standing::Silent);
+        if let Some(listing) = self.roster.listing(node).cloned() {
+            self.tell_node(node, NodeToNode::Rumours(vec![Rumour::Node(listing)]));
+        }
+    }
+
     pub(crate) fn hear(&mut self, rumour: Rumour, from: Option<NodeId>) {
         match rumour {
-            // Only we can say how we are.
-            Rumour::Node(listing) if listing.member.id == self.me.id => self.refute(&listing, from),
+            Rumour::Node(listing) if listing.member.id == self.me.id => {
+                // Only we can say how we are.
+                if listing.standing == Standing::Silent && listing.supersedes(self.roster.own()) {
+                    self.publish_own(self.roster.own().standing, listing.edition);
+                }
+            }
             _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
             Rumour::Node(listing) => {
                 self.grid.invalidate(self.now);
@@ -167,7 +180,7 @@ impl Node {
         self.gossip.quiet_until = Time(0);
     }
 
-    pub(super) fn publish_standing(&mut self, node: NodeId, standing: Standing) {
+    fn publish_standing(&mut self, node: NodeId, standing: Standing) {
         if let Some(listing) = self.roster.listing(node) {
             self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
         }

@@ -98,6 +98,10 @@ impl Peer {
         self.is_far && !self.has_answered
     }
 
+    fn may_answer(&self) -> bool {
+        self.health < Health::GivenUp && self.has_answered
+    }
+
     fn needs_probe(&self, now: Time) -> bool {
         let beating = self.beat_at.is_some_and(|at| now - at < LATE_AFTER) && !self.is_only_hearsay();
         now - self.probed_at >= BEAT && now - self.answered_at >= if beating { HEARTBEATS_VOUCH_FOR / 2 } else { BEAT }
@@ -254,6 +258,11 @@ impl Liveness {
         self.nodes().map(|(node, _)| node)
     }
 
+    /// The watched nodes that have been heard from, and not given up on since.
+    pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|(_, peer)| peer.may_answer()).map(|(node, _)| node)
+    }
+
     /// How the watched nodes stand, not counting those on `machine`.
     pub fn poll_beyond(&self, machine: u32) -> Poll {
         let mut poll = Poll::default();
@@ -261,7 +270,7 @@ impl Liveness {
             poll.asked += 1;
             poll.fine += usize::from(peer.health == Health::Fine);
             poll.given_up += usize::from(peer.health >= Health::GivenUp);
-            poll.may_answer |= peer.health < Health::GivenUp && peer.has_answered;
+            poll.may_answer |= peer.may_answer();
         }
         poll
     }

@@ -44,7 +44,7 @@ impl Node {
         for party in self.liveness.tick(self.now, |party| self.post.is_dead(party)) {
             self.post.probe(party);
         }
-        self.warn_the_accused();
+        self.bear_witness();
         if let Some(nodes) = self.liveness.take_nodes_to_beat() {
             let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
             self.effects.push(Effect::Watch(members));

@@ -18,7 +18,7 @@ impl Owner {
         let judged = |listing: &Listing| {
             let standing = match self.health(listing.member.id) {
                 Health::Fine | Health::Suspect if self.view.may_refute(listing) => Standing::Alive,
-                Health::Fine | Health::Suspect => listing.standing,
+                Health::Fine | Health::Suspect => self.view.standing_of(listing),
                 Health::GivenUp => listing.standing.max(Standing::Silent),
                 Health::Dead => Standing::Dead,
             };
