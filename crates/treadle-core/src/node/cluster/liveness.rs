@@ -4,10 +4,10 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::Map;
 use crate::ids::{NodeId, Party};
 use crate::member::Health;
 use crate::time::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
+use crate::{Map, Set};
 
 /// How long a healthy peer is watched after the last sign that anyone depends on it.
 const INTEREST: Duration = Duration::from_secs(3);
@@ -17,7 +17,7 @@ const HEARTBEATS_VOUCH_FOR: Duration = Duration::from_secs(6);
 const CROSSINGS_VOUCH_FOR: Duration = Duration::from_secs(5);
 /// Silence that is not yet suspect, but is more than the gap between two heartbeats.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-/// When a third of our peers, and at least this many, are late together, the trouble is likelier ours or the network's.
+/// When a third of our peers, on at least this many nodes, are late together, the trouble is likelier ours or the network's.
 /// Turning to others would then only add to it, so they are given twice as long.
 const MANY_LATE: usize = 8;
 
@@ -210,10 +210,20 @@ impl Liveness {
         }
     }
 
+    /// The processes of one node fall silent together, and so count as one.
+    fn late_nodes(&self, now: Time) -> usize {
+        let late = self.peers.iter().filter(|(_, peer)| peer.is_late(now));
+        let homes = late.map(|(&party, _)| match party {
+            Party::Node(node) => node,
+            Party::Owner(owner) => owner.home,
+        });
+        homes.collect::<Set<NodeId>>().len()
+    }
+
     /// Returns whom to probe. A peer that is not fine stays watched, so that its return is noticed.
     pub fn tick(&mut self, now: Time, is_dead: impl Fn(Party) -> bool) -> Vec<Party> {
         let late = self.peers.values().filter(|peer| peer.health < Health::GivenUp && peer.is_late(now));
-        self.many_are_late = late.count() >= MANY_LATE.max(self.peers.len() / 3);
+        self.many_are_late = late.count() >= MANY_LATE.max(self.peers.len() / 3) && self.late_nodes(now) >= MANY_LATE;
         let suspects = self.peers.values().filter(|peer| peer.health == Health::Suspect).count();
         self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
         let mut probes = Vec::new();
@@ -283,5 +293,22 @@ impl Liveness {
 
     pub fn unwell(&self) -> impl Iterator<Item = (Party, Health)> {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Fine).map(|(party, peer)| (*party, peer.health))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::OwnerId;
+
+    #[test]
+    fn many_late_workers_earn_more_time_only_if_they_are_on_many_nodes() {
+        for (nodes, expected) in [(3, Health::Suspect), (MANY_LATE as u32, Health::Fine)] {
+            let worker = |nth: u32| Party::from(OwnerId::worker(NodeId::from_bits((nth % nodes).into()), nth));
+            let mut liveness = Liveness::default();
+            (0..20).for_each(|nth| liveness.watch(Time(0), worker(nth)));
+            liveness.tick(Time(0) + SUSPECT_AFTER, |_| false);
+            assert_eq!(liveness.health(worker(0)), expected);
+        }
     }
 }
