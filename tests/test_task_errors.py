@@ -1,5 +1,6 @@
 """An exception in a task reaches whoever reads its result."""
 
+import errno
 import threading
 
 import pytest
@@ -115,6 +116,52 @@ def test_an_exception_that_cannot_be_unpickled_is_still_described():
 
     with pytest.raises(RayError, match="this and that"):
         treadle.get(raise_picky.remote())
+
+
+@pytest.mark.differs_from_ray("Ray cannot unpickle it")
+def test_an_os_error_with_its_own_constructor_keeps_its_fields():
+    class Missing(OSError):
+        def __init__(self, *, path):
+            super().__init__(errno.ENOENT, "missing", path)
+
+    @treadle.remote
+    def look():
+        raise Missing(path="here")
+
+    with pytest.raises(Missing) as caught:
+        treadle.get(look.remote())
+    assert (caught.value.errno, caught.value.filename) == (errno.ENOENT, "here")
+
+
+def test_an_exceptions_own_attributes_are_not_replaced_by_the_workers():
+    @treadle.remote
+    def ping():
+        error = Boom()
+        error.ip, error.pid = "theirs", -1
+        raise error
+
+    with pytest.raises(Boom) as caught:
+        treadle.get(ping.remote())
+    assert (caught.value.ip, caught.value.pid) == ("theirs", -1)
+
+
+def test_raising_an_instance_does_not_part_its_class_from_its_globals():
+    ledger = []
+
+    class Account:
+        def pay(self, amount):
+            if amount < 0:
+                raise ValueError(self)
+            ledger.append(amount)
+
+    @treadle.remote
+    class Bank:
+        def pay(self, amount):
+            Account().pay(amount)
+            return ledger
+
+    bank = Bank.remote()
+    assert treadle.get([bank.pay.remote(amount) for amount in (1, -1, 2)][-1]) == [1, 2]
 
 
 def test_errors_have_the_ancestry_that_programs_catch_them_by():

@@ -59,13 +59,15 @@ def _format(error: BaseException) -> str:
     return "".join(traceback.format_exception(type(error), error, frames))
 
 
-def _pickle_cause(cause: BaseException) -> bytes:
+def _pickle_cause(cause: BaseException) -> list[bytes]:
+    """In each way that works, best first. Trying them here would give our own classes copies of their globals."""
+    pickles = []
     for candidate in (cause, _WithoutInit(cause)):
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
-            pickled = dumps(candidate)
-            pickle.loads(pickled)
-            return pickled
-    return pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
+            pickles.append(dumps(candidate))
+    return pickles or [
+        pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
+    ]
 
 
 class _WithoutInit:
@@ -75,22 +77,31 @@ class _WithoutInit:
         self._error = error
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _rebuild, (type(self._error), self._error.args, vars(self._error))
+        error = self._error
+        slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
+        return _rebuild, (type(error), error.args, vars(error), slots)
 
 
-def _rebuild(kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any]) -> BaseException:
+def _rebuild(
+    kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any], slots: dict[str, Any]
+) -> BaseException:
     error = kind.__new__(kind)
     error.args = args
     vars(error).update(fields)
+    for name, value in slots.items():
+        if value is not getattr(error, name, ...):
+            object.__setattr__(error, name, value)
     return error
 
 
 def _decode(payload: bytes) -> RayTaskError:
-    task_name, remote_traceback, pickled_cause, pid, host = pickle.loads(payload)
-    try:
-        cause = pickle.loads(pickled_cause)
-    except Exception as error:
-        cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
+    task_name, remote_traceback, pickles, pid, host = pickle.loads(payload)
+    for pickled in pickles:
+        try:
+            cause = pickle.loads(pickled)
+            break
+        except Exception as error:
+            cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
     return RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
 
 

@@ -26,6 +26,8 @@ class RayTaskError(RayError):
     """A task raised `cause`. What `get` raises is an instance of the cause's class too, where that is possible."""
 
     def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int = 0, ip: str = ""):
+        # The cause's own attributes may hide those below.
+        self.__fields = (function_name, traceback_str, cause, pid, ip)
         self.function_name = function_name
         self.traceback_str = traceback_str
         self.cause = cause
@@ -33,11 +35,11 @@ class RayTaskError(RayError):
         self.ip = ip
 
     def __str__(self) -> str:
-        return f"{self.function_name}() failed (pid={self.pid}, ip={self.ip})\n{self.traceback_str.rstrip()}"
+        function_name, traceback_str, _, pid, ip = self.__fields
+        return f"{function_name}() failed (pid={pid}, ip={ip})\n{traceback_str.rstrip()}"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        fields = (self.function_name, self.traceback_str, self.cause, self.pid, self.ip)
-        return (RayTaskError if type(self) is RayTaskError else _as_instanceof_cause), fields
+        return (RayTaskError if type(self) is RayTaskError else _as_instanceof_cause), self.__fields
 
     def as_instanceof_cause(self) -> RayTaskError:
         """This error, as one that `except` catches under the cause's class as well."""
@@ -47,9 +49,10 @@ class RayTaskError(RayError):
             return self
         try:
             dual = _blank_dual(cause)
-            RayTaskError.__init__(dual, self.function_name, self.traceback_str, cause, self.pid, self.ip)
+            RayTaskError.__init__(dual, *self.__fields)
         except Exception:  # The cause's class is free to refuse subclasses, in any way it likes.
             return self
+        vars(dual).update(vars(cause), cause=cause)
         return dual
 
 
@@ -65,10 +68,7 @@ def _blank_dual(cause: Exception) -> RayTaskError:
         "__getattr__": lambda _self, name: getattr(cause, name),
     }
     # Slots such as `errno` exist, empty, on the new instance, so `__getattr__` would never be asked for them.
-    for base in kind.__mro__[:-2]:
-        for name, member in vars(base).items():
-            if isinstance(member, MemberDescriptorType) and not name.startswith("__") and name != "cause":
-                members[name] = property(attrgetter(f"cause.{name}"))
+    members |= {name: property(attrgetter(f"cause.{name}")) for name in _slots_of(kind) if name != "cause"}
     dual: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
     if isinstance(cause, ExceptionGroup):
         error: RayTaskError = ExceptionGroup.__new__(dual, cause.message, cause.exceptions)
@@ -79,8 +79,12 @@ def _blank_dual(cause: Exception) -> RayTaskError:
             layout = layout.__base__
         error = layout.__new__(dual)
     error.args = cause.args
-    vars(error).update(vars(cause))
     return error
+
+
+def _slots_of(kind: type[BaseException]) -> list[str]:
+    members = (member for base in kind.__mro__[:-2] for member in vars(base).items())
+    return [name for name, member in members if isinstance(member, MemberDescriptorType) and not name.startswith("__")]
 
 
 # ---- A task's outcome
