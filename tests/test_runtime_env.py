@@ -7,6 +7,7 @@ import shutil
 import stat
 import subprocess
 import sys
+import time
 import zipfile
 from pathlib import Path
 
@@ -230,3 +231,29 @@ def test_a_hostile_archive_is_refused_by_the_driver_and_by_the_node(
     assert not [path for node in shared_cluster.list_all_nodes() for path in node.folder.rglob("escaped")]
     with treadle.init(address=shared_cluster.address):
         assert treadle.get(echo.remote(1)) == 1
+
+
+def test_py_modules_come_before_the_working_dir(shared_cluster, tmp_path):
+    write(tmp_path, {"project/twice.py": "ANSWER = 1", "other/twice.py": "ANSWER = 2"})
+    runtime_env = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "other/twice.py"]}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    assert treadle.get(answer_of.remote("twice")) == 2
+
+
+def test_variables_are_expanded_and_take_effect(shared_cluster):
+    variables = {"PATH": "/mine:${PATH}", "TZ": "EAST-9", "CUDA_VISIBLE_DEVICES": "3"}
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": variables})
+    look = treadle.remote(lambda: (os.environ["PATH"], time.localtime(0).tm_hour, os.environ["CUDA_VISIBLE_DEVICES"]))
+    assert treadle.get(look.remote()) == (f"/mine:{os.environ['PATH']}", 9, "3")
+
+
+def test_a_hash_seed_is_refused_by_nodes_that_started_without_it(shared_cluster):
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
+    with pytest.raises(RuntimeEnvSetupError, match="PYTHONHASHSEED=7"):
+        treadle.get(echo.remote(1))
+
+
+def test_a_node_that_init_starts_takes_the_jobs_hash_seed(home):
+    treadle.init(num_cpus=1, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
+    expected = subprocess.check_output([sys.executable, "-c", "print(hash('weft'))"], env={"PYTHONHASHSEED": "7"})
+    assert treadle.get(treadle.remote(lambda: hash("weft")).remote()) == int(expected)

@@ -61,7 +61,9 @@ class Node:
     Its standard input is a socket, the tether: the node reports on it that it has started, and leaves when it closes.
     """
 
-    def __init__(self, launcher: Literal["cluster", "driver"], **options: object) -> None:
+    def __init__(
+        self, launcher: Literal["cluster", "driver"], variables: Mapping[str, str] = {}, /, **options: object
+    ) -> None:
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
         self._creator = os.getpid()
         self._tether, far_end = socket.socketpair()
@@ -70,6 +72,7 @@ class Node:
             self._process = subprocess.Popen(
                 [PROGRAM, "node", f"--launcher={launcher}", f"--python={sys.executable}", *flags],
                 stdin=far_end.fileno(),
+                env={**os.environ, **variables},
                 start_new_session=True,
             )
         entry = self._await_start()

@@ -5,8 +5,10 @@ from __future__ import annotations
 import contextlib
 import json
 import os
+import re
 import sys
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
@@ -15,6 +17,9 @@ from treadle.exceptions import RuntimeEnvSetupError
 if TYPE_CHECKING:
     from treadle._answers import NodeListing
     from treadle._shelf import Shelf
+
+# These can change a result, and are read only as a process starts. Workers are forked, and so have their node's.
+_READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
 
 
 class Parcel(NamedTuple):
@@ -67,14 +72,21 @@ class Setup(NamedTuple):
             if node["standing"] == "alive" and node["python"] is not None:
                 self._check_python(node["address"], ".".join(map(str, node["python"])))
 
+    def start_up_variables(self) -> dict[str, str]:
+        """What a node must be started with to serve this job."""
+        return {name: value for name, value in _expanded(self.env_vars).items() if name in _READ_AT_START}
+
     def adopt(self, shelf: Shelf) -> None:
         """Makes this process import and open what the driver would: what it sent, or else the same paths here."""
         self._check_python(_native.identity()["address"], _python_version())
+        self._check_start_up()
         folder, shipped = self._receive(shelf) if self.parcels else (self.folder, [])
-        os.environ.update(self.env_vars)
+        variables = _expanded(self.env_vars)
+        os.environ.update(variables)
+        time.tzset()
         if shipped:  # For the programs that tasks start.
             os.environ["PYTHONPATH"] = os.pathsep.join([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
-        extra = _entries(self.env_vars.get("PYTHONPATH"))
+        extra = _entries(variables.get("PYTHONPATH"))
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self.module_path, *sys.path])
         with contextlib.suppress(OSError):
             os.chdir(folder)
@@ -85,7 +97,7 @@ class Setup(NamedTuple):
 
         working_folder = self.folder
         module_path: list[str] = []
-        for parcel in self.parcels:
+        for parcel in sorted(self.parcels, key=lambda parcel: parcel.is_working_dir):
             folder = _shipping.receive(parcel, shelf)
             if parcel.is_working_dir:
                 working_folder = folder
@@ -95,12 +107,25 @@ class Setup(NamedTuple):
             module_path.append(folder)
         return working_folder, module_path
 
+    def _check_start_up(self) -> None:
+        for name, value in self.start_up_variables().items():
+            if not set(_entries(value)) <= set(_entries(os.environ.get(name))):
+                raise RuntimeEnvSetupError(
+                    f"{name} is read only as a process starts, and the node at {_native.identity()['address']} was "
+                    f"started without {name}={value}. Set it where you start the nodes."
+                )
+
     def _check_python(self, address: str, version: str) -> None:
         if version != self.python:
             raise RuntimeEnvSetupError(
                 f"The driver runs Python {self.python}, but the node at {address} runs {version}. "
                 f"Run the driver with Python {version}, or start the node with --python."
             )
+
+
+def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
+    """`${NAME}` stands for this process's value of it, or for nothing."""
+    return {name: re.sub(r"\$\{(\w+)\}", lambda it: os.getenv(it[1], ""), value) for name, value in variables.items()}
 
 
 def _entries(search_path: str | None) -> list[str]:

@@ -114,7 +114,7 @@ def init(
             packed = _pack(runtime_env)
             setup = Setup.of_this_process(dict(runtime_env.get("env_vars") or {}), namespace, bool(log_to_driver))
             key_path = None if key_file is None else os.fspath(key_file)
-            _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup.encode())
+            _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
             _begin_job(setup, packed)
         elif not ignore_reinit_error:
             raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
@@ -160,14 +160,14 @@ def _checked_size(
     return _options.merged({}, size)
 
 
-def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: bytes) -> None:
+def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: Setup) -> None:
     if address == "local" or (address is None and size):
         _start_embedded_node(size, setup)
     elif size:
         raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
     elif address is not None:
-        _native.connect_driver(address, key_file, setup)
-    elif not _join_local_cluster(key_file, setup):
+        _native.connect_driver(address, key_file, setup.encode())
+    elif not _join_local_cluster(key_file, setup.encode()):
         _start_embedded_node(size, setup)
 
 
@@ -179,13 +179,13 @@ def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
     return True
 
 
-def _start_embedded_node(size: dict[str, Any], setup: bytes) -> None:
+def _start_embedded_node(size: dict[str, Any], setup: Setup) -> None:
     """It goes away, files included, at `shutdown` or when this process ends."""
     from treadle import _daemon
 
-    node = _daemon.Node("driver", **_daemon.capacity(**size))
+    node = _daemon.Node("driver", setup.start_up_variables(), **_daemon.capacity(**size))
     try:
-        _native.connect_driver(node.address, None, setup)
+        _native.connect_driver(node.address, None, setup.encode())
     except BaseException:
         node.stop()
         raise

@@ -24,8 +24,10 @@ _LONGEST_LABEL = 100
 class _Devices:
     """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
 
-    def __init__(self) -> None:
+    def __init__(self, setup: Setup) -> None:
         visible = os.environ.get("CUDA_VISIBLE_DEVICES")
+        # A job that names its own keeps them for the tasks that ask for none.
+        self._unasked = setup.env_vars.get("CUDA_VISIBLE_DEVICES", "")
         self._node_gpus = visible.split(",") if visible else []
         self._sets_threads = "OMP_NUM_THREADS" not in os.environ
         self._granted: tuple[list[int], int] | None = None
@@ -36,7 +38,7 @@ class _Devices:
             return
         self._granted = gpus, threads
         _current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
-        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, _current.gpu_ids))
+        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, _current.gpu_ids)) or self._unasked
         if self._sets_threads:
             os.environ["OMP_NUM_THREADS"] = str(threads)
 
@@ -54,8 +56,9 @@ class _Worker:
             return self._host.dispatch(task)
         self._label_output(task)
         if self._devices is None:
-            Setup.of_this_job().adopt(self._shelf)
-            self._devices = _Devices()
+            setup = Setup.of_this_job()
+            setup.adopt(self._shelf)
+            self._devices = _Devices(setup)
         # Before the function is unpickled, since that imports the libraries that read these settings.
         self._devices.grant(task)
         target: Callable[..., object] = task.function()
