@@ -155,7 +155,6 @@ def test_a_call_whose_arguments_are_all_made_is_not_passed():
     assert treadle.get([keeper.add.remote(item) for item in items]) == list(range(1, 9))
 
 
-@pytest.mark.differs_from_ray("Ray fails such a call only once its argument is ready")
 def test_a_call_that_was_passed_fails_with_its_actor(gate):
     keeper = Keeper.options(max_concurrency=2).remote()
     late = keeper.add.remote(after.remote(gate))

@@ -55,6 +55,7 @@ def test_a_task_cancelled_while_it_waits_for_a_slot_never_runs(gate, log):
     assert log.lines() == []
 
 
+@pytest.mark.differs_from_ray("Ray reports the returns that were yielded before the interrupt")
 def test_a_task_that_yields_its_returns_can_be_interrupted(gate):
     @treadle.remote(num_returns=2)
     def pair():

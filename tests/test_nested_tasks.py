@@ -92,3 +92,26 @@ class TestOnOneSlot:
             return {os.getpid()}.union(*treadle.get([pids.remote(n - 1), pids.remote(n - 2)] if n >= 2 else []))
 
         assert len(treadle.get(pids.remote(16))) <= 4 * 16
+
+
+def test_a_class_that_is_passed_to_tasks_has_the_globals_of_each_call(job):
+    settings = {}
+
+    @treadle.remote
+    class Model:
+        def rate(self):
+            return settings["rate"]
+
+    trial = on("a", treadle.remote(lambda model: treadle.get(on("a", model).remote().rate.remote())))
+    for rate in range(3):
+        settings["rate"] = rate
+        assert treadle.get(trial.remote(Model)) == rate
+
+
+def test_a_later_copy_of_a_function_does_not_stand_in_for_the_drivers(job):
+    settings = {"scale": 1}
+    inner = treadle.remote(lambda: settings["scale"])
+    assert treadle.get(on("a", inner).remote()) == 1
+    settings["scale"] = 2
+    treadle.get(treadle.remote(lambda: treadle.get(on("b", inner).remote())).remote())
+    assert treadle.get(on("b", inner).remote()) == 1

@@ -173,3 +173,19 @@ def test_thousands_of_tasks_feed_one():
 def test_a_task_runs_even_if_its_ref_is_dropped(log):
     treadle.remote(lambda value: log.add(value)).remote(echo.remote("ran"))
     assert log.wait_for(1) == ["ran"]
+
+
+def test_a_function_may_write_to_an_array_that_it_captured():
+    scratch = np.zeros(3)
+    assert treadle.get(treadle.remote(lambda: np.add(1, 2, out=scratch).sum()).remote()) == 9
+
+
+def test_an_argument_is_not_changed_by_pickling_the_next():
+    array = np.zeros(2)
+
+    class Meddler:
+        def __reduce__(self):
+            array[:] = 9
+            return int, ()
+
+    assert treadle.get(treadle.remote(lambda first, _: first.sum()).remote(array, Meddler())) == 0

@@ -40,7 +40,7 @@ class Hooks(Protocol):
     def ensure_connected(self) -> None:
         """Called when something that needs a session finds none. Connects, or raises."""
 
-    def dumps(self, value: object, buffer_callback: Callable[[pickle.PickleBuffer], object], /) -> bytes:
+    def dumps(self, value: object, buffer_callback: Callable[[pickle.PickleBuffer], object] | None, /) -> bytes:
         """Pickles with protocol 5 whatever has no faster path. What it raises reaches the caller unchanged."""
 
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
@@ -214,6 +214,8 @@ class Function:
     """A function or class, pickled now. It needs no session, and serves many unless it captured refs."""
 
     def __new__(cls, target: object) -> Function: ...
+    @property
+    def digest(self) -> bytes: ...  # 8 bytes.
 
 @final
 class Template:

@@ -15,23 +15,24 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 class Definition:
-    """A function or class, with the id under which nodes and workers keep it.
-
-    The id travels with the definition, so a task that submits itself does not define itself anew at each level. The
-    target is pickled at its first call in each session, which is when its globals are bound.
-    """
+    """A function or class. Each copy of it is pickled at its first call in a session, which binds its globals."""
 
     def __init__(self, target: Any) -> None:
         self.target = target
         self.id = os.urandom(16)
-        self._pickled: _native.Function | None = None
+        self._pickled: tuple[bytes, _native.Function] | None = None
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_pickled": None}
 
-    def pickled(self) -> _native.Function:
+    def pickled(self) -> tuple[bytes, _native.Function]:
+        """With the id under which nodes and workers keep it. Copies whose globals differ must not share one."""
         if self._pickled is None:
-            self._pickled = _native.Function(self.target)
+            function, family = _native.Function(self.target), self.id[:8]
+            task = _native.current_task()
+            # A task that submits itself would otherwise define itself anew at each level.
+            recurs = task is not None and task.kind == "function" and task.function_id.startswith(family)
+            self._pickled = task.function_id if task and recurs else family + function.digest, function
             _session.reset_at_shutdown(self)
         return self._pickled
 

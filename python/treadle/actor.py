@@ -69,11 +69,12 @@ class ActorClass(Submitter[Target_co, Out_co]):
         constructor = self._methods.get("__init__")
         # As in Ray, an actor holds no CPU by default, unless it asks for something else.
         default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
+        class_id, pickled = self._definition.pickled()
         return _native.Template(
             "actor",
-            self._definition.id,
+            class_id,
             f"{self._name}.__init__",
-            function=self._definition.pickled(),
+            function=pickled,
             retries=options.get("max_restarts", 0),
             details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,

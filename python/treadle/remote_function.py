@@ -58,11 +58,12 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
 
     def _prepare(self) -> Callable[..., Any]:
         options, function = self._options, self._definition.target
+        function_id, pickled = self._definition.pickled()
         template = _native.Template(
             "function",
-            self._definition.id,
+            function_id,
             options.get("name") or self._name,
-            function=self._definition.pickled(),
+            function=pickled,
             retries=options.get("max_retries", _DEFAULT_RETRIES),
             # Libraries rarely give GPU memory back before their process ends.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use treadle_core::ids::FunctionId;
 use treadle_core::owner::{Submission, Target};
+use treadle_core::piece;
 use treadle_core::resources::Resources;
 use treadle_core::task::{self, Kind, Returns, Strategy};
 
@@ -38,9 +39,14 @@ pub struct Function {
 impl Function {
     #[new]
     fn new(target: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let encoded = Encoded::repeatable(target)?;
+        let encoded = Encoded::function(target)?;
         let code = pack::pieces(target.py(), slice::from_ref(&encoded))?;
         Ok(Self { code, captured: encoded.nested.refs, shared: Default::default() })
+    }
+
+    #[getter]
+    fn digest<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
+        PyBytes::new(py, &piece::block_sum(&self.code).to_le_bytes())
     }
 }
 

@@ -53,8 +53,10 @@ impl Arguments {
         if let Ok(reference) = value.cast_exact::<ObjectRef>() {
             return self.add_input(reference.get());
         }
-        let encoded = Encoded::with_hints(value, session)?;
+        let mut encoded = Encoded::with_hints(value, session)?;
         if encoded.body_bytes() <= INLINE_BYTES {
+            // Pickling a later argument may run code that changes this one.
+            encoded.detach();
             self.append(encoded);
         } else {
             self.put_bytes += encoded.body_bytes() as u64;

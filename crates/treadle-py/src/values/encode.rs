@@ -73,9 +73,16 @@ impl Nested {
 }
 
 impl Encoded {
-    /// For a result or a function. The same value gives the same bytes, so a rerun gives the same digest.
+    /// For a result. The same value gives the same bytes, so a rerun gives the same digest.
     pub fn repeatable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         Self::new(value, None)
+    }
+
+    /// The arrays that it captured are in the pickle, so that each worker has its own, which it may change.
+    pub fn function(target: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let py = target.py();
+        let (pickle, refs) = pickling::collecting(|| hooks::call(py, "dumps", (target, py.None())));
+        Self::pickled(vec![Part::Bytes(pickle?.extract()?)], refs, None)
     }
 
     /// For an argument or a put. What is known of the refs inside goes along, so that the reader need not ask.
@@ -99,10 +106,14 @@ impl Encoded {
             return Ok(Self { tag: Tag::Array, parts: parts.into_iter().collect(), nested: Nested::default() });
         }
         let (parts, refs) = pickling::collecting(|| cloudpickle(value));
-        match parts? {
-            mut parts if parts.len() == 1 && refs.is_empty() => Ok(Self::simple(Tag::Pickle, parts.remove(0))),
-            parts => Self::enveloped(Tag::Parcel, parts, refs, hints_from),
+        Self::pickled(parts?, refs, hints_from)
+    }
+
+    fn pickled(mut parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
+        if parts.len() == 1 && refs.is_empty() {
+            return Ok(Self::simple(Tag::Pickle, parts.remove(0)));
         }
+        Self::enveloped(Tag::Parcel, parts, refs, hints_from)
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {
