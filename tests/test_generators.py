@@ -130,3 +130,16 @@ def test_a_task_that_reads_a_stream_gives_up_its_slot():
 def test_a_generator_cannot_be_sent_to_a_task():
     with pytest.raises(TypeError):
         echo.remote(stream.remote(1))
+
+
+def test_an_async_generator_cannot_supply_a_fixed_number_of_returns():
+    @treadle.remote
+    class Async:
+        @treadle.method(num_returns=2)
+        async def pair(self):
+            yield 0
+            yield 1
+
+    actor = Async.remote()
+    with pytest.raises(TypeError, match=r"async.generator"):
+        treadle.get(actor.pair.remote())

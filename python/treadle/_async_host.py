@@ -97,7 +97,12 @@ class AsyncHost(ActorHost):
         if inspect.iscoroutine(result):
             result = await result
         if not task.streams:
-            return [item async for item in result] if inspect.isasyncgen(result) else result
+            if inspect.isasyncgen(result):
+                raise TypeError(
+                    f"{task.name} is an async generator, so it can only stream. Give it num_returns='streaming', "
+                    "or have it return a tuple."
+                )
+            return result
         if isinstance(result, AsyncIterable):
             async for item in result:
                 task.yield_item(item)
