@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 
 import pytest
 
@@ -143,3 +144,35 @@ def test_an_async_generator_cannot_supply_a_fixed_number_of_returns():
     actor = Async.remote()
     with pytest.raises(TypeError, match=r"async.generator"):
         treadle.get(actor.pair.remote())
+
+
+@pytest.mark.parametrize(
+    "method",
+    ["asynchronous", pytest.param("plain", marks=pytest.mark.differs_from_ray("Ray cannot cancel it if a call waits"))],
+)
+def test_a_generator_that_never_awaits_does_not_take_over_its_async_actor(method):
+    @treadle.remote
+    class Model:
+        def plain(self):
+            while True:
+                yield time.sleep(0.01)
+
+        async def asynchronous(self):
+            while True:
+                yield time.sleep(0.01)
+
+        async def ping(self):
+            return "pong"
+
+    model = Model.remote()
+    generator = getattr(model, method).remote()
+    next(generator)
+    ping = model.ping.remote()
+    if method == "plain":
+        assert stays_pending(ping)
+    else:
+        assert treadle.get(ping, timeout=20) == "pong"
+    treadle.cancel(generator)
+    with pytest.raises(TaskCancelledError):
+        treadle.get(generator.completed(), timeout=20)
+    assert treadle.get(ping, timeout=20) == "pong"

@@ -106,7 +106,10 @@ class AsyncHost(ActorHost):
         if isinstance(result, AsyncIterable):
             async for item in result:
                 task.yield_item(item)
+                await asyncio.sleep(0)  # It may never await, and other calls and its cancellation need a turn.
         else:
-            for item in result:
+            for item in result:  # Like any plain method, it runs with no other call in between.
                 task.yield_item(item)
+                if task.cancelled:
+                    raise asyncio.CancelledError
         return None
