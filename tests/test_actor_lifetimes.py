@@ -1,8 +1,10 @@
 """How actors end, and how they come back."""
 
 import asyncio
+import contextlib
 import os
 import signal
+import threading
 
 import pytest
 
@@ -112,15 +114,71 @@ def test_an_actor_that_exits_finishes_earlier_calls_and_is_not_restarted(leave):
     eventually(lambda: is_gone(treadle.get(earlier)))
 
 
-def test_an_async_actor_can_exit():
-    @treadle.remote
-    class Leaver:
-        async def leave(self):
-            treadle.actor.exit_actor()
+@treadle.remote(max_restarts=-1)
+class Leaver:
+    async def pid(self):
+        return os.getpid()
 
+    async def leave(self):
+        treadle.actor.exit_actor()
+
+    async def in_a_group(self):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.leave())
+
+    async def in_the_background(self):
+        self.task = asyncio.create_task(self.leave())
+
+    async def later(self):
+        asyncio.get_running_loop().call_later(0.1, treadle.actor.exit_actor)
+
+
+@pytest.mark.parametrize(
+    "method",
+    ["leave", pytest.param("in_a_group", marks=pytest.mark.differs_from_ray("Ray fails that call with the group"))],
+)
+def test_an_async_actor_can_exit(method):
     leaver = Leaver.remote()
     with pytest.raises(ActorDiedError):
-        treadle.get(leaver.leave.remote())
+        treadle.get(getattr(leaver, method).remote())
+    assert_dead(leaver)
+
+
+@pytest.mark.parametrize("method", ["in_the_background", "later"])
+def test_an_async_actor_can_exit_between_calls(method):
+    leaver = Leaver.remote()
+    pid = treadle.get(leaver.pid.remote())
+    getattr(leaver, method).remote()
+    eventually(lambda: is_gone(pid))
+    assert_dead(leaver)
+
+
+@pytest.mark.parametrize("way", ["from a thread", "caught"])
+def test_an_actor_exits_though_no_call_raises(way):
+    def leave(_):
+        if way == "from a thread":
+            threading.Timer(0.1, treadle.actor.exit_actor).start()
+        else:
+            with contextlib.suppress(BaseException):
+                treadle.actor.exit_actor()
+
+    keeper = Keeper.options(max_restarts=-1).remote()
+    pid = treadle.get(keeper.pid.remote())
+    keeper.call.remote(leave)
+    eventually(lambda: is_gone(pid))
+    assert_dead(keeper)
+
+
+def test_an_actor_can_exit_in_its_constructor():
+    @treadle.remote(max_restarts=-1)
+    class Brief:
+        def __init__(self):
+            treadle.actor.exit_actor()
+
+        def pid(self):
+            return os.getpid()
+
+    assert_dead(Brief.remote())
 
 
 def test_a_constructor_that_raises_fails_every_call_with_its_traceback(log):

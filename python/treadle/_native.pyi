@@ -328,6 +328,9 @@ def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: C
     `on_cancel` gets the id of each handed-over task that is cancelled.
     """
 
+def exit_actor() -> None:
+    """From any thread: ends this worker's actor for good. `serve` returns once the running calls have ended."""
+
 def set_concurrency(tasks: int) -> None:
     """How many tasks `serve` may have handed over and not seen end. One, until this is called."""
 

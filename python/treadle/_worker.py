@@ -100,6 +100,8 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool] | None:
     """The error as its readers will get it, and whether to retry; or `None` to end the actor for good."""
     if isinstance(error, _current.ActorExit):
         return None
+    if isinstance(error, BaseExceptionGroup) and error.subgroup(_current.ActorExit):
+        return None
     if isinstance(error, SystemExit):
         return None if task.kind != "function" and error.code == 0 else _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)

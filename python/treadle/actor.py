@@ -136,8 +136,10 @@ def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
 def exit_actor() -> NoReturn:
     """Ends the calling actor in good order, and for good.
 
-    The current call and any queued ones fail. Others that are in progress get a few seconds to finish.
+    Any of its threads or asyncio tasks may call this. The current call and any queued ones fail. Whatever is in
+    progress gets a few seconds to finish. Catching the exception that this raises does not save the actor.
     """
     if _current.actor is None:
         raise TypeError("exit_actor() was called outside an actor.")
+    _native.exit_actor()
     raise _current.ActorExit

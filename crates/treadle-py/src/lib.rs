@@ -47,7 +47,7 @@ mod _native {
     use crate::worker::{
         output::{drain_output, label_output, relay_output},
         running::current_task,
-        serve::{serve, set_concurrency},
+        serve::{exit_actor, serve, set_concurrency},
         task::Task,
     };
 

@@ -127,4 +127,6 @@ pub enum OwnerToNode {
         id: RequestId,
         version: Version,
     },
+    /// From a worker: its actor asks to end for good, whether or not a call is running.
+    ExitActor,
 }

@@ -53,6 +53,7 @@ impl Node {
             Ended(ended) => self.on_worker_report(owner, ended),
             Blocked(blocked) => self.on_blocked(owner, blocked),
             Reread { id, version } => self.on_reread(owner, id, version),
+            ExitActor => self.on_exit_actor(owner),
         }
     }
 

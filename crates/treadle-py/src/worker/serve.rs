@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pyo3::prelude::*;
 use treadle_core::Map;
 use treadle_core::ids::{FunctionId, RecordId};
-use treadle_core::owner::Assignment;
+use treadle_core::owner::{Assignment, Owner};
 use treadle_core::task::{Kind, Template};
 
 use super::running::{self, Cancellation};
@@ -42,6 +42,15 @@ fn next(state: &mut State) -> Look<Next> {
 #[pyfunction]
 pub fn set_concurrency(py: Python<'_>, tasks: usize) -> PyResult<()> {
     session::connect::current(py)?.state()?.concurrency = tasks;
+    Ok(())
+}
+
+#[pyfunction]
+pub fn exit_actor() -> PyResult<()> {
+    if let Some(session) = session::connect::existing().filter(|session| session.is_worker) {
+        session.with(Owner::exit_actor)?;
+        session.flush();
+    }
     Ok(())
 }
 

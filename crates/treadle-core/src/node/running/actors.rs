@@ -147,6 +147,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn on_exit_actor(&mut self, worker: OwnerId) {
+        self.dismiss_actor(worker, Some("it called exit_actor"));
+    }
+
     /// Lets an actor's worker exit in good order. With a `reason`, its owner does not know yet.
     pub(super) fn dismiss_actor(&mut self, worker: OwnerId, reason: Option<&str>) {
         let hosted = |id: &RecordId| self.actors.hosted.get(id).is_some_and(|actor| actor.worker == worker);

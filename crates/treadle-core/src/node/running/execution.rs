@@ -96,7 +96,7 @@ impl Node {
             (Fate::Unstarted | Fate::NoWorker, _) => return self.requeue(id, version),
             (Fate::Made(_), _) | (Fate::Failed { .. }, Kind::Method) | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.dismiss_actor(id, None),
-            (Fate::ActorGone { .. }, Kind::Method) => self.dismiss_actor(id, Some("it called exit_actor")),
+            (Fate::ActorGone { .. }, Kind::Method) => self.on_exit_actor(id),
             // Later calls may have run by now, so this one cannot be tried again in its turn.
             (&Fate::InputMissing(Miss { object, .. }), Kind::Method) => {
                 ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });

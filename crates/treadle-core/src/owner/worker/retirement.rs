@@ -1,6 +1,6 @@
 //! When a worker that has been asked to exit does so.
 
-use crate::message::Fate;
+use crate::message::{Fate, OwnerToNode};
 use crate::owner::{Effect, Owner};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,12 @@ impl Retirement {
 }
 
 impl Owner {
+    /// Ends the actor that this worker hosts, for good. No more calls start; those that are running may finish.
+    pub fn exit_actor(&mut self) {
+        self.tell_own_node(OwnerToNode::ExitActor);
+        self.on_retire(true);
+    }
+
     pub(crate) fn on_retire(&mut self, now: bool) {
         self.retirement = self.retirement.max(if now { Retirement::WhenIdle } else { Retirement::WhenUnneeded });
         if now {
