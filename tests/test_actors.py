@@ -218,6 +218,19 @@ def test_an_async_actor_interleaves_calls_on_one_thread():
     assert len(set(treadle.get([meeting.plain.remote()] + [meeting.attend.remote() for _ in range(200)]))) == 1
 
 
+def test_a_constructor_may_be_async():
+    @treadle.remote
+    class Loaded:
+        async def __init__(self, value):
+            self.value = await echo.remote(value)
+
+        def read(self):
+            return self.value
+
+    loaded = Loaded.remote(5)
+    assert treadle.get(loaded.read.remote()) == 5
+
+
 def test_max_concurrency_bounds_an_async_actor():
     @treadle.remote(max_concurrency=4)
     class Room:

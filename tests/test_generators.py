@@ -1,6 +1,7 @@
 """A generator task streams refs to its caller as it goes."""
 
 import asyncio
+import functools
 import os
 import time
 
@@ -176,3 +177,35 @@ def test_a_generator_that_never_awaits_does_not_take_over_its_async_actor(method
     with pytest.raises(TaskCancelledError):
         treadle.get(generator.completed(), timeout=20)
     assert treadle.get(ping, timeout=20) == "pong"
+
+
+def test_a_generator_may_supply_a_single_return():
+    assert treadle.get(stream.options(num_returns=1).remote("only")) == "only"
+
+
+def test_a_decorated_generator_streams_as_a_method_and_supplies_the_return_as_a_function():
+    def decorated(function):
+        return functools.wraps(function)(lambda *args: function(*args))
+
+    @treadle.remote
+    @decorated
+    def one():
+        yield 1
+
+    @treadle.remote
+    class Counter:
+        @decorated
+        def count(self):
+            yield 0
+            yield 1
+
+    counter = Counter.remote()
+    assert treadle.get(list(counter.count.remote())) == [0, 1]
+    assert treadle.get(one.remote()) == 1
+
+
+@pytest.mark.differs_from_ray("Ray keeps the returns that were yielded before the exception")
+def test_a_generator_that_raises_fails_all_of_a_fixed_number_of_returns():
+    for ref in stream.options(num_returns=2).remote(1, boom):
+        with pytest.raises(Boom):
+            treadle.get(ref)

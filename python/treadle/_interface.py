@@ -53,7 +53,7 @@ def methods_of(cls: type) -> dict[str, Method]:
         is_static = isinstance(inspect.getattr_static(cls, name, None), staticmethod)
         signature = Signature(name, function, skip_self=not is_static and not inspect.ismethod(function))
         options = getattr(function, OPTIONS_ATTRIBUTE, {})
-        methods[name] = Method(len(methods), signature, options, yields(function), is_async(function))
+        methods[name] = Method(len(methods), signature, options, yields(inspect.unwrap(function)), is_async(function))
     return methods
 
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use pyo3::exceptions::asyncio::CancelledError;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyTuple};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
@@ -89,12 +90,18 @@ fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
     let (py, template) = (value.py(), &task.template);
     match (template.kind, template.returns) {
         (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::repeatable(py.None().bind(py))?]),
-        (_, Returns::Fixed(1)) => Ok(smallvec![Encoded::repeatable(&value)?]),
+        (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::repeatable(&value)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
             task.cancellation.exposing(|| split_returns(template, &value, count as usize))
         }
         (_, Returns::Fixed(count)) => split_returns(template, &value, count as usize),
     }
+}
+
+/// A generator cannot be a value, so it supplies the returns even if there is only one.
+fn is_generator(value: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static GENERATOR: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    Ok(value.is_exact_instance(GENERATOR.import(value.py(), "types", "GeneratorType")?))
 }
 
 /// Whether the task's own code may run between its items. That may take long, and may fill the same array again.
