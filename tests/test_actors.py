@@ -44,6 +44,32 @@ def test_inherited_static_class_and_special_methods_can_be_called():
     assert treadle.get(actor.__ray_ready__.remote())
 
 
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_an_attribute_of_the_instance_does_not_hide_a_method(concurrency):
+    @treadle.remote(max_concurrency=concurrency)
+    class Tally:
+        def __init__(self):
+            self.count = 7
+
+        def count(self):
+            return self.count
+
+    tally = Tally.remote()
+    assert treadle.get(tally.count.remote()) == 7
+
+
+def test_state_kept_on_the_class_survives_an_argument_that_carries_the_class():
+    class Numbered:
+        last = 0
+
+        def next(self, _other):
+            type(self).last += 1
+            return self.last
+
+    actor = treadle.remote(Numbered).remote()
+    assert treadle.get([actor.next.remote(Numbered()) for _ in range(3)]) == [1, 2, 3]
+
+
 def test_method_sets_options_and_a_call_may_override_them():
     @treadle.remote
     class Splitter:

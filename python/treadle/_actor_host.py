@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import inspect
 import os
 import queue
 import threading
 import traceback
+import types
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from treadle._interface import BUILT_IN
+from treadle._interface import BUILT_IN, is_method
 from treadle._templates import details_of
 
 if TYPE_CHECKING:
@@ -21,12 +23,21 @@ class ActorHost:
     """Runs one call at a time, on the main thread."""
 
     def __init__(self, cls: Callable[..., object]) -> None:
-        self._class = cls
+        self._class = _private_subclass(cls)
         self._instance: object = None
+        self._methods: dict[str, Callable[..., Any]] = {}
         self._names: dict[bytes, str] = {}
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
-        self._instance = self._class(*args, **kwargs)
+        self._adopt(self._class(*args, **kwargs))
+
+    def _adopt(self, instance: object) -> None:
+        """Binds the class's methods once, so that no attribute of the instance can hide one from its callers."""
+        view = super(self._class, instance) if isinstance(instance, self._class) else instance
+        self._instance = instance
+        self._methods = {name: partial(function, instance) for name, function in BUILT_IN.items()}
+        members = inspect.getmembers(self._class, is_method)
+        self._methods |= {name: getattr(view, name) for name, _ in members if hasattr(view, name)}
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         """What the main thread should call for this task, or `None` if the task was handed to another thread."""
@@ -37,7 +48,7 @@ class ActorHost:
 
     def close(self) -> None:
         """The actor is ending in good order."""
-        instance, self._instance = self._instance, None
+        instance, self._instance, self._methods = self._instance, None, {}
         if clean_up := getattr(instance, "__ray_shutdown__", None):
             self._clean_up(clean_up)
 
@@ -46,10 +57,15 @@ class ActorHost:
 
     def _method(self, task: Task) -> Callable[..., Any]:
         name = self._names.get(task.function_id) or self._names.setdefault(task.function_id, details_of(task).method)
-        if name in BUILT_IN and not hasattr(type(self._instance), name):
-            return partial(BUILT_IN[name], self._instance)
-        method: Callable[..., Any] = getattr(self._instance, name)
-        return method
+        if name not in self._methods:
+            raise AttributeError(f"The class {self._class.__name__} on this node has no method '{name}'.")
+        return self._methods[name]
+
+
+def _private_subclass(cls: Any) -> type[Any]:
+    """Unpickling an argument that carries a class resets that class's attributes. This one's are out of its reach."""
+    names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__, "__doc__": cls.__doc__}
+    return types.new_class(cls.__name__, (cls,), exec_body=lambda body: body.update(names))
 
 
 class ThreadedHost(ActorHost):

@@ -26,14 +26,13 @@ class AsyncHost(ActorHost):
         threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
-        asynchronous = inspect.iscoroutinefunction(self._class.__init__)  # type: ignore[misc]
+        asynchronous = inspect.iscoroutinefunction(self._class.__init__)
         self._on_loop(partial(self._construct_awaiting if asynchronous else super().construct, *args, **kwargs))
 
     async def _construct_awaiting(self, /, *args: Any, **kwargs: Any) -> None:
-        cls: Any = self._class
-        instance = cls.__new__(cls, *args, **kwargs)
+        instance = self._class.__new__(self._class, *args, **kwargs)
         await instance.__init__(*args, **kwargs)
-        self._instance = instance
+        self._adopt(instance)
 
     def dispatch(self, task: Task) -> None:
         self._loop.call_soon_threadsafe(self._start, task)

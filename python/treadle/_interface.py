@@ -46,8 +46,12 @@ class Method(NamedTuple):
     is_async: bool
 
 
+def is_method(member: object) -> bool:
+    return inspect.isfunction(member) or inspect.ismethod(member)
+
+
 def methods_of(cls: type) -> dict[str, Method]:
-    members = inspect.getmembers(cls, lambda member: inspect.isfunction(member) or inspect.ismethod(member))
+    members = inspect.getmembers(cls, is_method)
     methods: dict[str, Method] = {}
     for name, function in (BUILT_IN | dict(members)).items():
         is_static = isinstance(inspect.getattr_static(cls, name, None), staticmethod)
