@@ -60,8 +60,10 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
         (lambda: echo.options(runtime_env={"pip": ["requests"]}).remote(1), "pip"),
         (lambda: echo.options(placement_group=object()).remote(1), "placement.group"),
         (lambda: treadle.util.placement_group([{"CPU": 1}]), "placement.group"),
+        (lambda: exec("from treadle.util import ActorPool"), "ActorPool"),
+        (lambda: exec("from treadle.util.queue import Queue"), "queue"),
     ],
-    ids=["detached", "pip", "placement group option", "placement group"],
+    ids=["detached", "pip", "placement group option", "placement group", "actor pool", "queue"],
 )
 def test_what_is_not_supported_is_refused_by_name(use, name):
     with pytest.raises(NotImplementedError, match=f"(?i){name}"):

@@ -1,6 +1,7 @@
 """Helpers that Ray keeps under `ray.util`."""
 
-from typing import NoReturn
+import importlib
+from typing import TYPE_CHECKING, NoReturn
 
 from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
@@ -13,3 +14,12 @@ def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
     raise UnsupportedError(
         "Treadle does not support placement groups. Use custom resources or NodeAffinitySchedulingStrategy."
     )
+
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name):
+        """What is missing has a module that refuses to be imported."""
+        if module := {"ActorPool": "actor_pool", "queue": "queue"}.get(name):
+            importlib.import_module(f"{__name__}.{module}")
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
