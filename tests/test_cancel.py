@@ -6,6 +6,7 @@ import ctypes
 import functools
 import operator
 import os
+import signal
 import time
 
 import pytest
@@ -229,6 +230,80 @@ def test_a_sync_method_can_see_that_it_was_cancelled(log):
     log.wait_for(1)
     treadle.cancel(ref)
     assert log.wait_for(2) == ["started", "noticed"]
+
+
+def stop_when_cancelled(log):
+    log.add("started")
+    eventually(treadle.get_runtime_context().is_canceled)
+    return "partial"
+
+
+@treadle.remote
+class Quitter:
+    def value(self, log):
+        return stop_when_cancelled(log)
+
+    def last_item(self, log):
+        yield stop_when_cancelled(log)
+
+    def no_more_items(self, log):
+        stop_when_cancelled(log)
+        yield from ()
+
+
+@treadle.remote
+class AsyncQuitter:
+    async def value(self, log):
+        with contextlib.suppress(asyncio.CancelledError):
+            log.add("started")
+            await asyncio.sleep(3600)
+        return "partial"
+
+
+@pytest.mark.parametrize(
+    "cls", [Quitter, Quitter.options(max_concurrency=2), AsyncQuitter], ids=["sync", "threaded", "async"]
+)
+def test_what_a_cancelled_method_returns_is_not_its_result(log, cls):
+    ref = cls.remote().value.remote(log)
+    dependent = echo.remote(ref)
+    log.wait_for(1)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
+    assert_cancelled(dependent)
+
+
+@pytest.mark.parametrize("method", ["last_item", "no_more_items"])
+def test_a_stream_that_stops_early_when_cancelled_ends_with_the_error(log, method):
+    stream = getattr(Quitter.remote(), method).remote(log)
+    log.wait_for(1)
+    treadle.cancel(stream)
+    assert_cancelled(next(stream))
+
+
+def test_a_function_that_catches_the_interrupt_keeps_its_result(gate):
+    @treadle.remote
+    def best_so_far():
+        with contextlib.suppress(KeyboardInterrupt):
+            gate.hold()
+        return "partial"
+
+    ref = best_so_far.remote()
+    gate.wait_for()
+    treadle.cancel(ref)
+    assert treadle.get(ref) == "partial"
+
+
+@pytest.mark.treadle_only("the interrupt is a signal of its own")
+def test_a_function_that_returns_just_ahead_of_the_interrupt_is_cancelled(log):
+    @treadle.remote(max_calls=1)
+    def quit_early():
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        return stop_when_cancelled(log)
+
+    ref = quit_early.remote()
+    log.wait_for(1)
+    treadle.cancel(ref)
+    assert_cancelled(ref)
 
 
 @pytest.mark.treadle_only("the timeout option")

@@ -24,6 +24,7 @@ use crate::{clock, hooks, lock};
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
+    refuse_if_cut_short(task)?;
     let mut values = [Encoded::repeatable(value)?];
     let output = output(value.py(), task, &mut values)?;
     if task.ended.load(Ordering::Relaxed) {
@@ -35,11 +36,18 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
-    let encoded = encode_returns(task.get(), value);
+    let encoded = encode_returns(task.get(), value).and_then(|values| refuse_if_cut_short(task.get()).map(|()| values));
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => raised(task, error),
     }
+}
+
+/// A method or a stream obeys a cancellation by stopping early, so what it gives after one is no result. A plain
+/// function is interrupted instead, and one that catches the interruption means what it returns.
+fn refuse_if_cut_short(task: &Task) -> PyResult<()> {
+    let stops_itself = task.template.kind == Kind::Method || task.template.returns == Returns::Stream;
+    if stops_itself && task.cancellation.is_asked() { Err(running::interruption()) } else { Ok(()) }
 }
 
 pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {

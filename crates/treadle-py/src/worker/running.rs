@@ -83,8 +83,9 @@ impl Cancellation {
     pub(super) fn exposing<T>(&self, body: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
         let asked = self.0.fetch_or(Self::EXPOSED, Ordering::SeqCst) & Self::ASKED != 0;
         let result = if asked { Err(interruption()) } else { body() };
-        self.0.fetch_and(!Self::EXPOSED, Ordering::SeqCst);
-        result
+        // It may have seen that it was cancelled, and returned ahead of the signal.
+        let escaped = self.0.fetch_and(!Self::EXPOSED, Ordering::SeqCst) == Self::ASKED | Self::EXPOSED;
+        result.and_then(|value| if escaped { Err(interruption()) } else { Ok(value) })
     }
 
     /// True at most once.
