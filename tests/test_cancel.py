@@ -193,6 +193,15 @@ def test_a_queued_actor_call_is_cancelled_and_later_ones_still_run(gate):
     assert treadle.get(keeper.all.remote()) == ["kept"]
 
 
+def test_a_cancelled_call_stays_cancelled_if_its_actor_restarts(gate):
+    keeper = Keeper.options(max_restarts=1, max_task_retries=1).remote()
+    ref = keeper.hold.remote(gate)
+    gate.wait_for()
+    treadle.cancel(ref)
+    treadle.kill(keeper, no_restart=False)
+    assert_cancelled(ref)
+
+
 def test_an_actor_call_cannot_be_cancelled_by_force(gate):
     keeper = Keeper.remote()
     with pytest.raises(ValueError, match="force"):

@@ -111,6 +111,7 @@ impl Owner {
                 _ if self.task(id).is_none() => {}
                 Outlook::Fail(failure) => self.fail(id, failure.clone()),
                 _ if !may_have_run || self.task_mut(id).take_retry() => self.try_again(id),
+                _ if self.task_mut(id).cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
                 _ => self.fail(id, unavailable(actor, "it was interrupted with this call outstanding")),
             }
         }
