@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import sys
 import threading
 
 import pytest
@@ -271,6 +272,19 @@ def test_kill_may_allow_a_restart():
     pid = treadle.get(keeper.pid.remote())
     treadle.kill(keeper, no_restart=False)
     pid_once_back(keeper, pid)
+
+
+def test_sys_exit_loses_no_call_that_had_finished():
+    @treadle.remote
+    class Quitter:
+        def count(self, number):
+            return sys.exit(3) if number == 300 else number
+
+    for _ in range(5):
+        quitter = Quitter.remote()
+        treadle.get([quitter.count.remote(0) for _ in range(100)])
+        refs = [quitter.count.remote(number) for number in range(600)]
+        assert treadle.get(refs[:300]) == list(range(300))
 
 
 def test_a_call_runs_at_most_once_by_default(gate):

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import os
+import sys
 import time
 
 import pytest
@@ -209,3 +210,19 @@ def test_a_generator_that_raises_fails_all_of_a_fixed_number_of_returns():
     for ref in stream.options(num_returns=2).remote(1, boom):
         with pytest.raises(Boom):
             treadle.get(ref)
+
+
+@pytest.mark.differs_from_ray("Ray may lose items that were on their way")
+@pytest.mark.parametrize(("count", "size"), [(20, 1), (1500, 50_000)], ids=["few", "more than the link's credit"])
+def test_sys_exit_loses_no_item_that_was_yielded(count, size):
+    @treadle.remote(max_retries=0)
+    def fill():
+        yield from [bytes(size)] * count
+        sys.exit(1)
+
+    for _ in range(3):
+        *items, end = fill.remote()
+        assert len(items) == count
+        assert treadle.get(items[-1]) == bytes(size)
+        with pytest.raises(WorkerCrashedError):
+            treadle.get(end)

@@ -80,6 +80,9 @@ def connect_driver(address: str, key_file: str | None, setup: bytes) -> None:
 def connect_worker(socket: str, key_file: str, node_id: str, number: int) -> None:
     """Attaches as the worker that the node asked for. The process exits at once if the link ever ends."""
 
+def flush() -> None:
+    """Sends what is held back to share a packet, waiting at most two seconds. Harmless with no session."""
+
 def disconnect() -> None:
     """Says goodbye, waiting at most two seconds, and fails blocked calls. Harmless with no session."""
 

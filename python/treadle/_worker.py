@@ -113,6 +113,7 @@ def _crash(request: SystemExit) -> NoReturn:
     if not isinstance(request.code, int | None):
         print(request.code, file=sys.stderr)
     _flush_output()
+    _native.flush()
     os._exit(request.code if isinstance(request.code, int) else int(request.code is not None))
 
 

@@ -69,6 +69,10 @@ impl Channel {
         self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn is_delivered(&self) -> bool {
         self.waiting.is_empty() && self.in_flight.is_empty()
     }

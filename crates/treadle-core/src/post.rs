@@ -103,6 +103,10 @@ impl Post {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }
 
+    pub fn has_unsent(&self, to: Party) -> bool {
+        [Lane::Main, Lane::Bulk].iter().any(|&lane| self.channels.get(&(to, lane)).is_some_and(Channel::has_unsent))
+    }
+
     /// The peers that have not acknowledged everything.
     pub fn undelivered(&self) -> impl Iterator<Item = Party> {
         let waiting = |key: &&(Party, Lane)| self.channels.get(key).is_some_and(|channel| !channel.is_delivered());

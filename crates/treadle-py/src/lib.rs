@@ -41,7 +41,7 @@ mod _native {
     use crate::refs::{ObjectRef, pickling::restore_ref};
     #[pymodule_export]
     use crate::session::connect::{
-        connect_driver, connect_worker, disconnect, identity, is_connected, job_setup, set_job_setup,
+        connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, set_job_setup,
     };
     #[pymodule_export]
     use crate::worker::{

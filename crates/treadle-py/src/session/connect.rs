@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Condvar, Mutex, Once};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use pyo3::exceptions::PyRuntimeError;
@@ -27,6 +28,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that is paused, or swamped, still wants the worker that it asked for.
 const WORKER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
 
 /// Locked only with the GIL held, so never at a fork.
 static CURRENT: Mutex<Option<Arc<Session>>> = Mutex::new(None);
@@ -121,6 +123,19 @@ fn watch_for_forks() {
 }
 
 #[pyfunction]
+pub fn flush(py: Python<'_>) {
+    let Some(session) = existing() else { return };
+    let deadline = Instant::now() + GOODBYE_TIMEOUT;
+    py.detach(|| {
+        session.flush();
+        while session.with(|owner| owner.has_unsent_reports()).unwrap_or(false) && Instant::now() < deadline {
+            thread::sleep(LOOK_FOR_CREDIT_EVERY);
+        }
+        session.flush_by(deadline);
+    });
+}
+
+#[pyfunction]
 pub fn disconnect(py: Python<'_>) {
     let Some(session) = existing() else { return };
     let _a_stopped_job_has_no_goodbye_to_say = session.take_in_drops().and_then(|()| session.with(Owner::leave));
@@ -128,8 +143,8 @@ pub fn disconnect(py: Python<'_>) {
     lock(&CURRENT).take();
     py.detach(|| {
         let deadline = Instant::now() + GOODBYE_TIMEOUT;
-        while session.turn().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
-        session.link.close(deadline);
+        session.flush_by(deadline);
+        session.link.close();
         session.ledger.alarm.ring_by(clock::now());
         session.wake_everyone();
     });

@@ -3,7 +3,7 @@
 //! the link does that work itself, unless more is sure to follow.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use treadle_core::owner::Effect;
 use treadle_core::time::Time;
@@ -47,6 +47,12 @@ impl Session {
         if let Some(due) = due {
             self.ledger.alarm.ring_by(due);
         }
+    }
+
+    /// For a process that is about to end: waits until all is written, unless the node stops taking it.
+    pub(super) fn flush_by(&self, deadline: Instant) {
+        while self.turn().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
+        self.link.write_by(deadline);
     }
 
     /// Polls once, and returns when to do so again.

@@ -134,6 +134,11 @@ impl Owner {
         batch.is_brief() && (batch.call.is_none() || self.work.queue.len() >= LINGER_FROM_CALLS)
     }
 
+    /// Whether any report to our node waits for a poll, or for credit.
+    pub fn has_unsent_reports(&self) -> bool {
+        self.post.has_unsent(self.node().id.into())
+    }
+
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
         let running = self.work.running.get_mut(&task).expect("only a running task yields");
         running.items += 1;

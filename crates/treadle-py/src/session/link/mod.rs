@@ -145,10 +145,13 @@ impl Link {
         old
     }
 
-    /// Writes what is queued, unless the node stops taking it, and ends the link.
-    pub fn close(&self, deadline: Instant) {
+    /// Writes what is queued, unless the node stops taking it.
+    pub fn write_by(&self, deadline: Instant) {
+        let _the_node_will_see_the_link_end_anyway = self.outbound().sender.flush_by(deadline);
+    }
+
+    pub fn close(&self) {
         let mut outbound = self.outbound();
-        let _the_node_will_see_the_link_end_anyway = outbound.sender.flush_by(deadline);
         self.mark_broken();
         outbound.failed = true;
         outbound.sender.close();
