@@ -1,6 +1,8 @@
 """Every worker is an owner: tasks and actors submit, put, get and wait."""
 
+import contextlib
 import os
+import time
 
 import pytest
 
@@ -12,6 +14,16 @@ from support.tasks import Keeper, after, echo, on
 @treadle.remote
 def fib(n):
     return n if n < 2 else sum(treadle.get([fib.remote(n - 1), fib.remote(n - 2)]))
+
+
+def is_got(stream):
+    with contextlib.suppress(TimeoutError):
+        return treadle.get(stream.completed(), timeout=0) is None
+    return False
+
+
+def is_waited_for(stream):
+    return treadle.wait([stream.completed()], timeout=0)[0]
 
 
 @pytest.mark.usefixtures("job")
@@ -70,6 +82,21 @@ class TestOnOneSlot:
     )
     def test_a_blocked_task_gives_up_its_slot(self, block):
         assert treadle.get(treadle.remote(lambda: bool(block(echo.remote(1)))).remote())
+
+    @pytest.mark.parametrize("pause_s", [0, 0.05])
+    @pytest.mark.parametrize("poll", [is_got, is_waited_for, lambda stream: stream.next_ready()])
+    def test_a_polling_task_lends_its_slot(self, poll, pause_s):
+        @treadle.remote
+        def child():
+            yield 1
+
+        @treadle.remote
+        def parent():
+            stream = child.remote()
+            while not poll(stream):
+                time.sleep(pause_s)
+
+        treadle.get([parent.remote() for _ in range(3)], timeout=30)
 
     def test_a_blocked_task_keeps_its_gpu(self, gate):
         parent = treadle.remote(num_gpus=1)(lambda: treadle.get(after.options(num_cpus=0).remote(gate))).remote()

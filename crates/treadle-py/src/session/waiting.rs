@@ -1,6 +1,7 @@
 //! Blocking. Every call that waits is a look at the state, repeated whenever a bell rings. A thread signs up for the
 //! bell under the same lock as its look, so it cannot miss it.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -17,6 +18,14 @@ use crate::worker::running;
 
 /// How long the main thread can miss a signal that the kernel gave to another thread.
 const SIGNAL_SLICE: Duration = Duration::from_millis(100);
+/// A task may poll for children that need its slot. So its first fruitless poll in each period waits a moment, and
+/// lends the slot meanwhile. Periods are the same for all of a node's workers, so that their loans add up.
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
+
+thread_local! {
+    static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bell {
@@ -61,10 +70,19 @@ impl Visit<'_> {
     }
 
     pub fn give_up_slot(&mut self, owner: &mut Owner) {
-        if !self.gave_up_slot && running::holds_slot() && clock::now() < self.deadline {
-            self.gave_up_slot = true;
-            owner.set_blocked(true);
+        if self.gave_up_slot || !running::holds_slot() {
+            return;
         }
+        let now = clock::now();
+        if now >= self.deadline {
+            if now < NEXT_POLL_PERIOD.get() {
+                return;
+            }
+            NEXT_POLL_PERIOD.set(Time((now.0 + 1).next_multiple_of(POLL_PERIOD.as_micros() as u64)));
+            self.deadline = now + POLL_LENDS_FOR;
+        }
+        self.gave_up_slot = true;
+        owner.set_blocked(true);
     }
 }
 
@@ -105,23 +123,23 @@ impl Session {
         mut look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
     ) -> PyResult<Option<T>> {
         let mut visit = Visit { session: self, deadline, ticket: None, gave_up_slot: false };
-        let mut expired = false;
+        let mut woke_at = None;
         loop {
-            let wake_at = meanwhile()?.min(deadline);
+            let run_again_at = meanwhile()?;
             let mut state = self.state()?;
             let bell = match look(&mut state, &mut visit) {
                 Look::Found(found) => return Ok(Some(found)),
-                Look::Again(_) if expired => return Ok(None),
+                Look::Again(_) if woke_at >= Some(visit.deadline) => return Ok(None),
                 Look::Again(bell) => bell,
             };
             let sleeper = state.sleepers.add_this_thread(bell);
             drop(state);
-            let slept = self.sleep(py, &sleeper, bell, wake_at);
+            let slept = self.sleep(py, &sleeper, bell, run_again_at.min(visit.deadline));
             if !sleeper.is_woken() {
                 self.state()?.sleepers.remove(bell, &sleeper);
             }
             slept?;
-            expired = deadline != NEVER && clock::now() >= deadline;
+            woke_at = (deadline != NEVER).then(clock::now);
         }
     }
 
