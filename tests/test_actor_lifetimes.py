@@ -267,6 +267,23 @@ def test_a_restart_still_has_constructor_arguments_that_the_creator_dropped():
     assert treadle.get(keeper.all.remote()) == ["initial" * 100_000]
 
 
+def test_kill_restarts_an_actor_that_is_stuck_in_its_constructor(gate):
+    @treadle.remote(max_restarts=1)
+    class StuckOnce:
+        def __init__(self):
+            self.alone = all(map(is_gone, gate.arrivals()))
+            if not gate.arrivals():
+                gate.hold()
+
+        def started_alone(self):
+            return self.alone
+
+    actor = StuckOnce.remote()
+    gate.wait_for()
+    treadle.kill(actor, no_restart=False)
+    assert treadle.get(actor.started_alone.remote(), timeout=30)
+
+
 def test_kill_may_allow_a_restart():
     keeper = Keeper.options(max_restarts=1).remote()
     pid = treadle.get(keeper.pid.remote())

@@ -48,7 +48,7 @@ pub enum OwnerToNode {
         epoch: Attempt,
         force: bool,
     },
-    /// Kill its process as if by accident. Answered by `ActorEnded`, once it can run no more calls.
+    /// Kill its process as if by accident. Answered by `ActorEnded`, or by its constructor's failure, once it is gone.
     CrashActor {
         actor: RecordId,
         epoch: Attempt,

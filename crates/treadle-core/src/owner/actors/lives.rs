@@ -100,7 +100,8 @@ impl Owner {
             _ if !self.actors.is_alive(id) => {}
             // The next instance starts only once this one is known to have stopped.
             Some(&Actor { host, .. }) if restart && self.task(id).is_some_and(|task| task.retries_left > 0) => {
-                if let Some((node, epoch)) = host {
+                let constructing = self.flights.of(id.serial).iter().map(|it| (it.node, it.attempt));
+                for (node, epoch) in host.into_iter().chain(constructing).collect::<Vec<_>>() {
                     self.tell_node(node, OwnerToNode::CrashActor { actor: id, epoch });
                 }
             }
