@@ -211,19 +211,18 @@ impl Liveness {
     }
 
     /// The processes of one node fall silent together, and so count as one.
-    fn late_nodes(&self, now: Time) -> usize {
-        let late = self.peers.iter().filter(|(_, peer)| peer.is_late(now));
-        let homes = late.map(|(&party, _)| match party {
+    fn is_crowd_late(&self, now: Time) -> bool {
+        let late = self.peers.iter().filter(|(_, peer)| peer.health < Health::GivenUp && peer.is_late(now));
+        let homes = late.clone().map(|(&party, _)| match party {
             Party::Node(node) => node,
             Party::Owner(owner) => owner.home,
         });
-        homes.collect::<Set<NodeId>>().len()
+        late.count() >= self.peers.len() / 3 && homes.collect::<Set<NodeId>>().len() >= MANY_LATE
     }
 
     /// Returns whom to probe. A peer that is not fine stays watched, so that its return is noticed.
     pub fn tick(&mut self, now: Time, is_dead: impl Fn(Party) -> bool) -> Vec<Party> {
-        let late = self.peers.values().filter(|peer| peer.health < Health::GivenUp && peer.is_late(now));
-        self.many_are_late = late.count() >= MANY_LATE.max(self.peers.len() / 3) && self.late_nodes(now) >= MANY_LATE;
+        self.many_are_late = self.is_crowd_late(now);
         let suspects = self.peers.values().filter(|peer| peer.health == Health::Suspect).count();
         self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
         let mut probes = Vec::new();
@@ -310,5 +309,17 @@ mod tests {
             liveness.tick(Time(0) + SUSPECT_AFTER, |_| false);
             assert_eq!(liveness.health(worker(0)), expected);
         }
+    }
+
+    #[test]
+    fn nodes_that_were_given_up_on_earlier_do_not_make_a_crowd() {
+        let worker = |nth: u32| Party::from(OwnerId::worker(NodeId::from_bits(0), nth));
+        let mut liveness = Liveness::default();
+        (1..=MANY_LATE as u32).for_each(|nth| liveness.watch(Time(0), NodeId::from_bits(nth.into()).into()));
+        let later = Time(0) + GIVE_UP_AFTER;
+        liveness.tick(later, |_| false);
+        (0..20).for_each(|nth| liveness.watch(later, worker(nth)));
+        liveness.tick(later + SUSPECT_AFTER, |_| false);
+        assert_eq!(liveness.health(worker(0)), Health::Suspect);
     }
 }
