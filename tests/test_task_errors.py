@@ -133,6 +133,27 @@ def test_an_os_error_with_its_own_constructor_keeps_its_fields():
     assert (caught.value.errno, caught.value.filename) == (errno.ENOENT, "here")
 
 
+def test_an_exception_does_not_bring_along_what_pickling_leaves_out(log):
+    class Model:
+        def __reduce__(self):
+            log.add("pickled")
+            return int, ()
+
+    class Slim(Exception):
+        def __reduce__(self):
+            return Slim, ()
+
+    @treadle.remote
+    def diverge():
+        raise Slim(Model())
+
+    with pytest.raises(Slim):
+        treadle.get(diverge.remote())
+    with pytest.raises(AttributeError, match="misspelt"):
+        treadle.get(treadle.remote(lambda: Model().misspelt).remote())
+    assert log.lines() == []
+
+
 def test_an_exceptions_own_attributes_are_not_replaced_by_the_workers():
     @treadle.remote
     def ping():

@@ -65,9 +65,17 @@ def _pickle_cause(cause: BaseException) -> list[bytes]:
     for candidate in (cause, _WithoutInit(cause)):
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
             pickles.append(dumps(candidate))
+            if _pickles_itself(type(cause)):  # What it leaves out may be large, or secret.
+                break
     return pickles or [
         pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
     ]
+
+
+def _pickles_itself(kind: type[BaseException]) -> bool:
+    """Whether it has a `__reduce__` that was written for its `__init__`."""
+    author = next(base for base in kind.__mro__ if vars(base).keys() & {"__init__", "__reduce__"})
+    return "__reduce__" in vars(author) and author.__module__ != "builtins"
 
 
 class _WithoutInit:
@@ -79,6 +87,8 @@ class _WithoutInit:
     def __reduce__(self) -> tuple[Any, ...]:
         error = self._error
         slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
+        if isinstance(error, AttributeError):
+            del slots["obj"]  # Whatever lacked the attribute: often a whole actor.
         return _rebuild, (type(error), error.args, vars(error), slots)
 
 
