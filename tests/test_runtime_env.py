@@ -247,6 +247,13 @@ def test_variables_are_expanded_and_take_effect(shared_cluster):
     assert treadle.get(look.remote()) == (f"/mine:{os.environ['PATH']}", 9, "3")
 
 
+def test_a_variable_may_name_an_earlier_one_and_other_text_is_kept(shared_cluster):
+    variables = {"CARD": "3", "CUDA_VISIBLE_DEVICES": "${CARD}", "TEXT": "$CARD ${guest} $UNSET ${UNSET}."}
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": variables})
+    look = treadle.remote(lambda: (os.environ["CUDA_VISIBLE_DEVICES"], os.environ["TEXT"]))
+    assert treadle.get(look.remote()) == ("3", "3 ${guest} $UNSET .")
+
+
 def test_a_hash_seed_is_refused_by_nodes_that_started_without_it(shared_cluster):
     treadle.init(address=shared_cluster.address, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
     with pytest.raises(RuntimeEnvSetupError, match="PYTHONHASHSEED=7"):

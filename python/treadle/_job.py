@@ -124,8 +124,17 @@ class Setup(NamedTuple):
 
 
 def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
-    """`${NAME}` stands for this process's value of it, or for nothing."""
-    return {name: re.sub(r"\$\{(\w+)\}", lambda it: os.getenv(it[1], ""), value) for name, value in variables.items()}
+    """`$NAME` and `${NAME}` stand for an earlier one's value, or else for this process's."""
+    known = dict(os.environ)
+
+    def value_of(mention: re.Match[str]) -> str:
+        plain, braced = mention.groups("")
+        # Any other text that names nothing is likelier a template or a password than a mention.
+        return known.get(plain or braced, "" if braced.isupper() else mention[0])
+
+    for name, value in variables.items():
+        known[name] = re.sub(r"\$(?:(\w+)|\{(\w+)\})", value_of, value)
+    return {name: known[name] for name in variables}
 
 
 def _entries(search_path: str | None) -> list[str]:

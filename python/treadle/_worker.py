@@ -25,9 +25,9 @@ class _Devices:
     """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
 
     def __init__(self, setup: Setup) -> None:
-        visible = os.environ.get("CUDA_VISIBLE_DEVICES")
+        visible = os.environ.get("CUDA_VISIBLE_DEVICES", "")
         # A job that names its own keeps them for the tasks that ask for none.
-        self._unasked = setup.env_vars.get("CUDA_VISIBLE_DEVICES", "")
+        self._unasked = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
         self._node_gpus = visible.split(",") if visible else []
         self._sets_threads = "OMP_NUM_THREADS" not in os.environ
         self._granted: tuple[list[int], int] | None = None
