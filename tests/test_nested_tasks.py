@@ -142,3 +142,20 @@ def test_a_later_copy_of_a_function_does_not_stand_in_for_the_drivers(job):
     settings["scale"] = 2
     treadle.get(treadle.remote(lambda: treadle.get(on("b", inner).remote())).remote())
     assert treadle.get(on("b", inner).remote()) == 1
+
+
+@pytest.mark.differs_from_ray("It looks at the ids under which workers keep functions")
+def test_functions_that_submit_each_other_are_not_defined_anew_at_each_level(job):
+    hops = []
+
+    def hop(then, left):
+        hops.append(left)
+        return treadle._native.current_task().function_id, then.remote(left - 1) if left else None
+
+    ping = treadle.remote(lambda left: hop(pong, left))
+    pong = treadle.remote(lambda left: hop(ping, left))
+    versions, step = set(), ping.remote(200)
+    while step is not None:
+        version, step = treadle.get(step)
+        versions.add(version)
+    assert len(versions) < 20

@@ -21,23 +21,28 @@ class Definition:
         self.target = target
         self.id = os.urandom(16)
         self._pickled: tuple[bytes, _native.Function] | None = None
+        self._ancestor: bytes | None = None
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_pickled": None}
+        return vars(self) | {"_pickled": None, "_ancestor": self._recurring_id()}
 
     def pickled(self) -> tuple[bytes, _native.Function]:
         """With the id under which nodes and workers keep it. Copies whose globals differ must not share one."""
         if self._pickled is None:
-            function, family = _native.Function(self.target), self.id[:8]
-            task = _native.current_task()
-            # A task that submits itself would otherwise define itself anew at each level.
-            recurs = task is not None and task.kind == "function" and task.function_id.startswith(family)
-            self._pickled = task.function_id if task and recurs else family + function.digest, function
+            function = _native.Function(self.target)
+            self._pickled = self._recurring_id() or self.id[:8] + function.digest, function
             _session.reset_at_shutdown(self)
         return self._pickled
 
+    def _recurring_id(self) -> bytes | None:
+        """A task that submits itself, directly or through others, would otherwise define itself anew at each level."""
+        task = _native.current_task()
+        if task is not None and task.kind == "function" and task.function_id.startswith(self.id[:8]):
+            return task.function_id
+        return self._ancestor
+
     def _end_session(self) -> None:
-        self.id, self._pickled = os.urandom(16), None
+        self.id, self._pickled, self._ancestor = os.urandom(16), None, None
 
 
 class CallDetails(NamedTuple):
