@@ -29,4 +29,6 @@ Our wrong guess was that a false report needs a correction at its source. It was
 
 A node allows its peers 4 s in place of 2 when eight or more are late together, since the trouble is then likelier its own. But peers are processes
 as well as nodes, so three nodes with a few workers each were a crowd. They are now counted by their nodes. We came to it through
-[finding l](independent-check.md#the-review-of-the-ambushes-and-the-check-of-ed91e5d).
+[finding l](independent-check.md#the-review-of-the-ambushes-and-the-check-of-ed91e5d). Staged with twelve owners on the far side of such a cut, the
+last actor was sent across it after 3.5 to 3.8 s before (four runs), and after 1.5 to 1.9 s now (seven). Of four runs with no such owners, one
+took 2.5 s, beside a heavy load. We did not explain that one.
