@@ -76,6 +76,10 @@ impl Message {
         4 * ENTRY + payload
     }
 
+    pub(crate) fn is_part_of_a_read(&self) -> bool {
+        matches!(self, Self::NodeToNode(NodeToNode::Fetch { .. } | NodeToNode::Fetched { .. }))
+    }
+
     /// Whether it may be overtaken by later messages, and so may take the bulk lane.
     pub(crate) fn may_be_overtaken(&self) -> bool {
         matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))

@@ -13,6 +13,8 @@ const SIDE: usize = 10;
 const NODES: usize = SIDE * SIDE;
 /// A row and a column, and about six neighbours. The first node also keeps the links of those that joined through it.
 const GRID_PEERS: f64 = (2 * (SIDE - 1) + 6 + 2) as f64;
+/// Enough to be worth a link.
+const LARGE_BYTES: usize = 2 << 20;
 
 impl Crowd {
     /// Each host's driver puts its own number.
@@ -22,6 +24,13 @@ impl Crowd {
         let values = (0..NODES).map(put).collect();
         crowd.run_for(10 * STEP);
         (crowd, values)
+    }
+
+    /// The host's driver puts its number so many times over, with no second copy.
+    fn store(&mut self, host: usize, bytes: usize) -> Span {
+        let value = self.hosts[host].driver(self.now).put(vec![host as u8; bytes].into(), Vec::new(), false).span();
+        self.run_for(10 * STEP);
+        value
     }
 
     /// Each reader gets the values of the owners that `reads` allows it. Returns how long that took, and how many failed.
@@ -69,6 +78,25 @@ fn borrowing_from_everyone_needs_only_the_grids_links_and_heartbeats() {
     crowd.assert_links_are_the_grids();
     assert!(crowd.mean(|host| host.watched.len()) <= GRID_PEERS);
     assert!(crowd.hosts.iter().all(|host| host.node.report().counters.peers_suspected == 0));
+}
+
+#[test]
+fn reading_a_small_stored_value_from_everyone_needs_only_the_grids_links() {
+    let mut crowd = Crowd::gather(NODES);
+    let values: Vec<Span> = (0..NODES).map(|nth| crowd.store(nth, 100_000)).collect();
+    let (_, failed) = crowd.borrow(&values, |reader, _| reader == 45);
+    assert!(failed == 0 && crowd.hosts[45].node.report().counters.bytes_fetched > 9_000_000);
+    assert!(crowd.hosts[45].linked.len() < NODES / 3, "{}", crowd.hosts[45].linked.len());
+}
+
+#[test]
+fn a_large_value_does_not_pass_through_a_crossing() {
+    let mut crowd = Crowd::gather(NODES);
+    let values: Vec<Span> = (0..NODES).map(|nth| crowd.store(nth, if nth == 55 { LARGE_BYTES } else { 1 })).collect();
+    let holder = crowd.members[55].id;
+    assert!(!crowd.hosts[22].linked.contains(&holder));
+    assert_eq!(crowd.borrow(&values, |reader, owner| (reader, owner) == (22, 55)).1, 0);
+    assert!(crowd.hosts[22].linked.contains(&holder));
 }
 
 #[test]
@@ -197,17 +225,16 @@ fn a_waiter_has_many_lenders_watched_from_the_start() {
 #[test]
 fn an_owner_whose_node_once_fell_behind_is_not_suspected_ever_after() {
     let (mut crowd, values) = Crowd::with_a_value_on_each();
-    let large = |crowd: &mut Crowd| crowd.hosts[45].driver(crowd.now).put(vec![0; 200_000].into(), Vec::new(), false);
     let suspicions = |crowd: &Crowd| crowd.hosts[22].node.report().counters.peers_suspected;
     crowd.borrow(&values, |_, _| true);
     crowd.hosts[45].away_until = crowd.now + Duration::from_secs(3);
     crowd.run_for(3 * GIVE_UP_AFTER);
 
-    let (stored, before) = ([large(&mut crowd).span()], suspicions(&crowd));
+    let (stored, before) = ([crowd.store(45, LARGE_BYTES)], suspicions(&crowd));
     let reader = crowd.hosts[22].driver(crowd.now);
     reader.acquire(&stored, Hints::default());
     assert!(matches!(reader.get(&stored, None), Step::Pending(_)));
     crowd.run_for(GIVE_UP_AFTER);
-    assert!(crowd.hosts[22].node.report().counters.bytes_fetched >= 200_000);
+    assert!(crowd.hosts[22].node.report().counters.bytes_fetched >= LARGE_BYTES as u64);
     assert_eq!(suspicions(&crowd), before);
 }

@@ -113,9 +113,7 @@ impl Node {
 
     fn on_packet(&mut self, packet: Packet) {
         let from = packet.from;
-        if let (Party::Node(node), Some(_)) = (from, &packet.messages) {
-            self.keep_direct(node);
-        }
+        self.note_business(from, &packet);
         let delivery = self.post.receive(self.now, packet);
         if delivery.round_trip {
             self.liveness.answered(self.now, from);
@@ -127,9 +125,7 @@ impl Node {
 
     pub(crate) fn send_packets(&mut self) {
         for packet in self.post.flush(self.now) {
-            if let (Party::Node(node), Some(_)) = (packet.to, &packet.messages) {
-                self.keep_direct(node);
-            }
+            self.note_business(packet.to, &packet);
             self.relay(packet);
         }
     }

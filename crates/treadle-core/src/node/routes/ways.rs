@@ -9,9 +9,10 @@ use std::mem;
 use std::time::Duration;
 
 use super::layout::Crossings;
-use crate::frame::{Frame, Way};
-use crate::ids::NodeId;
+use crate::frame::{Frame, Packet, Way};
+use crate::ids::{NodeId, Party};
 use crate::member::{Health, Standing};
+use crate::message::Message;
 use crate::node::Node;
 use crate::time::{SUSPECT_AFTER, TICK, Time};
 use crate::{Map, Set};
@@ -25,6 +26,8 @@ const DIAL_IN_A_CROWD_AFTER: Duration = Duration::from_secs(7);
 /// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
 const BUSY_LOAD: usize = 8 << 20;
 const PACKET_LOAD: usize = 64 << 10;
+/// This much is worth a link at once.
+const LARGE_READ_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Ways {
@@ -86,6 +89,15 @@ impl Node {
     /// knows how large the cluster is.
     pub(crate) fn keep_direct(&mut self, node: NodeId) {
         self.ways.route(self.now, node).direct_until = self.now + REMEMBER_FOR;
+    }
+
+    /// For each packet between this node and `peer`. Small reads are no reason for a link: a task that wants a piece
+    /// from each of hundreds would have its node dial them all, and be dialled and probed by them all.
+    pub(super) fn note_business(&mut self, peer: Party, packet: &Packet) {
+        let (Party::Node(node), Some(messages)) = (peer, &packet.messages) else { return };
+        if !messages.iter().all(Message::is_part_of_a_read) || packet.weight() >= LARGE_READ_BYTES {
+            self.keep_direct(node);
+        }
     }
 
     /// The node to send through, or `None` to use a link to `node` itself.
