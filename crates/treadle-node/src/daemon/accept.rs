@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
 use treadle_net::{Arrival, Error, Hello, Welcome, now};
@@ -63,20 +63,21 @@ impl Door {
         let (from, handshake) = tokio::select! {
             caller = tcp.accept() => {
                 let (socket, from) = caller?;
-                let greet = async move { self.greet(in_time(self.context.endpoint.answer_tcp(socket)).await).await };
+                let greet = async move { self.greet(self.context.endpoint.answer_tcp(socket)).await };
                 (Some(from.ip()), tokio::spawn(greet))
             }
             caller = unix.accept() => {
                 let (socket, _) = caller?;
-                let greet = async move { self.greet(in_time(self.context.endpoint.answer_unix(socket)).await).await };
+                let greet = async move { self.greet(self.context.endpoint.answer_unix(socket)).await };
                 (None, tokio::spawn(greet))
             }
         };
         Ok((from, handshake.abort_handle()))
     }
 
-    async fn greet(&self, arrival: Result<Arrival, Error>) {
-        match async { self.admit(arrival?).await }.await {
+    async fn greet(&self, handshake: impl Future<Output = Result<Arrival, Error>>) {
+        let called_at = Instant::now();
+        match async { self.admit(in_time(handshake).await?, called_at).await }.await {
             Ok(()) => {}
             Err(error @ (Error::WrongKey | Error::WrongVersion { .. })) if self.may_warn() => {
                 tracing::warn!(%error, "refused a caller");
@@ -91,7 +92,7 @@ impl Door {
         self.next_warning.fetch_update(Ordering::Relaxed, Ordering::Relaxed, postpone).is_ok()
     }
 
-    async fn admit(&self, arrival: Arrival) -> Result<(), Error> {
+    async fn admit(&self, arrival: Arrival, called_at: Instant) -> Result<(), Error> {
         let Context { member: us, inbox, .. } = &*self.context;
         let (hello, pid) = (arrival.hello.clone(), arrival.pid);
         let attachment = self.attachment(&hello);
@@ -100,7 +101,7 @@ impl Door {
         match (hello, attachment) {
             (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
             (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
-                inbox.send(Input::PeerLinked { member: Arc::new(member), lane, link }).await;
+                inbox.send(Input::PeerLinked { member: Arc::new(member), lane, called_at, link }).await;
             }
             // It was looking for another node, and our welcome has told it so.
             (Hello::Node { member, to: Some(wanted), .. }, _) => {

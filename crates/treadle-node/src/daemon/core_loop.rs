@@ -102,8 +102,8 @@ impl CoreLoop {
                 return frames.into_iter().for_each(|frame| self.node.handle(now, Event::Frame { link, frame }));
             }
             Input::Event(event) => Some(event),
-            Input::PeerLinked { member, lane, link } => {
-                self.peers.adopt(&member, lane, *link);
+            Input::PeerLinked { member, lane, called_at, link } => {
+                self.peers.adopt(&member, lane, called_at, *link);
                 Some(Event::Met(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rustix::process::Pid;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use treadle_core::frame::{Frame, Lane};
 use treadle_core::ids::{OwnerId, Party};
 use treadle_core::member::{Listing, Member};
@@ -24,6 +25,8 @@ pub enum Input {
     PeerLinked {
         member: Arc<Member>,
         lane: Lane,
+        /// When the handshake began.
+        called_at: Instant,
         link: Box<Link>,
     },
     OwnerLinked {

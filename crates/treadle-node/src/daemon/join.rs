@@ -42,7 +42,15 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
             Ok((_, welcome)) if welcome.member.id == context.member.id => {}
             Ok((link, welcome)) => {
                 let (member, link) = (Arc::new(welcome.member), Box::new(link));
-                context.inbox.send(Input::PeerLinked { member: member.clone(), lane: Lane::Main, link }).await;
+                context
+                    .inbox
+                    .send(Input::PeerLinked {
+                        member: member.clone(),
+                        lane: Lane::Main,
+                        called_at: Instant::now(),
+                        link,
+                    })
+                    .await;
                 context.inbox.send(Event::JoinThrough(member)).await;
                 return Ok(Some(address));
             }

@@ -25,7 +25,8 @@ use super::pump::{self, Outbox, Outgoing, Pump};
 const FIRST_PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
 /// Each later attempt is one try, after this pause. A longer one would delay the news of a heal.
 const LATER_PAUSE_MS: u64 = 1500;
-/// A call from a node whose link is older than this means that it has given that link up.
+/// A call from a node whose link was older than this when the call began means that it has given that link up. On a
+/// starved machine the handshake itself can take longer.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 const MOST_LINKS_ON_OFFER: usize = 4;
 
@@ -41,7 +42,7 @@ struct Handle {
 }
 
 enum Offer {
-    Called(Box<Link>),
+    Called(Box<Link>, Instant),
     Dialled(Option<Box<Link>>),
 }
 
@@ -58,12 +59,12 @@ impl Peers {
         }
     }
 
-    pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, link: Link) {
+    pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, called_at: Instant, link: Link) {
         let runtime = self.context.threads.of(lane);
         let _entered = runtime.enter();
         // If it is dropped, the other side dials again.
         if let Ok(link) = link.adopted() {
-            let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link)));
+            let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link), called_at));
         }
     }
 
@@ -128,7 +129,7 @@ impl Peer {
             let first = tokio::select! {
                 biased;
                 Some(offer) = self.offered.recv() => match offer {
-                    Offer::Called(link) | Offer::Dialled(Some(link)) => return Some(self.pump(*link)),
+                    Offer::Called(link, _) | Offer::Dialled(Some(link)) => return Some(self.pump(*link)),
                     Offer::Dialled(None) => continue,
                 },
                 frame = self.outgoing.recv() => frame?,
@@ -147,7 +148,7 @@ impl Peer {
         while self.errands.try_join_next().is_some() {}
         self.errands.spawn(self.dialler.clone().run(pauses_ms));
         match self.offered.recv().await? {
-            Offer::Called(link) | Offer::Dialled(Some(link)) => Some(self.pump(*link)),
+            Offer::Called(link, _) | Offer::Dialled(Some(link)) => Some(self.pump(*link)),
             Offer::Dialled(None) => None,
         }
     }
@@ -161,10 +162,10 @@ impl Peer {
                 Some(offer) = self.offered.recv() => offer,
             };
             match offer {
-                Offer::Called(link) if since.elapsed() > SETTLED_AFTER => {
+                Offer::Called(link, at) if at > since + SETTLED_AFTER => {
                     (pump, since) = (self.pump(*link), Instant::now())
                 }
-                Offer::Called(link) | Offer::Dialled(Some(link)) => {
+                Offer::Called(link, _) | Offer::Dialled(Some(link)) => {
                     let mut spare = self.pump(*link);
                     self.errands.spawn(async move { drop(spare.run(None).await) });
                 }
