@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::frame::{Lane, Packet, Signals};
 use crate::ids::Party;
 use crate::message::Message;
+use crate::probing::Probing;
 use crate::time::{BEAT, Time};
 
 /// The credit: no new packet is sent while this much is unacknowledged.
@@ -28,8 +28,9 @@ pub(crate) struct Channel {
     in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
     in_flight_bytes: usize,
     acknowledged: u64,
-    /// When the peer last acknowledged anything, or we last probed.
+    /// When the peer last acknowledged anything, or we last wanted to probe.
     quiet_since: Time,
+    probing: Probing,
     resend_due: bool,
     resent_at: Option<Time>,
 
@@ -55,14 +56,18 @@ impl Channel {
         self.waiting.push_back((message, weight));
     }
 
-    pub fn probe(&mut self) {
-        self.signals.probe = true;
+    pub fn probe(&mut self, now: Time) {
+        self.signals.probe |= self.probing.take_turn(now);
+    }
+
+    pub fn forget_probes(&mut self) {
+        self.probing = Probing::default();
     }
 
     /// The path has changed, so whatever was on the old one may be lost.
     pub fn resend(&mut self) {
         self.resend_due = true;
-        self.probe();
+        self.signals.probe = true;
     }
 
     pub fn has_credit(&self) -> bool {
@@ -88,11 +93,11 @@ impl Channel {
             || (!self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES)
     }
 
-    pub fn tick(&mut self, now: Time, probe_gap: Duration) {
+    pub fn tick(&mut self, now: Time) {
         self.acknowledge_due |= self.owed_bytes > 0;
-        if !self.in_flight.is_empty() && now - self.quiet_since >= probe_gap {
+        if !self.in_flight.is_empty() && now - self.quiet_since >= BEAT {
             self.quiet_since = now;
-            self.probe();
+            self.probe(now);
         }
     }
 
@@ -117,6 +122,9 @@ impl Channel {
 
         let mut delivery =
             Delivery { messages: Vec::new(), round_trip: newly_acknowledged > 0 || packet.signals.answer };
+        if delivery.round_trip {
+            self.forget_probes();
+        }
         self.owed_bytes += packet.weight();
         if let Some(messages) = packet.messages {
             self.acknowledge_due |= self.owed_bytes >= ACKNOWLEDGE_BYTES;

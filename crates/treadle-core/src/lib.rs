@@ -18,6 +18,7 @@ pub mod outcome;
 pub mod owner;
 pub mod piece;
 mod post;
+mod probing;
 pub mod resources;
 pub mod seal;
 pub mod segment;

@@ -5,13 +5,10 @@ use crate::frame::{Lane, Packet};
 use crate::graves::Graves;
 use crate::ids::Party;
 use crate::message::Message;
-use crate::time::{BEAT, Time};
+use crate::time::Time;
 use crate::{Map, Set};
 
 const BULK_FROM_BYTES: usize = 32 << 10;
-/// A party that waits on hundreds is most likely behind itself, so each is probed a beat later for every so many.
-const CHANNELS_A_BEAT: usize = 64;
-const MOST_BEATS: usize = 5;
 
 #[derive(Debug)]
 pub(crate) struct Post {
@@ -52,9 +49,16 @@ impl Post {
         }
     }
 
-    pub fn probe(&mut self, to: Party) {
+    pub fn probe(&mut self, now: Time, to: Party) {
         if let Some(channel) = self.channel(to, Lane::Main) {
-            channel.probe();
+            channel.probe(now);
+        }
+    }
+
+    /// The peer is back, or there is another way to it, so the next probe need not wait.
+    pub fn forget_probes(&mut self, to: Party) {
+        for lane in [Lane::Main, Lane::Bulk] {
+            self.channels.get_mut(&(to, lane)).into_iter().for_each(Channel::forget_probes);
         }
     }
 
@@ -84,10 +88,9 @@ impl Post {
     }
 
     pub fn tick(&mut self, now: Time) {
-        let probe_gap = BEAT * self.unsettled.len().div_ceil(CHANNELS_A_BEAT).min(MOST_BEATS) as u32;
         self.unsettled.retain(|key| {
             let Some(channel) = self.channels.get_mut(key) else { return false };
-            channel.tick(now, probe_gap);
+            channel.tick(now);
             if channel.has_output() {
                 self.stirred.push(*key);
             }

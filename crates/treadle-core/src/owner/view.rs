@@ -157,6 +157,8 @@ impl Owner {
             verdicts.into_iter().partition(|(_, health)| *health == Health::Dead);
         dead.into_keys().for_each(|party| self.on_death(party));
         let before = mem::replace(&mut self.view.verdicts, unwell);
+        let recovered = before.keys().filter(|party| !self.view.verdicts.contains_key(party));
+        recovered.for_each(|&party| self.post.forget_probes(party));
         let changed = |party: &Party| before.get(party) != self.view.verdicts.get(party);
         for party in before.keys().chain(self.view.verdicts.keys()).copied().filter(changed).collect::<Vec<_>>() {
             self.note_change_in(party);

@@ -37,8 +37,8 @@ struct Peer {
     answered_at: Time,
     /// When its heartbeat, or that of a crossing that vouches for it, was last answered.
     beat_at: Option<Time>,
-    /// It is reached through a crossing, and so is sent no heartbeats.
-    is_far: bool,
+    /// One that is reached through a crossing is sent no heartbeats.
+    crossing: Option<Crossing>,
     probed_at: Time,
     refused: bool,
     has_answered: bool,
@@ -46,7 +46,7 @@ struct Peer {
 }
 
 /// The node through which a party is reached. It watches that party's node, and says when that is late.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Crossing {
     pub node: NodeId,
     pub vouches: bool,
@@ -95,7 +95,7 @@ impl Peer {
 
     /// A crossing vouches for it, but it has yet to answer for itself.
     fn is_only_hearsay(&self) -> bool {
-        self.is_far && !self.has_answered
+        self.crossing.is_some() && !self.has_answered
     }
 
     fn may_answer(&self) -> bool {
@@ -118,7 +118,7 @@ impl Liveness {
                 wanted_at: now,
                 answered_at,
                 beat_at: None,
-                is_far: false,
+                crossing: None,
                 probed_at: now,
                 refused: false,
                 has_answered: false,
@@ -137,21 +137,22 @@ impl Liveness {
         home.filter(|home| home.health != Health::Fine).map_or(now, |home| now.earlier_by(home.silence(now)))
     }
 
-    /// Call this before each tick, for everyone who is watched.
-    pub fn reach_through(&mut self, now: Time, party: Party, crossing: Option<Crossing>) {
+    /// Call this before each tick, for everyone who is watched. Returns whether the way to it has changed.
+    pub fn reach_through(&mut self, now: Time, party: Party, crossing: Option<Crossing>) -> bool {
         let word = crossing.filter(|it| it.vouches).map(|it| {
             self.watch(now, it.node.into());
             now.earlier_by(self.peers[&it.node.into()].silence(now))
         });
-        let Some(peer) = self.peers.get_mut(&party) else { return };
+        let Some(peer) = self.peers.get_mut(&party) else { return false };
         if crossing.is_some_and(|it| !it.vouches) {
             // It had been late for that long by the time that we were told.
             peer.beat_at = peer.beat_at.min(Some(now.earlier_by(LATE_AFTER)));
         } else if now - peer.answered_at < CROSSINGS_VOUCH_FOR {
             peer.beat_at = peer.beat_at.max(word);
         }
-        let was_far = mem::replace(&mut peer.is_far, crossing.is_some());
-        self.nodes_changed |= was_far != peer.is_far && matches!(party, Party::Node(_));
+        let before = mem::replace(&mut peer.crossing, crossing);
+        self.nodes_changed |= before.is_some() != crossing.is_some() && matches!(party, Party::Node(_));
+        before != crossing
     }
 
     pub fn is_late(&self, now: Time, party: Party) -> bool {
@@ -250,7 +251,7 @@ impl Liveness {
     /// The nodes to send heartbeats to, if they are not the ones last returned.
     pub fn take_nodes_to_beat(&mut self) -> Option<Vec<NodeId>> {
         let changed = mem::take(&mut self.nodes_changed);
-        changed.then(|| self.nodes().filter(|(_, peer)| !peer.is_far).map(|(node, _)| node).collect())
+        changed.then(|| self.nodes().filter(|(_, peer)| peer.crossing.is_none()).map(|(node, _)| node).collect())
     }
 
     /// Whether a quarter of the watched nodes are silent, and more than the holders of one object.

@@ -39,10 +39,12 @@ impl Node {
             let crossing = self
                 .crossing_to(node)
                 .map(|node_between| Crossing { node: node_between, vouches: !self.ways.is_in_doubt(node) });
-            self.liveness.reach_through(self.now, party, crossing);
+            if self.liveness.reach_through(self.now, party, crossing) {
+                self.post.forget_probes(party);
+            }
         }
         for party in self.liveness.tick(self.now, |party| self.post.is_dead(party)) {
-            self.post.probe(party);
+            self.post.probe(self.now, party);
         }
         self.bear_witness();
         if let Some(nodes) = self.liveness.take_nodes_to_beat() {
@@ -62,7 +64,7 @@ impl Node {
     /// Opens a channel to an owner that we keep something for, so that we are told when it dies.
     pub(crate) fn make_contact(&mut self, owner: OwnerId) {
         if !self.post.knows(owner.into()) {
-            self.post.probe(owner.into());
+            self.post.probe(self.now, owner.into());
         }
     }
 
@@ -73,7 +75,7 @@ impl Node {
         }
         for (party, health) in changes {
             match (health, party) {
-                (Health::Fine, _) => {}
+                (Health::Fine, _) => self.post.forget_probes(party),
                 (Health::Suspect, _) => self.counters.peers_suspected += 1,
                 (Health::GivenUp, Party::Owner(_)) => self.counters.peers_given_up += 1,
                 (Health::GivenUp, Party::Node(node)) => {
