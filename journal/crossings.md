@@ -21,7 +21,7 @@ links that drop. A way can change at any moment, at the price of a resend.
 
 A crossing is a neighbour of both ends, so it has heartbeats with both. It **vouches** for the far node until it says otherwise, and the
 far party itself is asked only every 3 s. If it fails, the other crossing is used; if both do, the nodes dial. Nodes on one machine,
-nodes with business of their own, busy pairs, and clusters of up to 64 nodes use direct links as before.
+nodes with business of their own other than small reads, busy pairs, and clusters of up to 64 nodes use direct links as before.
 
 | In the simulator, 4,000 nodes | Before | After |
 |---|---|---|
@@ -73,11 +73,42 @@ getting the core. These runs are of 400 nodes on 12 cores, taken in turn on a ma
   and whoever then waited for it needed 15 s more.
 - **So was C,** and a reviewer caught it. A node that had once been late stayed "popular" for good, so its idle owners were suspected between
   the thinned probes, and with a later cut 84 of 300 simulated tasks failed. Probes are now thinned only while a way is blocked.
-- **It was not enough for 40 real machines of 10 nodes,** where the job still failed, after 56 s. There the network costs the same core too, and
-  every machine's heartbeats were slow. Two nodes of one machine were given up on, and the busiest machine had 1,748 connections against a median of 681, so our reading,
-  not tested, is that dialling a node that is behind is the amplifier that remains. On 100 machines of one node the job is right, in 8.4 s.
-- **Left:** a machine that is starved enough still has healthy owners given up on. One registration also leads to the next, since a worker
-  lets go of nothing until its newer holds are confirmed; about one reducer in ten still registers.
+- **It was not enough for 40 real machines of 10 nodes,** where the job still failed, after 56 s. The next section says why.
+- **Left:** one registration leads to the next, since a worker lets go of nothing until its newer holds are confirmed; about one reducer
+  in ten still registers.
+
+## The hot reducer's node
+
+In that failure two nodes were given up on, and their machine had 1,748 connections against a median of 681. **We guessed that everyone had
+fallen back to dialling a node that was behind. That was wrong:** the node dialled them. We had each node log its dials, reads and frames.
+
+- A hot reducer's pieces are twenty times as large, so about 300 of its 2,000 are over 64 KiB and are in the store. A fetch between nodes counted
+  as business, so its node dialled 210 to 290 others at once, and as many dialled back for the bulk lane.
+- A peer with a link of its own hears nothing from a crossing, so `hush.rs` never thinned its probes. Each probed the node and its worker twice a
+  second. One such node took in 5,000 to 15,000 probes in eight ticks, against at most 1,000 packets of reads, and those ticks took up to 13 s.
+- Handshakes took up to 9 s. When two nodes dialled each other, the slower call looked like a link given up, so a good link was closed and dialled
+  again: about 300 times in one run. Two nodes of one machine went 15 s without a round trip that way.
+
+The machines were faster that day, and the old code finished, in 39 s. So a real-time process took 45% of every core but the driver's. These
+runs are on the same 40 machines of 10 nodes, with one seed, and each that ended had the right digest. The tunnels use the same cores.
+
+| With 45% of each core taken | Result | Probes and their answers, to each fetch |
+|---|---|---|
+| As it was (the driver's core taken too) | **`OwnerDiedError`**; 815 give-ups, mostly of two workers | 8.4 |
+| E below, alone; and D, E and F (the driver's core taken too, which at times held the job back) | 86 s; 83 s | 1.8; 3.6 |
+| D. A call is judged by when it began | **`OwnerDiedError`**; 53 give-ups, all of a worker on a hot reducer's node | 4.0, until then |
+| D and E. Reads under 1 MiB go through crossings | 104 s | 8.0 |
+| D, E and F. A channel spaces out unanswered probes (`probing.rs`), as first tried | 61 s | 3.6 |
+| **The same, with F in place of C's rule for a party that waits on hundreds** | 50 s; and as kept, with no logging, 40 and 54 s | 5.1 in the first |
+| The first of those without the thinning in `hush.rs` | 54 s | 4.8 |
+
+- **E is the cure, and F makes it cheaper.** Times vary a lot from run to run, so the last three rows are not told apart. With nothing taken
+  the job was right too, in under a minute; the main job took 10.4 to 12.9 s, against 8.0 to 12.2 on other days.
+- **F as first built was wrong,** and a staged cut caught it: a probe waited out its gap after the way had changed, and a read took 8.8 s where
+  7.5 are allowed. The gap now starts afresh when the way changes or the peer is back. After 10 s probes go at every beat, as a heal must be seen at once.
+- **With 58% taken the job still fails,** with `OwnerDiedError`: first give-up 42 s into the reads, or 33 s without the thinning. So the thinning stays,
+  and so does `lull.rs`, which decides whom to ask and not how often. We had hoped for one rule.
+- **Left:** probes are still most of the frames. A `get` that misses one stored piece, because both its holders are suspect, reads all its pieces again.
 
 ## How it is checked
 

@@ -10,7 +10,7 @@ below that ended was checked by its digest. Runs are single unless a count is gi
 | 4,000 nodes on one machine | run, with slowed clocks: joining, a million waits, and a smaller job with a cut |
 | 4 machines of 10 nodes | run: answers right, small tasks slow |
 | 40 machines of 1 node | run: answers right; small tasks within their limit beside one job, **far over it beside 40** |
-| 40 machines of 10 nodes | run: one job and four are right; **small tasks miss their limit; `--form puts` fails, with the newest code too; 40 jobs failed**, and were not run again |
+| 40 machines of 10 nodes | run: one job and four are right; so is `--form puts`, with the newest code; **small tasks miss their limit; 40 jobs failed**, and were not run again |
 | 100 machines | run with the newest routing: every answer right, `--form puts` and the storms' heartbeats included; **the headline is 4 x its floor** |
 | 400 machines | run, **before messages went through crossings**: the main job, 40 at once and the faults were within their limits; **`--form puts` failed, and heartbeats missed theirs** |
 | 1,000 machines | **not run**: we asked three times, and could not get them |
@@ -223,6 +223,7 @@ the bare exchange in [storms.md](storms.md). **None of that has run on more than
 | One machine cut off, at 01a83bb | 16.7 s against 10.8 |
 | `--form puts`, in every try | **`OwnerDiedError`, or out of time** |
 | The same at 26b37a5, once (kept, in `40x10-tenth`) | **`ObjectFetchTimedOutError` after 56 s**; 8,623 suspicions, 557 give-ups |
+| The same once small reads went through crossings ([crossings.md](crossings.md); not kept) | right; and in 40 and 54 s with 45% of each core taken, where the old code failed. **It fails with 58% taken** |
 
 ## 100 machines
 
