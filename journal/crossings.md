@@ -106,6 +106,9 @@ runs are on the same 40 machines of 10 nodes, with one seed, and each that ended
   the job was right too, in under a minute; the main job took 10.4 to 12.9 s, against 8.0 to 12.2 on other days.
 - **F as first built was wrong,** and a staged cut caught it: a probe waited out its gap after the way had changed, and a read took 8.8 s where
   7.5 are allowed. The gap now starts afresh when the way changes or the peer is back. After 10 s probes go at every beat, as a heal must be seen at once.
+- **E as first built slowed a read round a cut,** and a reviewer caught it. A holder sent a large answer over a cut link, while a crossing went on
+  vouching for it to the reader. In the simulator the first read took 21.3 s in place of 12.0. The holder now says through the crossing that it has
+  gone direct, and it takes under 15 s again. That came after the runs above.
 - **With 58% taken the job still fails,** with `OwnerDiedError`: first give-up 42 s into the reads, or 33 s without the thinning. So the thinning stays,
   and so does `lull.rs`, which decides whom to ask and not how often. We had hoped for one rule.
 - **Left:** probes are still most of the frames. A `get` that misses one stored piece, because both its holders are suspect, reads all its pieces again.

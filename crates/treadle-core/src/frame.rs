@@ -29,8 +29,8 @@ pub enum Frame {
     Via { node: NodeId, parcel: Parcel },
     /// The answer, when that node seems to be out of reach, and when it is back.
     Way { node: NodeId, way: Way },
-    /// From one node to another: no third can reach you for me, so answer on this link.
-    Stranded,
+    /// From one node to another, perhaps through a third: I send to you over a link of my own, so do likewise.
+    Direct { from: NodeId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,7 @@ pub enum Way {
 pub enum Parcel {
     Packet(Packet),
     Gone { owner: OwnerId, to: Party },
+    Direct { from: NodeId, to: NodeId },
 }
 
 impl From<Parcel> for Frame {
@@ -54,6 +55,7 @@ impl From<Parcel> for Frame {
         match parcel {
             Parcel::Packet(packet) => Self::Packet(packet),
             Parcel::Gone { owner, to } => Self::Gone { owner, to },
+            Parcel::Direct { from, .. } => Self::Direct { from },
         }
     }
 }
@@ -62,13 +64,14 @@ impl Parcel {
     pub(crate) fn addressee(&self) -> Party {
         match self {
             Self::Packet(Packet { to, .. }) | Self::Gone { to, .. } => *to,
+            Self::Direct { to, .. } => (*to).into(),
         }
     }
 
     pub(crate) fn weight(&self) -> usize {
         match self {
             Self::Packet(packet) => packet.weight(),
-            Self::Gone { .. } => 0,
+            Self::Gone { .. } | Self::Direct { .. } => 0,
         }
     }
 }

@@ -25,7 +25,7 @@ impl Owner {
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
-            Frame::Pulse { .. } | Frame::Via { .. } | Frame::Way { .. } | Frame::Stranded => {
+            Frame::Pulse { .. } | Frame::Via { .. } | Frame::Way { .. } | Frame::Direct { .. } => {
                 debug_assert!(false, "a node sent an owner {frame:?}")
             }
         }

@@ -232,3 +232,25 @@ fn the_owners_node_is_asked_for_a_little_at_a_time() {
         assert!((piece_bytes as u64..=4 << 20).contains(&most_in_hand), "{most_in_hand}");
     }
 }
+
+/// The crossings reach both sides, but a holder sends what is large over a link of its own.
+#[test]
+fn a_large_read_goes_round_a_cut_from_far_holders_as_soon_as_from_near_ones() {
+    let (mut crowd, [owner, reader, maker]) = (Crowd::gather(100), [45, 22, 68]);
+    let making = crowd.tie(template(1), maker);
+    let driver = crowd.hosts[owner].driver(crowd.now);
+    let record = submit_as(driver, making, &vec![0; 2 << 20].into(), iter::once(Vec::new()))[0];
+    assert_eq!(crowd.await_task(owner, record), Status::Saved);
+    let spans = [record.span(0..1)];
+    let hints = crowd.hosts[owner].driver(crowd.now).hints(&spans);
+    crowd.hosts[reader].driver(crowd.now).acquire(&spans, hints);
+    crowd.run_for(3 * GIVE_UP_AFTER);
+
+    // From all but the owner's node, and its own row and column.
+    crowd.cut = Some(|one, other| one == 22 && other != 45 && other / 10 != 2 && other % 10 != 2);
+    let Step::Pending(ticket) = crowd.hosts[reader].driver(crowd.now).get(&spans, None) else { panic!() };
+    crowd.run_for(GIVE_UP_AFTER);
+    let answer = crowd.hosts[reader].driver(crowd.now).take_answer(ticket);
+    assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
+    assert!(crowd.hosts[owner].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
+}

@@ -88,7 +88,7 @@ impl Node {
             {
                 self.disown(owner, link);
             }
-            (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(packet),
+            (Frame::Packet(packet), _) if packet.to == self.me.id.into() => self.on_packet(link, packet),
             (Frame::Packet(packet), _) => self.relay(packet),
             (Frame::Gone { owner, to }, _) => {
                 self.send_gone(owner, to);
@@ -96,7 +96,7 @@ impl Node {
             }
             (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
             (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
-            (Frame::Stranded, Party::Node(node)) => self.keep_direct(node),
+            (Frame::Direct { from }, Party::Node(_)) => self.keep_direct(from),
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
             (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
             (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
@@ -111,8 +111,9 @@ impl Node {
         }
     }
 
-    fn on_packet(&mut self, packet: Packet) {
+    fn on_packet(&mut self, link: Party, packet: Packet) {
         let from = packet.from;
+        self.note_way_in(link, &packet);
         self.note_business(from, &packet);
         let delivery = self.post.receive(self.now, packet);
         if delivery.round_trip {

@@ -9,7 +9,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::layout::Crossings;
-use crate::frame::{Frame, Packet, Way};
+use crate::frame::{Frame, Packet, Parcel, Way};
 use crate::ids::{NodeId, Party};
 use crate::member::{Health, Standing};
 use crate::message::Message;
@@ -47,6 +47,8 @@ struct Route {
     /// Many others were trying to reach it through the last of those.
     is_popular: bool,
     stranded: Option<Stranded>,
+    /// The crossing by which its last messages came, unless we have since told it that ours go by a link.
+    heard_through: Option<NodeId>,
 }
 
 /// A spell with no crossing to use.
@@ -97,6 +99,17 @@ impl Node {
         let (Party::Node(node), Some(messages)) = (peer, &packet.messages) else { return };
         if !messages.iter().all(Message::is_part_of_a_read) || packet.weight() >= LARGE_READ_BYTES {
             self.keep_direct(node);
+        }
+        // If our link to it is cut, it must meet the cut too, and not wait while a crossing vouches for us.
+        let route = self.ways.route(self.now, node);
+        if let Some(crossing) = route.heard_through.take_if(|_| self.now < route.direct_until) {
+            self.send_directly(crossing, Frame::Via { node, parcel: Parcel::Direct { from: self.me.id, to: node } });
+        }
+    }
+
+    pub(super) fn note_way_in(&mut self, link: Party, packet: &Packet) {
+        if let (Party::Node(link), Party::Node(node), Some(_)) = (link, packet.from, &packet.messages) {
+            self.ways.route(self.now, node).heard_through = (link != node).then_some(link);
         }
     }
 
@@ -156,7 +169,9 @@ impl Node {
     }
 
     pub(crate) fn tend_ways(&mut self) {
-        mem::take(&mut self.ways.to_warn).into_iter().for_each(|node| self.send_directly(node, Frame::Stranded));
+        for node in mem::take(&mut self.ways.to_warn) {
+            self.send_directly(node, Frame::Direct { from: self.me.id });
+        }
         let now = self.now;
         self.ways.routes.retain(|&node, route| {
             route.load /= 2;
