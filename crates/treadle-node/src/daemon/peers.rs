@@ -226,3 +226,58 @@ impl Dialler {
         self.member.host == "localhost" || self.member.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use treadle_core::ids::Party;
+    use treadle_net::{ClusterKey, Endpoint, Welcome};
+
+    use super::super::inbox::{self, Inbox, Input};
+    use super::super::threads::Threads;
+    use super::*;
+
+    /// Our end of a new call. The far end says something at once, and passes what it hears to `heard`, as from `name`.
+    async fn call(context: &Context, name: Party, heard: Inbox) -> Link {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let answer = async {
+            let arrival = context.endpoint.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
+            arrival.welcome(&Welcome { member: context.member.clone(), owner: None }).await.unwrap()
+        };
+        let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
+        let (ours, theirs) = tokio::join!(answer, context.endpoint.dial(&address, &hello));
+        let mut far_end = Pump::new(theirs.unwrap().0, name, heard);
+        far_end.queue(&Frame::Receiving);
+        tokio::spawn(async move {
+            let (_kept_open, mut outgoing) = pump::outbox();
+            far_end.run(Some(&mut outgoing)).await
+        });
+        ours
+    }
+
+    #[test]
+    fn a_later_call_replaces_a_link_but_a_slow_handshake_does_not() {
+        let ((runtime, threads), key) = (Threads::start(1).unwrap(), ClusterKey::generate());
+        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
+        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
+        let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
+        let (peer, endpoint, heartbeats) = (Arc::new(member.clone()), Endpoint::new(key.clone()), Default::default());
+        let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads });
+        let (mut peers, [first, slow, later]) = (Peers::new(context.clone()), [1, 2, 3].map(NodeId::from_bits));
+        let mut link_in_use_after = async |name: NodeId, called_at| {
+            peers.adopt(&peer, Lane::Main, called_at, call(&context, name.into(), heard.clone()).await);
+            ours.recv().await;
+            peers.send(id, Frame::Receiving, || None);
+            let Some(Input::Frames(link, _)) = theirs.recv().await else { panic!("nothing was sent") };
+            link
+        };
+        runtime.block_on(async {
+            let began = Instant::now();
+            assert_eq!(link_in_use_after(first, began).await, first.into());
+            sleep(SETTLED_AFTER).await;
+            assert_eq!(link_in_use_after(slow, began).await, first.into());
+            assert_eq!(link_in_use_after(later, Instant::now()).await, later.into());
+        });
+    }
+}
