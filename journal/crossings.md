@@ -106,6 +106,8 @@ runs are on the same 40 machines of 10 nodes, with one seed, and each that ended
   the job was right too, in under a minute; the main job took 10.4 to 12.9 s, against 8.0 to 12.2 on other days.
 - **F as first built was wrong,** and a staged cut caught it: a probe waited out its gap after the way had changed, and a read took 8.8 s where
   7.5 are allowed. The gap now starts afresh when the way changes or the peer is back. After 10 s probes go at every beat, as a heal must be seen at once.
+  It also starts afresh with each new link, since one that breaks at 8 s takes the last probe with it. Over 28 cuts of about 7 s among five nodes,
+  the slowest read ended 4.1 s after the heal without that, and 2.0 s with it.
 - **E as first built slowed a read round a cut,** and a reviewer caught it. A holder sent a large answer over a cut link, while a crossing went on
   vouching for it to the reader. In the simulator the first read took 21.3 s in place of 12.0. The holder now says through the crossing that it has
   gone direct, and it takes under 15 s again. That came after the runs above.

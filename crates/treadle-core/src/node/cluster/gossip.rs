@@ -76,6 +76,7 @@ impl Gossip {
 
 impl Node {
     pub(crate) fn on_met(&mut self, member: Arc<Member>) {
+        self.probe_afresh(member.id);
         self.hear(Rumour::Node(Listing { member, edition: 0, standing: Standing::Alive }), None);
     }
 

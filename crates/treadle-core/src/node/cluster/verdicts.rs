@@ -3,7 +3,7 @@
 use super::liveness::Crossing;
 use crate::Set;
 use crate::frame::{Frame, Verdicts};
-use crate::ids::{JobId, OwnerId, Party};
+use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
 use crate::node::{Effect, Incident, Node};
 
@@ -51,6 +51,13 @@ impl Node {
             let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
             self.effects.push(Effect::Watch(members));
         }
+    }
+
+    /// A new link may follow one that broke, and took our last probes with it.
+    pub(super) fn probe_afresh(&mut self, node: NodeId) {
+        let is_there = |&party: &Party| self.node_of(party) == node;
+        let there: Vec<Party> = self.liveness.watched().filter(is_there).chain([node.into()]).collect();
+        there.into_iter().for_each(|party| self.post.forget_probes(party));
     }
 
     /// News of a death can be lost, and a machine that vanishes sends none.
