@@ -254,3 +254,23 @@ fn a_large_read_goes_round_a_cut_from_far_holders_as_soon_as_from_near_ones() {
     assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
     assert!(crowd.hosts[owner].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
 }
+
+/// Its own node is busy, so it tries one stranger after another.
+#[test]
+fn an_owner_whose_node_is_cut_off_does_not_spend_its_retries_on_nodes_that_it_never_reached() {
+    let (mut crowd, owner) = (Crowd::gather(72), 58);
+    crowd.hosts.iter_mut().for_each(|host| host.task_takes = Duration::from_secs(1));
+    crowd.hosts[owner].task_takes = 4 * GIVE_UP_AFTER;
+    crowd.hosts[owner].driver(crowd.now);
+    crowd.run_for(3 * GIVE_UP_AFTER);
+    let inputs = iter::repeat_n(Vec::new(), 6);
+    let tasks = submit_as(crowd.hosts[owner].driver(crowd.now), template(1), &Default::default(), inputs);
+    crowd.run_for(20 * STEP);
+    crowd.cut = Some(|one, _| one == 58);
+    crowd.run_for(3 * GIVE_UP_AFTER);
+    crowd.cut = None;
+    crowd.hosts[owner].task_takes = Duration::ZERO;
+    for task in tasks {
+        assert_eq!(crowd.await_task(owner, task), Status::Saved);
+    }
+}

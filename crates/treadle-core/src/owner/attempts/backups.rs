@@ -1,7 +1,8 @@
 //! Attempts on nodes that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
 
+use crate::Set;
 use crate::failure::Failure;
-use crate::ids::Version;
+use crate::ids::{Party, Version};
 use crate::member::Health;
 use crate::message::{Body, Fate, Product};
 use crate::owner::{Owner, Target};
@@ -17,6 +18,7 @@ impl Owner {
             self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Fine).collect();
         // Each goes to the front of its queue, so the latest go first.
         unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
+        let unreached: Set<Party> = self.post.undelivered().collect();
         for (serial, flight) in unwell {
             let version = flight.version(self.own_record(serial));
             let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
@@ -25,6 +27,13 @@ impl Owner {
                 (_, Kind::Method) => {}
                 // It may not run again, and unlike a task it can wait: its callers are told that it is unavailable.
                 (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
+                // It may never have got there. An owner that is itself cut off would spend every retry that way.
+                (Health::GivenUp, Kind::Function)
+                    if flight.backed_up && !task.cancelled && unreached.contains(&flight.node.into()) =>
+                {
+                    self.abandon(version);
+                    self.try_again(version.record);
+                }
                 (Health::GivenUp | Health::Dead, _) => {
                     self.abandon(version);
                     self.retry_or_fail(version.record, Failure::NodeDied(flight.node), true);
