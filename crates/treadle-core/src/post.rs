@@ -110,6 +110,10 @@ impl Post {
         [Lane::Main, Lane::Bulk].iter().any(|&lane| self.channels.get(&(to, lane)).is_some_and(Channel::has_unsent))
     }
 
+    pub fn has_acknowledged_since(&self, peer: Party, then: Time) -> bool {
+        self.channels.get(&(peer, Lane::Main)).is_some_and(|channel| channel.acknowledged_at > Some(then))
+    }
+
     /// The peers that have not acknowledged everything.
     pub fn undelivered(&self) -> impl Iterator<Item = Party> {
         let waiting = |key: &&(Party, Lane)| self.channels.get(key).is_some_and(|channel| !channel.is_delivered());

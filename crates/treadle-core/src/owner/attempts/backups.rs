@@ -1,8 +1,7 @@
 //! Attempts on nodes that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
 
-use crate::Set;
 use crate::failure::Failure;
-use crate::ids::{Party, Version};
+use crate::ids::Version;
 use crate::member::Health;
 use crate::message::{Body, Fate, Product};
 use crate::owner::{Owner, Target};
@@ -18,19 +17,17 @@ impl Owner {
             self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Fine).collect();
         // Each goes to the front of its queue, so the latest go first.
         unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
-        let unreached: Set<Party> = self.post.undelivered().collect();
         for (serial, flight) in unwell {
             let version = flight.version(self.own_record(serial));
             let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
+            let may_not_have_arrived = !self.post.has_acknowledged_since(flight.node.into(), flight.sent_at);
             match (self.health(flight.node), task.template.kind) {
                 // Calls are written off together, by their caller.
                 (_, Kind::Method) => {}
                 // It may not run again, and unlike a task it can wait: its callers are told that it is unavailable.
                 (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
-                // It may never have got there. An owner that is itself cut off would spend every retry that way.
-                (Health::GivenUp, Kind::Function)
-                    if flight.backed_up && !task.cancelled && unreached.contains(&flight.node.into()) =>
-                {
+                // An owner that is itself cut off would spend every retry that way. A task that hangs its machine still pays.
+                (Health::GivenUp, Kind::Function) if flight.backed_up && !task.cancelled && may_not_have_arrived => {
                     self.abandon(version);
                     self.try_again(version.record);
                 }

@@ -10,6 +10,7 @@ use crate::message::{Children, OwnerToNode};
 use crate::owner::Owner;
 use crate::serial_map::SerialMap;
 use crate::task::Kind;
+use crate::time::Time;
 
 #[derive(Debug, Default)]
 pub(crate) struct Flights {
@@ -23,6 +24,7 @@ pub(crate) struct Flights {
 pub(crate) struct Flight {
     pub node: NodeId,
     pub attempt: Attempt,
+    pub sent_at: Time,
     /// What it counts for in its seat, while it does.
     pub work: Option<Duration>,
     pub backed_up: bool,

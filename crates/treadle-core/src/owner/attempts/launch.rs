@@ -76,7 +76,7 @@ impl Owner {
         let inline_bytes = if is_rerun { 0 } else { inline_limit(self.lifetimes.held_bytes) };
         let task = record.task.as_mut().expect("it is queued");
         let order = task.next_order(id.serial, may_bounce);
-        self.flights.add(id.serial, Flight { node, attempt: order.attempt, work, backed_up: false });
+        self.flights.add(id.serial, Flight { node, attempt: order.attempt, sent_at: self.now, work, backed_up: false });
 
         let template = &task.template;
         let restarted = template.kind == Kind::Actor && self.actors.has_run(id);
