@@ -109,3 +109,29 @@ def test_a_forked_child_is_refused_and_its_exit_leaves_the_job_alone(shared_clus
     with driver(program) as other:
         assert "fork" in other.hear()
         assert other.hear() == "2000000"
+
+
+@pytest.mark.treadle_only("it is our extension that the interpreter unwinds")
+@pytest.mark.parametrize("work", ["treadle.get(failed)", "treadle.get(slow)", "treadle.put(Slow())"])
+def test_a_program_exits_cleanly_while_its_daemon_threads_are_at_work(shared_cluster, work):
+    program = f"""
+        import contextlib, threading, time, treadle
+
+        class Slow:
+            def __reduce__(self):
+                time.sleep(0.001)
+                return time.sleep, (0.001,)
+
+        def keep_at_it():
+            while True:
+                with contextlib.suppress(Exception):
+                    {work}
+
+        treadle.init(address="{shared_cluster.address}")
+        failed, slow = treadle.remote(lambda: 1 / 0).remote(), treadle.put(Slow())
+        for _ in range(4):
+            threading.Thread(target=keep_at_it, daemon=True).start()
+        time.sleep(0.2)
+    """
+    with driver(program) as started:
+        assert started.process.wait(60) == 0

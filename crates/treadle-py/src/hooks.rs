@@ -2,18 +2,19 @@
 
 use std::fmt::Display;
 
-use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
-pub fn call<'py>(py: Python<'py>, name: &str, arguments: impl PyCallArgs<'py>) -> PyResult<Bound<'py, PyAny>> {
+use crate::interpreter::{self, Arguments};
+
+pub fn call<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) -> PyResult<Bound<'py, PyAny>> {
     static HOOKS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
     let hooks = HOOKS.get_or_try_init(py, || py.import("treadle._hooks").map(Bound::unbind))?;
-    hooks.bind(py).call_method1(name, arguments)
+    interpreter::call(&hooks.bind(py).getattr(name)?, arguments, None)
 }
 
 /// The exception that a hook makes, or else the one that it raised.
-pub fn error<'py>(py: Python<'py>, name: &str, arguments: impl PyCallArgs<'py>) -> PyErr {
+pub fn error<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) -> PyErr {
     call(py, name, arguments).map_or_else(|raised| raised, PyErr::from_value)
 }
 

@@ -8,6 +8,7 @@ mod calls;
 mod clock;
 mod convert;
 mod hooks;
+mod interpreter;
 mod refs;
 mod session;
 mod values;

@@ -19,6 +19,7 @@ use treadle_core::task::{self, Kind, Returns, Strategy};
 use super::actors;
 use super::stream::Stream;
 use crate::convert::parse_node_id;
+use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 use crate::values::arguments::Arguments;
@@ -174,9 +175,9 @@ impl Template {
         let Prepared { check: Some(check), accepted, .. } = &*self.prepared else { return Ok(()) };
         let py = args.py();
         if let Some(kwargs) = kwargs.filter(|kwargs| !kwargs.is_empty()) {
-            check.call1(py, (args, kwargs))?;
+            interpreter::call(check.bind(py), (args, kwargs), None)?;
         } else if accepted.load(Ordering::Relaxed) != args.len() {
-            check.call1(py, (args, PyDict::new(py)))?;
+            interpreter::call(check.bind(py), (args, PyDict::new(py)), None)?;
             accepted.store(args.len(), Ordering::Relaxed);
         }
         Ok(())

@@ -14,6 +14,7 @@ use treadle_net::memory;
 use super::view::View;
 use super::{DETACH_FROM_BYTES, Envelope, Tag, array};
 use crate::hooks::Problem;
+use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
@@ -64,7 +65,7 @@ impl Checked {
                 session.flush_later();
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
-            Tag::Pickle => loads(py)?.call1((View::brief(self.body.clone()),))?,
+            Tag::Pickle => interpreter::call(loads(py)?, (View::brief(self.body.clone()),), None)?,
             Tag::Parcel => self.unpack_parcel(py, session)?,
             Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
         })
@@ -89,7 +90,7 @@ impl Checked {
         if !refs.is_empty() {
             session.acquire(&refs, hints)?;
         }
-        let value = loads(py).and_then(|loads| loads.call((pickle,), Some(&options)));
+        let value = loads(py).and_then(|loads| interpreter::call(loads, (pickle,), Some(&options)));
         refs.into_iter().for_each(|span| session.ledger.release(span));
         value
     }

@@ -1,0 +1,49 @@
+//! Running Python code from here, on a thread that may outlive the interpreter.
+//!
+//! Before 3.14, a daemon thread that wants the GIL during the program's exit is ended by unwinding its stack. If that
+//! reaches a call that Rust takes for one that cannot unwind, the whole process aborts, without a word.
+
+use std::{hint, mem, ptr, thread};
+
+use pyo3::IntoPyObjectExt;
+use pyo3::ffi::PyObject;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+
+type Call = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject, *mut PyObject) -> *mut PyObject;
+
+unsafe extern "C-unwind" {
+    fn PyObject_Call(function: *mut PyObject, args: *mut PyObject, kwargs: *mut PyObject) -> *mut PyObject;
+}
+
+pub trait Arguments<'py>: IntoPyObject<'py, Target = PyTuple> {}
+
+impl<'py, T: IntoPyObject<'py, Target = PyTuple>> Arguments<'py> for T {}
+
+/// Leaves the thread asleep until the process ends, as later Pythons do.
+struct StopUnwinding;
+
+impl Drop for StopUnwinding {
+    fn drop(&mut self) {
+        loop {
+            thread::park();
+        }
+    }
+}
+
+pub fn call<'py>(
+    function: &Bound<'py, PyAny>,
+    args: impl Arguments<'py>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = function.py();
+    let args = args.into_bound_py_any(py)?;
+    // Otherwise the optimiser would believe PyO3's declaration of it, and drop the guard.
+    let call = hint::black_box::<Call>(PyObject_Call);
+    let guard = StopUnwinding;
+    // SAFETY: we hold the GIL, and all three objects outlive the call. The last may be null.
+    let result = unsafe { call(function.as_ptr(), args.as_ptr(), kwargs.map_or(ptr::null_mut(), Bound::as_ptr)) };
+    mem::forget(guard);
+    // SAFETY: the call gives a new reference, or null with an exception set.
+    unsafe { Bound::from_owned_ptr_or_err(py, result) }
+}
