@@ -12,6 +12,9 @@ where Python meets it.
 | After `KeyError(item)`, an actor's later writes to a global were lost | We unpickled each exception once to see if that worked, and cloudpickle gave the live class a copy of its globals | Both pickles are sent, and the reader tries them |
 | Identical calls gave 1 or 2, by worker | A function kept its id when it was pickled again with other globals | The id includes a digest of the pickle |
 | A shuffle by `hash(word)` counted 1,755 words for 1,000 | `PYTHONHASHSEED` in `env_vars` was set after the fork | Refused, unless the node was started with it |
+| A cancelled method's partial value was saved, and its dependents ran on it | Only an exception counted as obeying | It ends as cancelled |
+| `sys.exit` lost up to 299 finished results | They were waiting to share a packet | They are sent first |
+| A task that polled its children with `timeout=0` deadlocked | It never blocked, so never lent its CPU | It lends it for 1 ms in every 20 |
 | An async actor deadlocked | A call that waited for an input held up the call that would make it | Such a call may be passed |
 
 The commits around those have the smaller ones. Each has a test that failed before.
@@ -20,7 +23,8 @@ The commits around those have the smaller ones. Each has a test that failed befo
 
 **A function's id.** A fresh id for every copy is simplest, but a function that is passed to 10,000 tasks would be defined 10,000 times, and lose what
 it caches in its globals. A digest alone may never settle in a recursion whose globals change. So it is the digest, except that a task which
-submits its own function keeps its id.
+submits its own function, directly or through others, keeps its id. We first forgot "through others": 1,500 hops of a mutual recursion then took 9.4 s and
+1.7 GB, and now take 1.0 s and 43 MB.
 
 **Which calls may be passed.** Ray lets any call on an async actor overtake any other. We pass only one whose input is not known to be made. A large
 argument is put behind the caller's back, and `set(large)` followed by `read()` should not race because of that.

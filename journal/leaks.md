@@ -76,3 +76,12 @@ Each has a test that failed before its fix.
   `shutdown` in a loop cost its node a descriptor each time. The watch now ends 15 s after the link.
 - A spill file that was deleted while it was being opened stayed in the cache of open files, and kept its blocks: 7 times in 2,000
   tries at that race.
+
+## An abort at exit
+
+The next hour's soak, of b45fdfe, was flat, and **failed** for another reason: one fresh driver ended with `SIGABRT` after its job, and
+printed nothing. 1,028 more runs of that job did not repeat it. The silence was the clue: before 3.14, Python ends a daemon thread that wants the GIL during
+exit by unwinding it, and glibc aborts without a word if that meets a call which Rust takes for one that cannot unwind. That job uses `ref.future()`,
+whose thread wakes at exit to be told, through Python code, that the session has ended. Four daemon threads that `get` in a loop then aborted 12 programs
+of 12. Such a thread is now left asleep (`treadle-py/src/interpreter.rs`), and 500 of 500 such programs exit cleanly. That the soak's abort was this one is
+an inference: it left no core file.
