@@ -46,14 +46,25 @@ Round trips and many owners are 3 to 13% slower by their medians; that was noise
 | Actor round trips a second | 8,164, 7,258, 9,252 | 6,545, 8,191, 7,893 |
 | Tasks from many owners, thousands a second | 434, 509, 505 | 438, 455, 426 |
 
-The README's figures are from a third such machine, at 26b37a5, in turn with b79f088. Its host was busy during the first runs of both.
+A third such machine ran 26b37a5 in turn with b79f088. Its host was busy during the first runs of both.
 
 | Seconds | b79f088 | 26b37a5 | Ray, once |
 |---|---|---|---|
 | One node | 4.89, 3.10, 1.92 | 3.73, 2.08, 1.86 | 151, or 73 times the median |
 | 32 nodes | 6.95, 4.29, 2.88 | 6.14, 3.01, 2.94 | |
 
-**Three runs were too few.** We suspected the pump's extra reads, and a map entry that is written for each packet between nodes, though
+The README's figures are from a fourth, at 39d607f. The job's first run on it, which is not in the table, took 5.9 s.
+
+| | ba56482 | 39d607f | Ray, once |
+|---|---|---|---|
+| One node, s | 2.14, 2.18, 1.94 | 2.22, 1.93, 2.04 | 129, or **63** times the median |
+| 32 nodes, s | 3.19, 3.24, 2.88 | 3.14, 2.97, 3.08 | |
+| 32 nodes, `--form puts`, s | 5.14, 5.36, 4.99 | 5.20, 5.06, 4.86 | |
+| Gets of a ready object, millions a second | 2.28, 2.37, 2.33 | 2.27, 2.06, 2.22 | |
+
+The last row is the only one of `micro.py`'s whose three runs were all slower.
+
+**Three runs were too few** for the round trips above. We suspected the pump's extra reads, and a map entry that is written for each packet between nodes, though
 `micro.py` has one node. Thirty runs of each commit, in turn, on a machine that ran nothing else, show no loss. Nor do counts for all
 processes together, on one core so that nobody spins: each is a long run less a short one, three times. The machine has no counter
 of instructions, and the node does not start under Valgrind.
