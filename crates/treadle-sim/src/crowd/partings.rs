@@ -23,6 +23,10 @@ const MAKER: usize = 1;
 const READERS: Range<usize> = 3..24;
 /// From the two nodes that are neither the owner's nor a reader's.
 const PARTED: fn(usize, usize) -> bool = |one, other| READERS.contains(&one) && [MAKER, 2].contains(&other);
+/// In a grid of ten by ten, no two of these share a row or a column.
+const FAR_OWNER: usize = 45;
+const FAR_READER: usize = 22;
+const FAR_MAKER: usize = 68;
 
 impl Crowd {
     /// Each reader's driver has borrowed all of the result.
@@ -45,6 +49,26 @@ impl Crowd {
 
     fn with_a_large_loan() -> (Self, Span) {
         Self::with_a_loan(Template { second_copy: false, ..template(1) }, SHARE_FROM_BYTES)
+    }
+
+    fn with_a_far_loan() -> (Self, [Span; 1]) {
+        let mut crowd = Self::gather(100);
+        let making = crowd.tie(template(1), FAR_MAKER);
+        let driver = crowd.hosts[FAR_OWNER].driver(crowd.now);
+        let record = submit_as(driver, making, &vec![0; 2 << 20].into(), iter::once(Vec::new()))[0];
+        assert_eq!(crowd.await_task(FAR_OWNER, record), Status::Saved);
+        let spans = [record.span(0..1)];
+        let hints = crowd.hosts[FAR_OWNER].driver(crowd.now).hints(&spans);
+        crowd.hosts[FAR_READER].driver(crowd.now).acquire(&spans, hints);
+        (crowd, spans)
+    }
+
+    fn read_round_the_cut(&mut self, spans: &[Span]) {
+        let Step::Pending(ticket) = self.hosts[FAR_READER].driver(self.now).get(spans, None) else { panic!() };
+        self.run_for(GIVE_UP_AFTER);
+        let answer = self.hosts[FAR_READER].driver(self.now).take_answer(ticket);
+        assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
+        assert!(self.hosts[FAR_OWNER].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
     }
 
     fn tie(&self, template: Template, host: usize) -> Template {
@@ -236,23 +260,11 @@ fn the_owners_node_is_asked_for_a_little_at_a_time() {
 /// The crossings reach both sides, but a holder sends what is large over a link of its own.
 #[test]
 fn a_large_read_goes_round_a_cut_from_far_holders_as_soon_as_from_near_ones() {
-    let (mut crowd, [owner, reader, maker]) = (Crowd::gather(100), [45, 22, 68]);
-    let making = crowd.tie(template(1), maker);
-    let driver = crowd.hosts[owner].driver(crowd.now);
-    let record = submit_as(driver, making, &vec![0; 2 << 20].into(), iter::once(Vec::new()))[0];
-    assert_eq!(crowd.await_task(owner, record), Status::Saved);
-    let spans = [record.span(0..1)];
-    let hints = crowd.hosts[owner].driver(crowd.now).hints(&spans);
-    crowd.hosts[reader].driver(crowd.now).acquire(&spans, hints);
+    let (mut crowd, spans) = Crowd::with_a_far_loan();
     crowd.run_for(3 * GIVE_UP_AFTER);
-
     // From all but the owner's node, and its own row and column.
-    crowd.cut = Some(|one, other| one == 22 && other != 45 && other / 10 != 2 && other % 10 != 2);
-    let Step::Pending(ticket) = crowd.hosts[reader].driver(crowd.now).get(&spans, None) else { panic!() };
-    crowd.run_for(GIVE_UP_AFTER);
-    let answer = crowd.hosts[reader].driver(crowd.now).take_answer(ticket);
-    assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
-    assert!(crowd.hosts[owner].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
+    crowd.cut = Some(|one, other| one == FAR_READER && other != FAR_OWNER && other / 10 != 2 && other % 10 != 2);
+    crowd.read_round_the_cut(&spans);
 }
 
 /// Its own node is busy, so it tries one stranger after another.
@@ -273,4 +285,18 @@ fn an_owner_whose_node_is_cut_off_does_not_spend_its_retries_on_nodes_that_it_ne
     for task in tasks {
         assert_eq!(crowd.await_task(owner, task), Status::Saved);
     }
+}
+
+/// So many are late together that it waits long for the first holder, and will not even dial the second.
+#[test]
+fn a_reader_that_is_cut_from_nearly_all_does_not_time_each_holder_afresh() {
+    let (mut crowd, spans) = Crowd::with_a_far_loan();
+    for host in 80..100 {
+        crowd.hosts[host].task_takes = PATIENCE;
+        let busy = crowd.tie(template(1), host);
+        submit_as(crowd.hosts[FAR_READER].driver(crowd.now), busy, &Default::default(), iter::once(Vec::new()));
+    }
+    crowd.run_for(3 * GIVE_UP_AFTER);
+    crowd.cut = Some(|one, other| one == FAR_READER && other != FAR_OWNER);
+    crowd.read_round_the_cut(&spans);
 }

@@ -20,6 +20,8 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 /// When a third of our peers, on at least this many nodes, are late together, the trouble is likelier ours or the network's.
 /// Turning to others would then only add to it, so they are given twice as long.
 const MANY_LATE: usize = 8;
+/// No harmless pause is longer.
+pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Liveness {
@@ -28,6 +30,7 @@ pub(crate) struct Liveness {
     nodes_changed: bool,
     many_are_late: bool,
     most_are_silent: bool,
+    is_cut_off: bool,
 }
 
 #[derive(Debug)]
@@ -163,6 +166,11 @@ impl Liveness {
         self.peers.get(&party).map_or(Duration::ZERO, |peer| peer.silence(now))
     }
 
+    /// Whether most of the watched nodes, and more than the holders of one object, have long been silent.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
     pub fn many_are_late(&self) -> bool {
         self.many_are_late
     }
@@ -176,7 +184,7 @@ impl Liveness {
     pub fn is_worth_waiting_for(&self, now: Time, party: Party) -> bool {
         let Some(peer) = self.peers.get(&party) else { return true };
         match peer.health {
-            Health::Suspect => self.many_are_late && peer.silence(now) < 4 * SUSPECT_AFTER,
+            Health::Suspect => self.many_are_late && !self.is_cut_off && peer.silence(now) < 4 * SUSPECT_AFTER,
             health => health == Health::Fine,
         }
     }
@@ -226,6 +234,8 @@ impl Liveness {
         self.many_are_late = self.is_crowd_late(now);
         let suspects = self.peers.values().filter(|peer| peer.health == Health::Suspect).count();
         self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
+        let long_silent = self.nodes().filter(|(_, peer)| peer.silence(now) >= LONG_SILENCE).count();
+        self.is_cut_off = long_silent > 2 && 2 * long_silent > self.nodes().count();
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
             let is_in_doubt = peer.is_only_hearsay() || (self.many_are_late && peer.is_late(now));

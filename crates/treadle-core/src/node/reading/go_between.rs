@@ -17,11 +17,12 @@ use crate::ids::{NodeId, Version};
 use crate::member::Health;
 use crate::message::{Manner, RequestId};
 use crate::node::Node;
+use crate::node::cluster::liveness::LONG_SILENCE;
 use crate::seal::Holders;
 
 /// Holders that are merely slow must not turn a job's reads onto its driver's node, so this is as long as a harmless
 /// pause. It is well short of giving up on them, so the way round is tried before any miss can become an error.
-const GO_ROUND_AFTER: Duration = Duration::from_secs(10);
+const GO_ROUND_AFTER: Duration = LONG_SILENCE;
 
 /// Or one piece, if that is more.
 const BYTES_A_TURN: u64 = 4 << 20;
@@ -82,7 +83,9 @@ impl Node {
     pub(super) fn way_round(&self, want: &Want) -> Option<Source> {
         let holders = || want.holders.iter().copied().filter(|&node| node != self.me.id);
         let is_beyond = |node: NodeId| match self.health(node.into()) {
-            Health::Fine => false,
+            // A node that has lost most others is not waiting for a slow one, and need not time each afresh.
+            Health::Fine => self.liveness.is_cut_off() && self.liveness.is_futile_to_try(node.into()),
+            Health::Suspect if self.liveness.is_cut_off() => true,
             Health::Suspect => self.liveness.silence(self.now, node.into()) >= GO_ROUND_AFTER,
             Health::GivenUp | Health::Dead => true,
         };
