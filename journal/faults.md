@@ -225,6 +225,17 @@ misses is kept by reader and holder, so a queued task can be failed for misses o
 At first nothing bounded what the owner's node held for its readers: with a store of 64 MiB, it grew to 1,011 MiB for one slow reader's get of
 1,000. Each reader's node now asks for about 4 MiB at a time. The sum still grows with the number of readers that are cut off.
 
+**The 10 s were counted for each holder, from when it was first tried.** Among 72 nodes the independent check timed a first read at 19.3 s. A reader
+that has lost nearly everyone takes that for a crowd: it waits 8 s for the first holder, and will not dial a second until it has given up on the rest.
+The simulator showed the worst case at 25.3 s. Going round any suspect holder once most peers have been silent for 10 s brought that only to 17.5 s,
+since an untried holder is not suspect. Going round those too gives 10.0 s.
+
+## One freed piece of a living record
+
+Simulator seed 15243 told a waiter after 30.5 s. It held a ref from inside a value that had been computed again, to a piece that was long freed, while
+that piece's sibling lived. Losses are declared for whole records, so the owner answered each miss with "it is where it was", until the reader's 18 s
+ran out, and then the error blamed the network. The owner now says that the piece is gone, and the next miss is an `ObjectFreedError`.
+
 ## An actor that is starting when its node falls silent
 
 The independent check found that a cut ended such an actor for good, though one that had started would have survived it. Its constructor was

@@ -1,6 +1,7 @@
 """An object is freed when its last holder lets go, and a job's all when its driver ends."""
 
 import os
+import pickle
 import signal
 
 import pytest
@@ -9,6 +10,7 @@ import treadle
 from support import KIB, MIB, eventually, metrics
 from support.processes import driver, is_gone
 from support.tasks import Keeper, after, echo, fail, on, stays_pending
+from treadle.exceptions import ObjectFreedError
 
 pytestmark = [pytest.mark.treadle_only("reads the nodes' metrics"), pytest.mark.usefixtures("job")]
 
@@ -176,3 +178,24 @@ def test_all_that_a_job_held_is_released_however_its_driver_ends(shared_cluster,
         eventually(lambda: metrics.workers() == 0)
         eventually(lambda: all(map(is_gone, [actor, *gate.arrivals()])))
         eventually(lambda: treadle.available_resources() == treadle.cluster_resources())
+
+
+READERS = {
+    "its owner": lambda ref: ref,
+    "a borrower": lambda ref: treadle.remote(lambda refs: treadle.get(refs[0])).remote([ref]),
+    "a task": lambda ref: echo.remote(ref),
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_a_return_that_was_freed_is_reported_at_once_though_its_sibling_lives(reader):
+    dropped, kept = treadle.remote(num_returns=2, max_retries=0)(lambda: [os.urandom(SIZE), os.urandom(SIZE)]).remote()
+    treadle.wait([kept])
+    # A ref that is pickled by hand is kept for as long as the process that did it lives.
+    smuggler = Keeper.remote()
+    smuggled = treadle.get(smuggler.call.remote(lambda _, refs=[dropped]: pickle.dumps(refs[0])))
+    del smuggler, dropped
+    eventually(lambda: metrics.stored_bytes() < 3 * SIZE, AFTER_GRACE_S)
+    with pytest.raises(ObjectFreedError):
+        treadle.get(READERS[reader](pickle.loads(smuggled)), timeout=10)
+    assert len(treadle.get(kept)) == SIZE

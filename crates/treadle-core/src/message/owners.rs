@@ -32,6 +32,8 @@ pub enum OwnerToOwner {
         record: RecordId,
         outcome: Outcome,
     },
+    /// Before that answer: this piece of the record was let go, and nothing can make it again.
+    Gone(ObjectId),
     /// Holds until a `Located`.
     Lost {
         record: RecordId,

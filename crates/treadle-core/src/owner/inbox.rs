@@ -115,7 +115,8 @@ impl Owner {
             Call(id) => self.holds.once_registered(from, Present(id)),
             Present(id) => _ = self.grace.answered(id, from.into()),
 
-            Locate(object) => self.on_locate(from, object.record),
+            Locate(object) => self.on_locate(from, object),
+            Gone(object) => self.on_gone(object),
             Located { record, outcome } => self.on_located(record, outcome),
             Lost { record, cause } => self.on_lost(record, cause),
             Cancel { record, force, children } => _ = self.stop(record, force, children),

@@ -61,6 +61,9 @@ impl Owner {
         if let Some(actor) = actor {
             self.take_back_calls_after(actor, id.serial);
         }
+        if self.is_gone(object) {
+            return self.fail(id, lost(object, Loss::Freed));
+        }
         if is_hopeless {
             return self.fail(id, lost(object, Loss::Unreachable));
         }

@@ -92,7 +92,7 @@ impl Owner {
     /// A rerun wants this input again. Its own rerun is queued, not started, so a long lineage does not recurse.
     pub(crate) fn doubt_if_freed(&mut self, object: ObjectId) {
         let record = &self.records[&object.record];
-        let trimmed = record.rare.as_ref().is_some_and(|rare| rare.trimmed.contains(object.index));
+        let trimmed = self.owns(object.record) && record.has_trimmed(object.index);
         if matches!(record.state, State::Freed) || trimmed {
             self.recovery.trouble(self.now, object.record);
             self.recovery.examine_soon(object.record);
@@ -185,7 +185,22 @@ impl Owner {
         }
     }
 
-    pub(crate) fn on_locate(&mut self, from: OwnerId, id: RecordId) {
+    /// A loss is declared for a whole record. This is for one piece of a record whose others can still be read.
+    pub(crate) fn is_gone(&self, object: ObjectId) -> bool {
+        self.records.get(&object.record).is_some_and(|record| record.task.is_none() && record.has_trimmed(object.index))
+    }
+
+    pub(crate) fn on_gone(&mut self, object: ObjectId) {
+        if let Some(record) = self.records.get_mut(&object.record).filter(|it| !it.has_trimmed(object.index)) {
+            record.rare().trimmed.add(object.index..object.index + 1);
+        }
+    }
+
+    pub(crate) fn on_locate(&mut self, from: OwnerId, object: ObjectId) {
+        let id = object.record;
+        if self.is_gone(object) {
+            self.tell_owner(from, OwnerToOwner::Gone(object));
+        }
         self.examine(id);
         let Some(trouble) = self.recovery.troubles.get_mut(&id) else {
             return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });

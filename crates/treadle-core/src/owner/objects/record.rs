@@ -36,7 +36,7 @@ pub(crate) struct Rare {
     pub dropped: Tally,
     /// The refs inside each piece, which are held for as long as that piece is.
     pub nested: Vec<(u32, Vec<Span>)>,
-    /// The pieces that the holders of its copies were told to drop.
+    /// The pieces that the holders of its copies were told to drop. If it is borrowed, those that we know are gone.
     pub trimmed: Tally,
     pub one_copy: bool,
     /// If it is borrowed, what its owner has been told that we hold.
@@ -88,6 +88,10 @@ impl Record {
 
     pub fn wants_one_copy(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| rare.one_copy)
+    }
+
+    pub fn has_trimmed(&self, index: u32) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.trimmed.contains(index))
     }
 
     pub fn lacks_wanted_pieces(&self) -> bool {

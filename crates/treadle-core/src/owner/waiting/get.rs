@@ -148,6 +148,7 @@ impl Owner {
     pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
         let Some(ticket) = self.tickets.reads.remove(&id) else { return };
         let may_pass = result.as_ref().is_err_and(|&object| self.has_suspect_keeper(object));
+        let is_gone = result.as_ref().is_err_and(|&object| self.is_gone(object));
         let get = match self.tickets.open.get_mut(&ticket) {
             Some(Question::Get(get)) => get,
             Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
@@ -163,6 +164,7 @@ impl Owner {
                 let misses = get.misses;
                 self.answer(ticket, Answer::Pieces(pieces, misses));
             }
+            Err(object) if is_gone => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Freed))),
             Err(object) if get.misses.add(self.now, self.now - since, may_pass) => {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
