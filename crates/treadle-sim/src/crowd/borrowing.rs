@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::Span;
 use treadle_core::owner::{Answer, Hints, Status, Step};
 use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
@@ -237,4 +238,29 @@ fn an_owner_whose_node_once_fell_behind_is_not_suspected_ever_after() {
     crowd.run_for(GIVE_UP_AFTER);
     assert!(crowd.hosts[22].node.report().counters.bytes_fetched >= LARGE_BYTES as u64);
     assert_eq!(suspicions(&crowd), before);
+}
+
+/// Small puts share a record, which lives while any of them does.
+#[test]
+fn a_small_put_that_was_freed_is_reported_at_once_though_its_neighbour_lives() {
+    let (mut crowd, [owner, reader]) = (Crowd::gather(2), [0, 1]);
+    let driver = crowd.hosts[owner].driver(crowd.now);
+    let [dropped, kept] = [1, 2].map(|byte| driver.put(vec![byte].into(), Vec::new(), true));
+    driver.release(dropped.span());
+    crowd.run_for(SUSPECT_AFTER);
+
+    let driver = crowd.hosts[reader].driver(crowd.now);
+    driver.acquire(&[dropped.span(), kept.span()], Hints::default());
+    let Step::Pending(ticket) = driver.get(&[dropped.span()], None) else { panic!() };
+    let task = submit(driver, 1, std::iter::once(vec![dropped]))[0];
+    crowd.run_for(2 * SUSPECT_AFTER);
+    let driver = crowd.hosts[reader].driver(crowd.now);
+    let (freed, answer) = (Failure::Lost { object: dropped, cause: Loss::Freed }, driver.take_answer(ticket));
+    assert!(matches!(&answer, Some(Answer::Failed(_, failure)) if **failure == freed), "{answer:?}");
+    assert_eq!(driver.status(task), Status::Failed(freed.into()));
+
+    let Step::Pending(ticket) = driver.get(&[kept.span()], None) else { panic!() };
+    crowd.run_for(SUSPECT_AFTER);
+    let answer = crowd.hosts[reader].driver(crowd.now).take_answer(ticket);
+    assert!(matches!(&answer, Some(Answer::Pieces(got, _)) if got[0][..] == [2]), "{answer:?}");
 }

@@ -187,7 +187,7 @@ impl Owner {
 
     /// A loss is declared for a whole record. This is for one piece of a record whose others can still be read.
     pub(crate) fn is_gone(&self, object: ObjectId) -> bool {
-        self.records.get(&object.record).is_some_and(|record| record.task.is_none() && record.has_trimmed(object.index))
+        self.records.get(&object.record).is_some_and(|record| record.task.is_none() && record.has_let_go(object.index))
     }
 
     pub(crate) fn on_gone(&mut self, object: ObjectId) {

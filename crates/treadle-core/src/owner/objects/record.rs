@@ -94,6 +94,11 @@ impl Record {
         self.rare.as_ref().is_some_and(|rare| rare.trimmed.contains(index))
     }
 
+    /// Whether the piece was dropped, from its copies or from our own memory.
+    pub fn has_let_go(&self, index: u32) -> bool {
+        self.has_trimmed(index) || (matches!(self.state, State::Pieces(_)) && self.piece(index).is_none())
+    }
+
     pub fn lacks_wanted_pieces(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| rare.trimmed.runs().any(|(gone, _)| self.refs.overlaps(gone)))
     }
