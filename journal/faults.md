@@ -229,6 +229,8 @@ At first nothing bounded what the owner's node held for its readers: with a stor
 that has lost nearly everyone takes that for a crowd: it waits 8 s for the first holder, and will not dial a second until it has given up on the rest.
 The simulator showed the worst case at 25.3 s. Going round any suspect holder once most peers have been silent for 10 s brought that only to 17.5 s,
 since an untried holder is not suspect. Going round those too gives 10.0 s.
+At first that held for the hour in which vanished nodes stay watched: two minutes after 12 of 24 had gone, a cut of 4 s from a holder sent a whole read
+of 32 MiB through the owner's node. Silence of over a minute no longer counts. The price is that a first read later than that in a cut takes 10.0 s, not 2.3 s.
 
 ## One freed piece of a living record
 

@@ -300,3 +300,27 @@ fn a_reader_that_is_cut_from_nearly_all_does_not_time_each_holder_afresh() {
     crowd.cut = Some(|one, other| one == FAR_READER && other != FAR_OWNER);
     crowd.read_round_the_cut(&spans);
 }
+
+/// Those that vanished stay watched for an hour, and so outnumber the few that are in use.
+#[test]
+fn a_short_cut_brings_no_reads_to_the_owners_node_though_many_vanished_earlier() {
+    const READER: usize = READERS.start;
+    const VANISHED: Range<usize> = READERS.end - 12..READERS.end;
+    let (mut crowd, span) = Crowd::with_a_loan(Template { second_copy: false, ..template(64) }, SHARE_FROM_BYTES / 2);
+    for host in VANISHED {
+        crowd.hosts[host].task_takes = PATIENCE;
+        let busy = crowd.tie(template(1), host);
+        submit_as(crowd.hosts[READER].driver(crowd.now), busy, &Default::default(), iter::once(Vec::new()));
+    }
+    crowd.run_for(SUSPECT_AFTER);
+    crowd.cut = Some(|one, _| VANISHED.contains(&one));
+    crowd.run_for(PATIENCE);
+
+    crowd.cut = Some(|one, other| VANISHED.contains(&one) || (one, other) == (READER, MAKER));
+    let Step::Pending(ticket) = crowd.hosts[READER].driver(crowd.now).get(&[span], None) else { panic!() };
+    crowd.run_for(Duration::from_secs(4));
+    crowd.cut = Some(|one, _| VANISHED.contains(&one));
+    crowd.run_for(GIVE_UP_AFTER);
+    assert!(matches!(crowd.hosts[READER].driver(crowd.now).take_answer(ticket), Some(Answer::Pieces(..))));
+    assert_eq!(crowd.fetches_by_the_owners_node(), 0);
+}

@@ -22,6 +22,8 @@ const LATE_AFTER: Duration = Duration::from_secs(1);
 const MANY_LATE: usize = 8;
 /// No harmless pause is longer.
 pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(10);
+/// Nodes that have vanished stay watched for an hour. After this long they say nothing of how we stand with the rest.
+const OLD_NEWS_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct Liveness {
@@ -166,7 +168,7 @@ impl Liveness {
         self.peers.get(&party).map_or(Duration::ZERO, |peer| peer.silence(now))
     }
 
-    /// Whether most of the watched nodes, and more than the holders of one object, have long been silent.
+    /// Whether most of the watched nodes, and more than the holders of one object, have lately been lost.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
     }
@@ -234,8 +236,8 @@ impl Liveness {
         self.many_are_late = self.is_crowd_late(now);
         let suspects = self.peers.values().filter(|peer| peer.health == Health::Suspect).count();
         self.most_are_silent = suspects >= (2 * MANY_LATE).max(self.peers.len() * 2 / 3);
-        let long_silent = self.nodes().filter(|(_, peer)| peer.silence(now) >= LONG_SILENCE).count();
-        self.is_cut_off = long_silent > 2 && 2 * long_silent > self.nodes().count();
+        let lost = self.nodes().filter(|(_, peer)| (LONG_SILENCE..OLD_NEWS_AFTER).contains(&peer.silence(now))).count();
+        self.is_cut_off = lost > 2 && 2 * lost > self.nodes().count();
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
             let is_in_doubt = peer.is_only_hearsay() || (self.many_are_late && peer.is_late(now));
