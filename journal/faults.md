@@ -237,6 +237,8 @@ of 32 MiB through the owner's node. Silence of over a minute no longer counts. T
 Simulator seed 15243 told a waiter after 30.5 s. It held a ref from inside a value that had been computed again, to a piece that was long freed, while
 that piece's sibling lived. Losses are declared for whole records, so the owner answered each miss with "it is where it was", until the reader's 18 s
 ran out, and then the error blamed the network. The owner now says that the piece is gone, and the next miss is an `ObjectFreedError`.
+A review found the same wait twice more: for small values, which are freed from the owner's own memory, and for a piece that could have been made again
+but was not, because nobody wanted its siblings and so no holder seemed to matter.
 
 ## An actor that is starting when its node falls silent
 

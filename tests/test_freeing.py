@@ -187,15 +187,27 @@ READERS = {
 }
 
 
-@pytest.mark.parametrize("reader", READERS)
-def test_a_return_that_was_freed_is_reported_at_once_though_its_sibling_lives(reader):
-    dropped, kept = treadle.remote(num_returns=2, max_retries=0)(lambda: [os.urandom(SIZE), os.urandom(SIZE)]).remote()
+def one_of_two_freed(task):
+    """A ref to the first return, which has been freed, and one to the second, which has not."""
+    dropped, kept = task.options(num_returns=2).remote()
     treadle.wait([kept])
     # A ref that is pickled by hand is kept for as long as the process that did it lives.
     smuggler = Keeper.remote()
     smuggled = treadle.get(smuggler.call.remote(lambda _, refs=[dropped]: pickle.dumps(refs[0])))
     del smuggler, dropped
     eventually(lambda: metrics.stored_bytes() < 3 * SIZE, AFTER_GRACE_S)
+    return pickle.loads(smuggled), kept
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_a_return_that_was_freed_is_reported_at_once_though_its_sibling_lives(reader):
+    freed, kept = one_of_two_freed(treadle.remote(max_retries=0)(lambda: [os.urandom(SIZE), os.urandom(SIZE)]))
     with pytest.raises(ObjectFreedError):
-        treadle.get(READERS[reader](pickle.loads(smuggled)), timeout=10)
+        treadle.get(READERS[reader](freed), timeout=10)
     assert len(treadle.get(kept)) == SIZE
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_a_return_that_was_freed_is_made_again_though_nobody_wants_its_sibling(reader):
+    freed = one_of_two_freed(treadle.remote(lambda: [bytes(SIZE), bytes(SIZE)]))[0]
+    assert treadle.get(READERS[reader](freed), timeout=10) == bytes(SIZE)

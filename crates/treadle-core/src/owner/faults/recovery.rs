@@ -161,7 +161,8 @@ impl Owner {
         let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
         let best =
             |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
-        wanted.map(best).max()
+        // If only trimmed pieces are wanted, no holder can fail us, but those must still be made again.
+        wanted.map(best).max().or(record.lacks_wanted_pieces().then_some(Health::Fine))
     }
 
     fn declare_lost(&mut self, id: RecordId, cause: Loss) {
