@@ -4,8 +4,8 @@
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
-**The newest runs are of ed91e5d, and one failed:** see [the last section](#the-review-of-the-ambushes-and-the-check-of-ed91e5d).
-The last whole check is [of 26b37a5](#the-check-of-26b37a5). Its faults and attacks were clean, but its soak failed.
+**The newest check is [of d8765a1](#the-check-of-d8765a1): 1,150 faults, and no finding.** It does not cover the changes made since, which it lists.
+The one before it, [of 39d607f](#the-check-of-39d607f), failed. So did the soak [of 26b37a5](#the-check-of-26b37a5).
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
 come one at a time: nodes killed (one or two, back with the old folder or none); nodes, all nodes, workers, owners and
@@ -658,3 +658,76 @@ was not. The earlier history still fails three times.
 
 No run was made on real machines. The record from them of 26b37a5 has no finding by the new rules, but gives those nothing to judge. Ambushes are dealt
 only on one machine, and only in runs of 200 s or more, so the suite's one minute has none.
+
+## The check of 39d607f
+
+By a sixth independent checker, whose report is recorded here by the next. Since the last section, l was **fixed by e15f982** ([hearsay.md](hearsay.md)),
+and the fix for k was replaced by dda6c34. This checker also reviewed eae65d6, the two limits changed above, and found it at least as strict as ba56482:
+in 100,000 random histories it excused nothing new, and refused 1,545 more.
+
+| Run | Faults | Gets | Findings |
+|---|---|---|---|
+| 72 nodes on one machine, seed 71372, 800 s | 58 | 154,769 | **failed:** 2, both m |
+| Seeds 71100-71103, 800 s | 255 | 503,517 | none |
+| 72 nodes on 24 machines, with no ambush | 11 | 146,248 | none |
+| `make check-attacks`, and the licences | | | none: 22 attacks passed |
+
+A run of seven clusters was stopped after 2 minutes, and not judged. **So this is not a whole check.**
+
+- **m. The way round a cut took too long** (`cuts_are_got_round`). One node of 72 was parted both ways from all but the owner's, and two first reads
+  took 19.3 s, against 18. The bytes were right, and there was no error. In another ambush five reads took 16.5 s, and ended 25.3 s into the cut.
+  d8765a1 is meant to fix it.
+- In two ambushes, an actor call between the two nodes that the cut did not part was delayed, by 8.8 s and 4.8 s. No rule judges that.
+- **n. An owner that was cut off spent every retry on nodes that it never reached** (`failures_have_a_cause`, once). This came earlier, from a reviewer's
+  run on a branch: 72 nodes, seed 1, 220 s. **Fixed** by 8359550 and 0a045d8.
+
+It listed the promises again, and found these **not covered**:
+
+- The retry that is now waived, and the reruns of brief tasks. No rule counts attempts against a finite `max_retries` above 0.
+- The order of calls on threaded and `async` actors, `exit_actor`, cancelling methods or generators, polls that lend their CPUs, and `env_vars`.
+- The delay of a call between nodes that a cut does not part.
+- The 10 s for later reads, where there are two copies or several nodes on a machine.
+
+## The check of d8765a1
+
+By a seventh checker, who wrote none of Treadle or of the check, and read none of Treadle's source. Each run was made once, on one release build of
+**d8765a1**, with the rules, the load and the limits unchanged. The local runs shared 28 cores, at a load of about 30 to 60. **No run had a finding.**
+
+| Run | Faults | Ambushes among them | Gets | Round a cut: both holders, only copy | Waits and polls | Actor calls | Refusals | Findings |
+|---|---|---|---|---|---|---|---|---|
+| 72 nodes on one machine, seed 71372 again, 800 s | 52 | 4 | 153,946 | 22, 80 | 58,914 | 57,111 | 31 | none |
+| Seeds 82100-82104, 800 s | 332 | 20 | 622,299 | 232, 400 | 252,356 | 223,618 | 152 | none |
+| Seeds 82200-82208, 1,050 s | 755 | 45 | 1,446,645 | 536, 900 | 583,795 | 523,890 | 352 | none |
+| 72 nodes on 24 one-core machines, 10 minutes | 11 | 0 | 153,861 | 0, 0 | 61,467 | 55,607 | 14 | none |
+| `make check-attacks` | | | | | | | | none: 22 passed |
+| The licences (`tests/test_licences.py`) | | | | | | | | none: 2 passed |
+
+The 1,150 faults were 382 kills, 155 freezes, 247 cuts, 63 partial cuts, 69 ambushes, 147 faults of disks, 65 of clocks, 18 drains, 3 power losses that each
+took three nodes, and a spell of 5% packet loss. 194 lasted over 30 s. No short pause overran 10.25 s, and the probe found no late heal. 763 starting
+actors were unavailable, and then answered. The real machines had the same plan of faults as before.
+
+### First reads in the ambushes
+
+| Ambush | First reads began, into the cut | The slowest took | The last ended, into the cut |
+|---|---|---|---|
+| 72 nodes, inwards | 8.2 s | 4.3 s | 12.5 s |
+| 72 nodes, inwards | 8.5 s | 4.3 s | 12.8 s |
+| 72 nodes, both ways | 4.5 s | 6.3 s | 10.8 s |
+| 72 nodes, both ways | at once | 10.2 s | 10.2 s |
+| Each of 65, with 5 nodes | at once | 9.9 to 10.4 s | 10.0 to 10.4 s |
+
+Later reads took at most 0.05 s, and no read failed. At 39d607f the slowest first reads in the four ambushes of that seed took 10.3, 11.0, 16.5 and 19.3 s.
+
+- **m was not seen again, but its very cut was not repeated.** How many faults fit in the 800 s depends on timing, so the same seed drew other nodes
+  for its ambushes. Each kind of slow case, a cut both ways with reads that begin at once or late, was met once. That is thin evidence for the fix.
+- **The delayed call is still there.** In three of the four ambushes among 72 nodes, the call that starts the first reads was made 0.01 s into the cut, and
+  they began only 4.5 to 8.5 s into it. The cut did not part the caller's node from the actor's. With 5 nodes they always began within 0.2 s. No rule judges this
+  delay, and we do not know its cause. The 18 s are counted from when a read begins, so they leave it out.
+
+### Not covered
+
+- **Whatever changed after d8765a1.** While these runs recorded, four commits changed the product: 5c4105f, 8e2d395 and 7fff234, about freed objects, and
+  3a43efa, about when a read goes round a cut. **None of these runs had them.**
+- All of "Promised, and not checked here", and the list under 39d607f. Two failures within 30 s excused a loss 468 times.
+- The real machines had no ambushes, freezes, faults of disks or wrong clocks. No ambush among 72 nodes cut only outwards.
+- The soak was run apart from this check.
