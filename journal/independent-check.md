@@ -4,7 +4,7 @@
 only the namespaces of `tests/faultkit`. (The probe and the flood came later, from someone who had read both; "The review" covers them.)
 [check/PROMISES.md](../check/PROMISES.md) lists the rules and what they
 leave out; `tests/test_promises.py`, `tests/test_work_rules.py` and `tests/test_excuses.py` break each rule with a doctored history. `make check-promises` repeats it in four minutes.
-**The newest check is [of d8765a1](#the-check-of-d8765a1): 1,150 faults, and no finding.** It does not cover the changes made since, which it lists.
+**The newest check is [of d8765a1](#the-check-of-d8765a1): 1,150 faults and an hour's soak, and no finding.** It does not cover the changes made since, which it lists.
 The one before it, [of 39d607f](#the-check-of-39d607f), failed. So did the soak [of 26b37a5](#the-check-of-26b37a5).
 
 A local cluster is five nodes and three drivers, one of them on a host with no node, each with six threads of load. Faults
@@ -562,7 +562,7 @@ The real machines had the same plan of faults as at cf583ba.
 ### The soak failed
 
 Seed 26639, 60 minutes, 15,770 jobs, 115 workers and 57 nodes killed. No answer was wrong, and descriptors, memory and time per job stayed within
-their leeway. But one node's mappings went from 90 to 111, which is beyond theirs. **It has not been fixed, or run again.**
+their leeway. But one node's mappings went from 90 to 111, which is beyond theirs. **Fixed since:** see [the stacks](leaks.md#the-stacks).
 
 It was one step and not a slope. In the 45th minute that node had 22 threads for a moment, against its usual 6 to 12; the least count of mappings
 was 88 before that, and 108 in every three minutes after. Our reading, not tested, is that the C library keeps the stacks of threads that have
@@ -730,4 +730,14 @@ Later reads took at most 0.05 s, and no read failed. At 39d607f the slowest firs
   3a43efa, about when a read goes round a cut. **None of these runs had them.**
 - All of "Promised, and not checked here", and the list under 39d607f. Two failures within 30 s excused a loss 468 times.
 - The real machines had no ambushes, freezes, faults of disks or wrong clocks. No ambush among 72 nodes cut only outwards.
-- The soak was run apart from this check.
+
+### The soak, and what came after
+
+These were run by the system's authors. The soak of d8765a1 had the seed that failed at 26b37a5, 26639, and **passed**: 60 minutes, 16,169 jobs, 115 workers
+and 57 nodes killed. The three nodes' mappings and descriptors moved by at most one. Their private memory rose by 0.3 to 1.4 MiB between the second quarter and
+the last, which is within the leeway, and unexplained. Between the two, a soak of b45fdfe failed on [an abort at exit](leaks.md#an-abort-at-exit), and one of
+39d607f was stopped after half an hour, when that commit failed its check.
+
+The four later commits came of a failed simulator seed ([faults.md](faults.md#one-freed-piece-of-a-living-record)) and of a review. At the last, 7fff234,
+83,000 seeds pass, and so did two short runs: 72 nodes (seed 93372, 18 faults) and five clusters of 5 (seeds 93100-93104, 87 faults). **The whole check and the
+soak have yet to be repeated on it.**
