@@ -36,7 +36,7 @@ Three tables grew.
 
 | Table | In eight minutes | Done |
 |---|---|---|
-| The names of the dead, at 25 bytes a slot. A node forgot them only after an hour, which is when that soak ended | 3,042 to 3,410 names | A bit each, in plots of 64 (`graves.rs`): 1,696 to 2,093 names took 61 to 66 slots |
+| The names of the dead, at 25 bytes a slot. A node forgot them only after an hour, which is when that soak ended | 3,042 to 3,410 names | A bit each, in plots of 64 (`tombstones.rs`): 1,696 to 2,093 names took 61 to 66 slots |
 | Whom a long-lived driver had dealt with. Dead nodes, and the workers that died with them, stayed for as long as it did | 125, in a cluster of four nodes | Dropped every minute |
 | The roster's dead nodes | About 500 bytes each | Left: they go after an hour |
 

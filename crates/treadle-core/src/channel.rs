@@ -11,7 +11,8 @@ use crate::frame::{Lane, Packet, Signals};
 use crate::ids::Party;
 use crate::message::Message;
 use crate::probing::Probing;
-use crate::time::{BEAT, Time};
+use crate::time::Time;
+use crate::timing::BEAT;
 
 /// The credit: no new packet is sent while this much is unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;

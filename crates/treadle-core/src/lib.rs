@@ -8,7 +8,6 @@
 mod channel;
 pub mod failure;
 pub mod frame;
-mod graves;
 pub mod ids;
 pub mod job;
 pub mod member;
@@ -17,7 +16,6 @@ pub mod node;
 pub mod outcome;
 pub mod owner;
 pub mod piece;
-mod post;
 mod probing;
 pub mod resources;
 pub mod seal;
@@ -26,6 +24,9 @@ mod serial_map;
 mod tally;
 pub mod task;
 pub mod time;
+pub mod timing;
+mod tombstones;
+mod transport;
 pub mod wire;
 
 /// Peers with another version are refused in the handshake.

@@ -91,7 +91,7 @@ impl Listing {
 /// What one party concludes about another from what it hears itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
-    Fine,
+    Healthy,
     Suspect,
     GivenUp,
     /// Proved, or silent for an hour. The only state with no way back.

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use crate::time::{BEAT, Time};
+use crate::time::Time;
+use crate::timing::BEAT;
 
 /// Soon enough that one lost probe makes nobody suspect.
 const FIRST_GAP: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! Time as an argument, and the durations that the promises are made of.
+//! Time as an argument, and a clock that does not count pauses.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -30,28 +30,6 @@ impl Sub for Time {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
-
-/// How often a busy machine looks at its timers.
-pub const TICK: Duration = Duration::from_millis(250);
-/// How often heartbeats, pulses and probes are sent.
-pub const BEAT: Duration = Duration::from_millis(500);
-/// Silence after which a peer gets no new work, and its work is started elsewhere.
-pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
-/// Silence after which waiters that nothing else can help are failed. Nothing is deleted.
-pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
-/// Silence after which a peer counts as dead, and what was kept for it is deleted.
-pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
-/// How long reads may go on missing an object that its owner can reach, before the reader is told.
-pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
-/// How long a stalled disk is waited for when it has the last copy. Readers then miss, and try again until the above, so
-/// this must fit after it: the last of their tries may be the first to meet the stall.
-pub const GIVE_UP_ON_DISK_AFTER: Duration = Duration::from_secs(5);
-/// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
-pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
-/// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
-pub const HOLD_GRACE: Duration = Duration::from_secs(30);
-/// How long an actor may run after its node asked for a lease that was then granted.
-pub const LEASE: Duration = Duration::from_secs(13);
 
 /// A clock that stands still while its process is paused, so that a process that was paused accuses no one.
 #[derive(Debug)]

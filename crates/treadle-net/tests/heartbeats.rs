@@ -5,7 +5,8 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use treadle_core::ids::NodeId;
-use treadle_core::time::{BEAT, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::BEAT;
 use treadle_net::heartbeat::{Heartbeats, Metrics};
 use treadle_net::{ClusterKey, now};
 

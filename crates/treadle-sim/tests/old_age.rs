@@ -9,7 +9,8 @@ use treadle_core::frame::{Frame, Lane, Packet, Signals};
 use treadle_core::ids::{OwnerId, Party};
 use treadle_core::member::Member;
 use treadle_core::node::{Effect, Event, Node};
-use treadle_core::time::{FORGET_AFTER, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::FORGET_AFTER;
 
 const HOURS: Duration = FORGET_AFTER.saturating_mul(2);
 

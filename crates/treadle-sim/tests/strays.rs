@@ -11,7 +11,8 @@ use treadle_core::member::{Member, Standing};
 use treadle_core::node::{self, Event, Node};
 use treadle_core::owner::{self, Owner};
 use treadle_core::task::Job;
-use treadle_core::time::{GIVE_UP_AFTER, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::GIVE_UP_AFTER;
 
 /// Nodes 0 and 1 have never met. 1 calls 0 in search of the dead node 2, and only afterwards does 0 hear of `known`.
 fn meet_after_a_wrong_number(known: u16) -> bool {

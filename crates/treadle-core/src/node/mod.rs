@@ -36,9 +36,10 @@ use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::{Listing, Member};
 use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
-use crate::post::Post;
 use crate::serial_map::SerialMap;
-use crate::time::{RunningClock, TICK, Time};
+use crate::time::{RunningClock, Time};
+use crate::timing::TICK;
+use crate::transport::Transport;
 
 /// Ticks between the things that are done about once a minute.
 const TICKS_A_MINUTE: u64 = 240;
@@ -60,7 +61,7 @@ pub struct Node {
     counters: Counters,
     incidents: Vec<(Incident, u64)>,
 
-    post: Post,
+    transport: Transport,
     links: routes::routing::Links,
     latest_layout: routes::layout::Latest,
     ways: routes::ways::Ways,
@@ -111,7 +112,7 @@ impl Node {
             effects: Vec::new(),
             counters: Counters::default(),
             incidents: Vec::new(),
-            post: Post::new(me.id.into()),
+            transport: Transport::new(me.id.into()),
             links: Default::default(),
             latest_layout: Default::default(),
             ways: Default::default(),
@@ -197,12 +198,12 @@ impl Node {
 
     fn is_at_rest(&self) -> bool {
         let unused = self.jobs.is_empty() && self.links.is_empty() && self.store.is_empty() && !self.is_leaving();
-        unused && !self.post.needs_ticks() && self.liveness.unwell().next().is_none()
+        unused && !self.transport.needs_ticks() && self.liveness.unwell().next().is_none()
     }
 
     fn tick(&mut self) {
         self.ticks += 1;
-        self.post.tick(self.now);
+        self.transport.tick(self.now);
         self.tend_links();
         self.tend_ways();
         self.tend_transit();
@@ -219,7 +220,7 @@ impl Node {
         if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
             self.ask_after_owners();
             self.forget_dead_contacts();
-            self.post.forget_old_graves(self.now);
+            self.transport.forget_old_tombstones(self.now);
             self.roster.forget_old_deaths(self.now);
         }
         self.tend_liveness();
@@ -260,10 +261,10 @@ impl Node {
     }
 
     fn tell_owner(&mut self, owner: OwnerId, message: NodeToOwner) {
-        self.post.send(owner.into(), Message::NodeToOwner(message));
+        self.transport.send(owner.into(), Message::NodeToOwner(message));
     }
 
     fn tell_node(&mut self, node: NodeId, message: NodeToNode) {
-        self.post.send(node.into(), Message::NodeToNode(message));
+        self.transport.send(node.into(), Message::NodeToNode(message));
     }
 }

@@ -62,7 +62,7 @@ impl Node {
     }
 
     fn add_watcher(&mut self, watcher: OwnerId, records: Vec<RecordId>) {
-        for record in records.into_iter().filter(|record| !self.post.is_dead(record.owner.into())) {
+        for record in records.into_iter().filter(|record| !self.transport.is_dead(record.owner.into())) {
             let of_owner = self.subscriptions.by_owner.entry(record.owner).or_default();
             let watchers = of_owner.entry((record.serial, record.item)).or_default();
             if watchers.is_empty() {

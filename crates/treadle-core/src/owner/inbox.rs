@@ -16,7 +16,7 @@ impl Owner {
             Frame::Packet(packet) => {
                 let from = packet.from;
                 self.view.heard_from(from);
-                for message in self.post.receive(self.now, packet).messages {
+                for message in self.transport.receive(self.now, packet).messages {
                     self.accept(Mail::Message(from, message));
                 }
             }
@@ -48,7 +48,7 @@ impl Owner {
 
     fn open_mail(&mut self, mail: Mail) {
         match mail {
-            Mail::Message(from, _) if self.post.is_dead(from) => {}
+            Mail::Message(from, _) if self.transport.is_dead(from) => {}
             Mail::Message(from, message) => self.on_message(from, message),
             Mail::Gone(owner) => self.on_death(owner.into()),
             Mail::Verdicts(verdicts) => self.on_verdicts(verdicts),

@@ -10,7 +10,8 @@ use crate::Set;
 use crate::frame::Frame;
 use crate::ids::Party;
 use crate::member::{Health, Member};
-use crate::time::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
+use crate::time::Time;
+use crate::timing::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER};
 
 /// How many nodes a driver is offered to move to at a time.
 const CANDIDATES: usize = 4;
@@ -46,7 +47,7 @@ impl Link {
         Self {
             first: node.clone(),
             node,
-            health: Health::Fine,
+            health: Health::Healthy,
             broken: false,
             disowned: false,
             has_said_goodbye: false,
@@ -98,7 +99,7 @@ impl Owner {
         let link = Link { first: self.link.first.clone(), ..Link::new(node) };
         let left = mem::replace(&mut self.link, link).node.id;
         self.view.moved_from(self.now, Some(left).filter(|&left| left != self.link.node.id));
-        self.post.resend(|_| true);
+        self.transport.resend(|_| true);
         self.view.following = false;
         self.follow_roster();
         self.scoring.tell_again();
@@ -148,13 +149,13 @@ impl Owner {
         let health = match self.link.silence(self.now) {
             silence if silence >= GIVE_UP_AFTER || self.link.disowned => Health::GivenUp,
             silence if silence >= SUSPECT_AFTER || self.link.broken => Health::Suspect,
-            _ => Health::Fine,
+            _ => Health::Healthy,
         };
         if mem::replace(&mut self.link.health, health) != health {
             self.view.note_change_in_everyone();
         }
         let may_ask = self.link.asked_to_move_at.is_none_or(|at| self.now - at >= ASK_TO_MOVE_EVERY);
-        if health != Health::Fine && self.id.is_driver() && may_ask && !self.link.disowned {
+        if health != Health::Healthy && self.id.is_driver() && may_ask && !self.link.disowned {
             self.link.asked_to_move_at = Some(self.now);
             let candidates = self.nodes_to_move_to();
             self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
@@ -184,9 +185,9 @@ impl Owner {
         watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
-            watching.extend(self.borrowers.iter().map(Party::Owner).chain(self.post.undelivered()));
+            watching.extend(self.borrowers.iter().map(Party::Owner).chain(self.transport.undelivered()));
         }
-        watching.retain(|&party| party != self.id.into() && !self.post.is_dead(party));
+        watching.retain(|&party| party != self.id.into() && !self.transport.is_dead(party));
 
         self.link.pulsed_at = Some(self.now);
         if !watching.is_empty() || !self.tickets.is_empty() || self.id.is_driver() {

@@ -44,9 +44,9 @@ use crate::Map;
 use crate::ids::{NodeId, OwnerId, RecordId};
 use crate::member::Member;
 use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
-use crate::post::Post;
 use crate::task::Job;
 use crate::time::{RunningClock, Time};
+use crate::transport::Transport;
 use crate::wire::Blob;
 
 #[derive(Debug)]
@@ -62,7 +62,7 @@ pub struct Owner {
     last_request: u64,
     effects: Vec<Effect>,
 
-    post: Post,
+    transport: Transport,
     tray: tray::Tray,
     /// What this owner has said to itself: its own actors and names work like anyone else's.
     to_self: VecDeque<OwnerToOwner>,
@@ -124,7 +124,7 @@ impl Owner {
             last_serial: 0,
             last_request: 0,
             effects: Vec::new(),
-            post: Post::new(id.into()),
+            transport: Transport::new(id.into()),
             tray: Default::default(),
             to_self: VecDeque::new(),
             view: view::View::new(node.clone()),
@@ -191,8 +191,8 @@ impl Owner {
             loans: self.loans.len(),
             tickets: self.tickets.len(),
             backlog_bytes: self.tasks.backlog_bytes,
-            messages_sent: self.post.messages_sent,
-            packets_sent: self.post.packets_sent,
+            messages_sent: self.transport.messages_sent,
+            packets_sent: self.transport.packets_sent,
             reruns: self.recovery.reruns,
             backups: self.flights.backups,
         }
@@ -225,7 +225,7 @@ impl Owner {
     }
 
     fn tell_node(&mut self, node: NodeId, message: OwnerToNode) {
-        self.post.send(node.into(), Message::OwnerToNode(message));
+        self.transport.send(node.into(), Message::OwnerToNode(message));
     }
 
     fn tell_own_node(&mut self, message: OwnerToNode) {
@@ -236,7 +236,7 @@ impl Owner {
         if owner == self.id {
             self.to_self.push_back(message);
         } else {
-            self.post.send(owner.into(), Message::OwnerToOwner(message));
+            self.transport.send(owner.into(), Message::OwnerToOwner(message));
         }
     }
 }

@@ -3,7 +3,8 @@
 use super::{Effect, Owner};
 use crate::BUDGET;
 use crate::frame::Frame;
-use crate::time::{TICK, Time};
+use crate::time::Time;
+use crate::timing::TICK;
 
 impl Owner {
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
@@ -31,7 +32,7 @@ impl Owner {
         let hand_back_at = self.hand_back_if_overdue();
         self.send_notifications();
         effects.append(&mut self.effects);
-        effects.extend(self.post.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
+        effects.extend(self.transport.flush(self.now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
 
         let wakes = [
             (steps == 2 * BUDGET || self.has_more_to_do()).then_some(self.now),
@@ -65,7 +66,7 @@ impl Owner {
         !self.to_self.is_empty()
             || self.tray.has_work()
             || self.readiness.has_work()
-            || self.subscriptions.has_work(&self.post)
+            || self.subscriptions.has_work(&self.transport)
             || self.tables.has_work()
             || self.loose.has_work()
             || self.tasks.has_work()
@@ -79,7 +80,7 @@ impl Owner {
     }
 
     fn tick(&mut self) {
-        self.post.tick(self.now);
+        self.transport.tick(self.now);
         self.tend_lull();
         self.tend_link();
         self.tend_score();
@@ -106,7 +107,7 @@ impl Owner {
     /// An idle worker sleeps until it is spoken to.
     fn needs_ticks(&self) -> bool {
         self.id.is_driver()
-            || self.post.needs_ticks()
+            || self.transport.needs_ticks()
             || !self.records.is_empty()
             || !self.tickets.is_empty()
             || !self.loans.is_empty()

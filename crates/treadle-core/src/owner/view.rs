@@ -7,7 +7,8 @@ use super::Owner;
 use crate::ids::{NodeId, Party};
 use crate::member::{Health, Listing, Member, Standing};
 use crate::message::OwnerToNode;
-use crate::time::{SUSPECT_AFTER, Time};
+use crate::time::Time;
+use crate::timing::SUSPECT_AFTER;
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -79,12 +80,12 @@ impl View {
     }
 
     pub fn looks_well(&self, node: NodeId) -> bool {
-        self.standing(node) == Some(Standing::Alive) && self.verdict(node.into()) == Health::Fine
+        self.standing(node) == Some(Standing::Alive) && self.verdict(node.into()) == Health::Healthy
     }
 
     fn verdict(&self, party: Party) -> Health {
         let just_left = self.left.is_some_and(|(node, _)| party == node.into());
-        self.verdicts.get(&party).copied().unwrap_or(if just_left { Health::Suspect } else { Health::Fine })
+        self.verdicts.get(&party).copied().unwrap_or(if just_left { Health::Suspect } else { Health::Healthy })
     }
 
     pub fn moved_from(&mut self, now: Time, node: Option<NodeId>) {
@@ -115,8 +116,8 @@ impl View {
 impl Owner {
     pub(super) fn health(&self, party: impl Into<Party>) -> Health {
         match party.into() {
-            party if party == self.id.into() => Health::Fine,
-            party if self.post.is_dead(party) => Health::Dead,
+            party if party == self.id.into() => Health::Healthy,
+            party if self.transport.is_dead(party) => Health::Dead,
             // Without our node we can reach nobody.
             party if party == self.node().id.into() || self.has_no_node() => self.link.health,
             party => self.view.verdict(party),
@@ -125,7 +126,7 @@ impl Owner {
 
     /// Whether a node should be given tasks and copies.
     pub(super) fn is_usable(&self, node: NodeId) -> bool {
-        self.view.standing(node) == Some(Standing::Alive) && self.health(node) == Health::Fine
+        self.view.standing(node) == Some(Standing::Alive) && self.health(node) == Health::Healthy
     }
 
     pub(super) fn follow_roster(&mut self) {
@@ -158,7 +159,7 @@ impl Owner {
         dead.into_keys().for_each(|party| self.on_death(party));
         let before = mem::replace(&mut self.view.verdicts, unwell);
         let recovered = before.keys().filter(|party| !self.view.verdicts.contains_key(party));
-        recovered.for_each(|&party| self.post.forget_probes(party));
+        recovered.for_each(|&party| self.transport.forget_probes(party));
         let changed = |party: &Party| before.get(party) != self.view.verdicts.get(party);
         for party in before.keys().chain(self.view.verdicts.keys()).copied().filter(changed).collect::<Vec<_>>() {
             self.note_change_in(party);
@@ -170,10 +171,10 @@ impl Owner {
         if party == self.node().id.into() {
             return self.link_broke();
         }
-        if party != self.id.into() && self.post.bury(self.now, party) {
+        if party != self.id.into() && self.transport.mark_dead(self.now, party) {
             self.note_change_in(party);
             self.view.owners_changed |= matches!(party, Party::Node(_));
-            self.names.remove_those_of(|owner| self.post.is_dead(owner.into()));
+            self.names.remove_those_of(|owner| self.transport.is_dead(owner.into()));
             self.subscriptions.forget_subscriber(party);
             self.launches.forget_node(party);
             if let Party::Node(node) = party {
@@ -216,7 +217,7 @@ mod tests {
     use super::super::{Answer, Step};
     use super::*;
     use crate::ids::OwnerId;
-    use crate::time::TICK;
+    use crate::timing::TICK;
 
     fn listing(standing: Standing, edition: u32) -> Listing {
         Listing { member: Member::sample(NodeId::from_bits(1)), edition, standing }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use treadle_core::Map;
 use treadle_core::ids::NodeId;
-use treadle_core::time::{BEAT, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::BEAT;
 
 use super::Metrics;
 

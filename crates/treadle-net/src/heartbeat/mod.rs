@@ -17,7 +17,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use treadle_core::ids::NodeId;
-use treadle_core::time::{SUSPECT_AFTER, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::SUSPECT_AFTER;
 
 use self::beat::{Beat, Kind};
 use self::ledger::Ledger;

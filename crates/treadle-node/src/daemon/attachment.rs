@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
-use treadle_core::time::GIVE_UP_AFTER;
+use treadle_core::timing::GIVE_UP_AFTER;
 use treadle_net::Error;
 
 use super::inbox::{Inbox, Input};

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use treadle_core::frame::Frame;
 use treadle_core::ids::{OwnerId, Party};
 use treadle_core::node::Event;
-use treadle_core::time::BEAT;
+use treadle_core::timing::BEAT;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::Span;
 use treadle_core::owner::{Answer, Hints, Status, Step};
-use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
 
 use super::shuffle::submit;
 use super::{Crowd, PATIENCE, STEP};

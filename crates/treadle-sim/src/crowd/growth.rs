@@ -49,7 +49,7 @@ pub fn grow(nodes: usize) -> Growth {
 
 #[cfg(test)]
 mod tests {
-    use treadle_core::time::BEAT;
+    use treadle_core::timing::BEAT;
 
     use super::*;
 

@@ -21,7 +21,8 @@ use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::node::{Event, Node};
 use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::{BEAT, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::BEAT;
 
 pub use self::growth::{Growth, grow};
 use self::host::Host;

@@ -11,7 +11,7 @@ use treadle_core::message::{Message, NodeToNode};
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Hints, Status, Step};
 use treadle_core::task::{Strategy, Template};
-use treadle_core::time::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
 use treadle_core::wire::SHARE_FROM_BYTES;
 
 use super::shuffle::{number_in, submit_as, template};

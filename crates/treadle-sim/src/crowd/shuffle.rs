@@ -140,7 +140,8 @@ impl Crowd {
 
 #[cfg(test)]
 mod tests {
-    use treadle_core::time::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, SUSPECT_AFTER, Time};
+    use treadle_core::time::Time;
+    use treadle_core::timing::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, SUSPECT_AFTER};
 
     use super::*;
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use treadle_core::Set;
 use treadle_core::ids::{Attempt, ObjectId, OwnerId, RecordId};
 use treadle_core::task::{Kind, Template};
-use treadle_core::time::{HOLD_GRACE, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::HOLD_GRACE;
 
 use super::{End, Ledger};
 

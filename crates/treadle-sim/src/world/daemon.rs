@@ -9,7 +9,8 @@ use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::member::Member;
 use treadle_core::node::{Chore, ChoreId, Effect, Event, Node};
 use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::{BEAT, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::BEAT;
 
 use super::disk::{Disk, spoil_a_copy};
 use super::{Happening, Site, World};

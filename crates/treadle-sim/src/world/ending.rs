@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use treadle_core::member::Standing;
 use treadle_core::owner::Census;
-use treadle_core::time::{FORGET_AFTER, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::FORGET_AFTER;
 
 use super::daemon::Daemon;
 use super::{Happening, World};

@@ -6,7 +6,8 @@ use std::time::Duration;
 use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
 use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::{TICK, Time};
+use treadle_core::time::Time;
+use treadle_core::timing::TICK;
 
 pub fn member(number: u16) -> Arc<Member> {
     Arc::new(Member {

@@ -170,7 +170,7 @@ impl Node {
                 if at != Some(self.me.id) {
                     self.gossip.forget(owner.into());
                 }
-                self.post.resend(|peer| peer == owner.into());
+                self.transport.resend(|peer| peer == owner.into());
             }
         }
     }

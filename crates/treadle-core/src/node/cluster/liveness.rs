@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use crate::ids::{NodeId, Party};
 use crate::member::Health;
-use crate::time::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER, Time};
+use crate::time::Time;
+use crate::timing::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, SUSPECT_AFTER};
 use crate::{Map, Set};
 
 /// How long a healthy peer is watched after the last sign that anyone depends on it.
@@ -85,14 +86,14 @@ impl Peer {
     }
 
     fn judge(&mut self, now: Time, lenient: bool) -> Option<Health> {
-        let suspect_after = if lenient && self.health == Health::Fine { 2 * SUSPECT_AFTER } else { SUSPECT_AFTER };
+        let suspect_after = if lenient && self.health == Health::Healthy { 2 * SUSPECT_AFTER } else { SUSPECT_AFTER };
         let health = match self.silence(now) {
             silence if silence >= FORGET_AFTER => Health::Dead,
             silence if silence >= GIVE_UP_AFTER || self.refused => Health::GivenUp,
             silence if silence >= suspect_after => Health::Suspect,
-            _ => Health::Fine,
+            _ => Health::Healthy,
         };
-        if self.health != Health::Fine {
+        if self.health != Health::Healthy {
             self.unwell_at = Some(now);
         }
         (mem::replace(&mut self.health, health) != health).then_some(health)
@@ -119,7 +120,7 @@ impl Liveness {
         let peer = self.peers.entry(party).or_insert_with(|| {
             self.nodes_changed |= matches!(party, Party::Node(_));
             Peer {
-                health: Health::Fine,
+                health: Health::Healthy,
                 wanted_at: now,
                 answered_at,
                 beat_at: None,
@@ -139,7 +140,7 @@ impl Liveness {
             Party::Owner(owner) if !owner.is_driver() => self.peers.get(&owner.home.into()),
             _ => None,
         };
-        home.filter(|home| home.health != Health::Fine).map_or(now, |home| now.earlier_by(home.silence(now)))
+        home.filter(|home| home.health != Health::Healthy).map_or(now, |home| now.earlier_by(home.silence(now)))
     }
 
     /// Call this before each tick, for everyone who is watched. Returns whether the way to it has changed.
@@ -161,7 +162,7 @@ impl Liveness {
     }
 
     pub fn is_late(&self, now: Time, party: Party) -> bool {
-        self.peers.get(&party).is_some_and(|peer| peer.health != Health::Fine || peer.is_late(now))
+        self.peers.get(&party).is_some_and(|peer| peer.health != Health::Healthy || peer.is_late(now))
     }
 
     pub fn silence(&self, now: Time, party: Party) -> Duration {
@@ -178,7 +179,7 @@ impl Liveness {
     }
 
     pub fn health(&self, party: Party) -> Health {
-        self.peers.get(&party).map_or(Health::Fine, |peer| peer.health)
+        self.peers.get(&party).map_or(Health::Healthy, |peer| peer.health)
     }
 
     /// Whether a read should stay with it. A starved node that turned from each of its column to the first copies would
@@ -187,7 +188,7 @@ impl Liveness {
         let Some(peer) = self.peers.get(&party) else { return true };
         match peer.health {
             Health::Suspect => self.many_are_late && !self.is_cut_off && peer.silence(now) < 4 * SUSPECT_AFTER,
-            health => health == Health::Fine,
+            health => health == Health::Healthy,
         }
     }
 
@@ -241,7 +242,7 @@ impl Liveness {
         let mut probes = Vec::new();
         self.peers.retain(|&party, peer| {
             let is_in_doubt = peer.is_only_hearsay() || (self.many_are_late && peer.is_late(now));
-            let is_well = peer.health == Health::Fine && !is_in_doubt;
+            let is_well = peer.health == Health::Healthy && !is_in_doubt;
             if is_dead(party) || (is_well && now - peer.wanted_at > INTEREST) {
                 self.nodes_changed |= matches!(party, Party::Node(_));
                 return false;
@@ -268,7 +269,7 @@ impl Liveness {
 
     /// Whether a quarter of the watched nodes are silent, and more than the holders of one object.
     pub fn misses_many(&self) -> bool {
-        let silent = self.nodes().filter(|(_, peer)| peer.health != Health::Fine).count();
+        let silent = self.nodes().filter(|(_, peer)| peer.health != Health::Healthy).count();
         silent > 2 && 4 * silent >= self.nodes().count()
     }
 
@@ -290,7 +291,7 @@ impl Liveness {
         let mut poll = Poll::default();
         for (_, peer) in self.nodes().filter(|(node, _)| node.machine() != machine) {
             poll.asked += 1;
-            poll.fine += usize::from(peer.health == Health::Fine);
+            poll.fine += usize::from(peer.health == Health::Healthy);
             poll.given_up += usize::from(peer.health >= Health::GivenUp);
             poll.may_answer |= peer.may_answer();
         }
@@ -304,7 +305,7 @@ impl Liveness {
     }
 
     pub fn unwell(&self) -> impl Iterator<Item = (Party, Health)> {
-        self.peers.iter().filter(|(_, peer)| peer.health != Health::Fine).map(|(party, peer)| (*party, peer.health))
+        self.peers.iter().filter(|(_, peer)| peer.health != Health::Healthy).map(|(party, peer)| (*party, peer.health))
     }
 }
 
@@ -315,7 +316,7 @@ mod tests {
 
     #[test]
     fn many_late_workers_earn_more_time_only_if_they_are_on_many_nodes() {
-        for (nodes, expected) in [(3, Health::Suspect), (MANY_LATE as u32, Health::Fine)] {
+        for (nodes, expected) in [(3, Health::Suspect), (MANY_LATE as u32, Health::Healthy)] {
             let worker = |nth: u32| Party::from(OwnerId::worker(NodeId::from_bits((nth % nodes).into()), nth));
             let mut liveness = Liveness::default();
             (0..20).for_each(|nth| liveness.watch(Time(0), worker(nth)));

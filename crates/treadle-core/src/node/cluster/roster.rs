@@ -7,7 +7,8 @@ use crate::Map;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Listing, Member, Standing};
 use crate::message::Rumour;
-use crate::time::{FORGET_AFTER, Time};
+use crate::time::Time;
+use crate::timing::FORGET_AFTER;
 
 #[derive(Debug)]
 pub(crate) struct Roster {

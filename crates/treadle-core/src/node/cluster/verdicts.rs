@@ -9,13 +9,13 @@ use crate::node::{Effect, Incident, Node};
 
 impl Node {
     pub(crate) fn health(&self, party: Party) -> Health {
-        if self.post.is_dead(party) { Health::Dead } else { self.liveness.health(party) }
+        if self.transport.is_dead(party) { Health::Dead } else { self.liveness.health(party) }
     }
 
     pub(crate) fn on_pulse(&mut self, owner: OwnerId, watching: Vec<Party>) {
         let mut verdicts = self.verdicts();
         for party in watching {
-            if self.post.is_dead(party) {
+            if self.transport.is_dead(party) {
                 verdicts.push((party, Health::Dead));
             } else if party != self.me.id.into() {
                 self.liveness.watch(self.now, party);
@@ -40,11 +40,11 @@ impl Node {
                 .crossing_to(node)
                 .map(|node_between| Crossing { node: node_between, vouches: !self.ways.is_in_doubt(node) });
             if self.liveness.reach_through(self.now, party, crossing) {
-                self.post.forget_probes(party);
+                self.transport.forget_probes(party);
             }
         }
-        for party in self.liveness.tick(self.now, |party| self.post.is_dead(party)) {
-            self.post.probe(self.now, party);
+        for party in self.liveness.tick(self.now, |party| self.transport.is_dead(party)) {
+            self.transport.probe(self.now, party);
         }
         self.bear_witness();
         if let Some(nodes) = self.liveness.take_nodes_to_beat() {
@@ -57,21 +57,21 @@ impl Node {
     pub(super) fn probe_afresh(&mut self, node: NodeId) {
         let is_there = |&party: &Party| self.node_of(party) == node;
         let there: Vec<Party> = self.liveness.watched().filter(is_there).chain([node.into()]).collect();
-        there.into_iter().for_each(|party| self.post.forget_probes(party));
+        there.into_iter().for_each(|party| self.transport.forget_probes(party));
     }
 
     /// News of a death can be lost, and a machine that vanishes sends none.
     pub(crate) fn ask_after_owners(&mut self) {
         let remote = |party: &Party| matches!(party, Party::Owner(owner) if !self.workers.exists(*owner));
-        for party in self.post.peers().filter(remote).collect::<Vec<_>>() {
+        for party in self.transport.peers().filter(remote).collect::<Vec<_>>() {
             self.liveness.watch(self.now, party);
         }
     }
 
     /// Opens a channel to an owner that we keep something for, so that we are told when it dies.
     pub(crate) fn make_contact(&mut self, owner: OwnerId) {
-        if !self.post.knows(owner.into()) {
-            self.post.probe(self.now, owner.into());
+        if !self.transport.knows(owner.into()) {
+            self.transport.probe(self.now, owner.into());
         }
     }
 
@@ -82,7 +82,7 @@ impl Node {
         }
         for (party, health) in changes {
             match (health, party) {
-                (Health::Fine, _) => self.post.forget_probes(party),
+                (Health::Healthy, _) => self.transport.forget_probes(party),
                 (Health::Suspect, _) => self.counters.peers_suspected += 1,
                 (Health::GivenUp, Party::Owner(_)) => self.counters.peers_given_up += 1,
                 (Health::GivenUp, Party::Node(node)) => {
@@ -109,16 +109,20 @@ impl Node {
 
     pub(crate) fn on_death(&mut self, party: Party) {
         let lodgers: Vec<OwnerId> = match party {
-            _ if party == self.me.id.into() || self.post.is_dead(party) => return,
+            _ if party == self.me.id.into() || self.transport.is_dead(party) => return,
             Party::Owner(owner) => vec![owner],
             Party::Node(node) => {
                 self.effects.push(Effect::Forget(node));
                 self.subscriptions.remove_workers_of(node);
                 let worker = |peer| if let Party::Owner(owner) = peer { Some(owner) } else { None };
-                self.post.peers().filter_map(worker).filter(|owner| !owner.is_driver() && owner.home == node).collect()
+                self.transport
+                    .peers()
+                    .filter_map(worker)
+                    .filter(|owner| !owner.is_driver() && owner.home == node)
+                    .collect()
             }
         };
-        self.post.bury(self.now, party);
+        self.transport.mark_dead(self.now, party);
         self.gossip.forget(party);
         for owner in lodgers {
             self.announce_death(owner);

@@ -67,7 +67,7 @@ enum Reason {
 
 impl Node {
     pub(super) fn may_push_to(&self, node: NodeId) -> bool {
-        self.health(node.into()) == Health::Fine && self.roster.standing(node) == Standing::Alive
+        self.health(node.into()) == Health::Healthy && self.roster.standing(node) == Standing::Alive
     }
 
     pub(super) fn push_stripe(&mut self, replica: Replica, stripe: u32, to: NodeId) {
@@ -96,7 +96,7 @@ impl Node {
     }
 
     fn redirect(&mut self, push: Push) {
-        if push.refusals >= REFUSALS || self.post.is_dead(push.version.record.owner.into()) {
+        if push.refusals >= REFUSALS || self.transport.is_dead(push.version.record.owner.into()) {
             return self.finish_push(push, None);
         }
         let (stand_in, twin) = match push.reason {
@@ -176,7 +176,7 @@ impl Node {
         let mut stuck = Vec::new();
         for (&id, (_, to)) in &self.pushes.open {
             match *to {
-                Some(node) if self.health(node.into()) == Health::Fine => self.liveness.watch(self.now, node.into()),
+                Some(node) if self.health(node.into()) == Health::Healthy => self.liveness.watch(self.now, node.into()),
                 _ => stuck.push(id),
             }
         }
@@ -190,7 +190,7 @@ impl Node {
     }
 
     pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, version: Version, indices: Range<u32>, cut: Segment) {
-        if self.is_leaving() || self.post.is_dead(version.record.owner.into()) {
+        if self.is_leaving() || self.transport.is_dead(version.record.owner.into()) {
             self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
         } else {
             self.deposit(version, indices, cut, Depositor::Peer(from, id));

@@ -58,7 +58,7 @@ impl Node {
     pub(crate) fn report_result(&mut self, ended: Ended, storage: Storage) {
         if let Fate::Made(Product { body: Body::Inline(segment), .. }) = &ended.fate
             && segment.data.len() > storage.inline_bytes as usize
-            && !self.post.is_dead(ended.version.record.owner.into())
+            && !self.transport.is_dead(ended.version.record.owner.into())
         {
             let (version, segment) = (ended.version, segment.clone());
             self.sealing.lines.entry(version.task()).or_default().push_back(ended);

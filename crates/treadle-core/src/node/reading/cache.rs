@@ -8,7 +8,8 @@ use bytes::Bytes;
 use super::gather::Slot;
 use crate::Map;
 use crate::ids::{NodeId, ObjectId};
-use crate::time::{TICK, Time};
+use crate::time::Time;
+use crate::timing::TICK;
 
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// How many readers of a large piece are served by one node before later ones are sent to them.

@@ -14,7 +14,8 @@ use crate::node::storing::store::Part;
 use crate::node::{Chore, Extent, FileId, Node};
 use crate::outcome::Outcome;
 use crate::seal::Holders;
-use crate::time::{GIVE_UP_ON_DISK_AFTER, Time, UNREACHABLE_AFTER};
+use crate::time::Time;
+use crate::timing::{GIVE_UP_ON_DISK_AFTER, UNREACHABLE_AFTER};
 use crate::wire::{Blobs, SHARE_FROM_BYTES};
 use crate::{Map, piece};
 
@@ -150,13 +151,13 @@ impl Node {
     }
 
     fn may_read_from(&self, party: Party) -> bool {
-        !self.post.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
+        !self.transport.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
     }
 
     /// A task that misses is tried on another node. A get can only try again, and would read all its other pieces anew.
     fn may_ask_owner(&self, owner: Party, want: &Want) -> bool {
         let health = self.health(owner);
-        health == Health::Fine || (health == Health::Suspect && want.slot.is_some_and(|slot| slot.is_for_a_get()))
+        health == Health::Healthy || (health == Health::Suspect && want.slot.is_some_and(|slot| slot.is_for_a_get()))
     }
 
     fn next_holder(&self, want: &mut Want) -> Option<Source> {
@@ -303,7 +304,7 @@ impl Node {
                 _ => want.next = Next::Store,
             }
             want.referral = Referral::Refused;
-            if to == self.me.id || self.health(to.into()) != Health::Fine {
+            if to == self.me.id || self.health(to.into()) != Health::Healthy {
                 self.pursue(want);
             } else {
                 let manner = Manner { careful: false, hurried: true, referral: Referral::Followed };

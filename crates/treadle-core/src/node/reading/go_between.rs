@@ -84,18 +84,19 @@ impl Node {
         let holders = || want.holders.iter().copied().filter(|&node| node != self.me.id);
         let is_beyond = |node: NodeId| match self.health(node.into()) {
             // A node that has lost most others is not waiting for a slow one, and need not time each afresh.
-            Health::Fine => self.liveness.is_cut_off() && self.liveness.is_futile_to_try(node.into()),
+            Health::Healthy => self.liveness.is_cut_off() && self.liveness.is_futile_to_try(node.into()),
             Health::Suspect if self.liveness.is_cut_off() => true,
             Health::Suspect => self.liveness.silence(self.now, node.into()) >= GO_ROUND_AFTER,
             Health::GivenUp | Health::Dead => true,
         };
-        if want.is_for_another || !holders().all(is_beyond) || holders().all(|node| self.post.is_dead(node.into())) {
+        if want.is_for_another || !holders().all(is_beyond) || holders().all(|node| self.transport.is_dead(node.into()))
+        {
             return None;
         }
         let node = self.go_between(want);
         let can_help = node != self.me.id
-            && self.health(node.into()) == Health::Fine
-            && self.health(want.version.record.owner.into()) == Health::Fine;
+            && self.health(node.into()) == Health::Healthy
+            && self.health(want.version.record.owner.into()) == Health::Healthy;
         let manner = Manner { careful: want.careful, hurried: false, referral: want.referral };
         can_help.then_some(Source::GoBetween(node, manner))
     }

@@ -6,7 +6,8 @@ use crate::frame::{Frame, Packet, Parcel};
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::Rumour;
 use crate::node::{Effect, Node};
-use crate::time::{SUSPECT_AFTER, Time};
+use crate::time::Time;
+use crate::timing::SUSPECT_AFTER;
 use crate::{Map, Set};
 
 /// A driver that closed its link has ended, unless it turns up somewhere within this long.
@@ -84,7 +85,7 @@ impl Node {
         match (frame, link) {
             // It may have found a node that has not heard of its death. It must not wait for us for ever.
             (Frame::Packet(Packet { from: Party::Owner(owner), .. }), _)
-                if owner.is_driver() && self.post.is_dead(owner.into()) =>
+                if owner.is_driver() && self.transport.is_dead(owner.into()) =>
             {
                 self.disown(owner, link);
             }
@@ -115,7 +116,7 @@ impl Node {
         let from = packet.from;
         self.note_way_in(link, &packet);
         self.note_business(from, &packet);
-        let delivery = self.post.receive(self.now, packet);
+        let delivery = self.transport.receive(self.now, packet);
         if delivery.round_trip {
             self.liveness.answered(self.now, from);
         }
@@ -125,7 +126,7 @@ impl Node {
     }
 
     pub(crate) fn send_packets(&mut self) {
-        for packet in self.post.flush(self.now) {
+        for packet in self.transport.flush(self.now) {
             self.note_business(packet.to, &packet);
             self.relay(packet);
         }
@@ -158,7 +159,7 @@ impl Node {
     fn is_gone(&self, owner: OwnerId) -> bool {
         let should_be_here = || owner.home == self.me.id && self.roster.driver(owner).is_none();
         let is_here = || self.links.guests.contains_key(&owner) || self.workers.exists(owner);
-        self.post.is_dead(owner.into()) || (should_be_here() && !is_here())
+        self.transport.is_dead(owner.into()) || (should_be_here() && !is_here())
     }
 
     fn send_gone(&mut self, owner: OwnerId, to: Party) {
@@ -204,7 +205,7 @@ impl Node {
     }
 
     pub(super) fn is_addressable(&self, node: NodeId) -> bool {
-        node != self.me.id && self.member(node).is_some() && !self.post.is_dead(node.into())
+        node != self.me.id && self.member(node).is_some() && !self.transport.is_dead(node.into())
     }
 
     pub(crate) fn node_of(&self, party: Party) -> NodeId {
@@ -218,7 +219,7 @@ impl Node {
         if self.roster.was_stopped(owner) {
             return self.dismiss_driver(owner);
         }
-        if self.post.is_dead(owner.into()) {
+        if self.transport.is_dead(owner.into()) {
             return self.disown(owner, owner.into());
         }
         // A call that the driver gave up on can arrive after it has settled elsewhere. Its closing means nothing.
@@ -259,7 +260,7 @@ impl Node {
     /// No word of a dead node, or of the workers that died with it, passes through to a guest.
     pub(crate) fn forget_dead_contacts(&mut self) {
         for guest in self.links.guests.values_mut() {
-            guest.contacts.retain(|&contact| !self.post.is_dead(contact));
+            guest.contacts.retain(|&contact| !self.transport.is_dead(contact));
         }
     }
 

@@ -8,7 +8,8 @@ use crate::Map;
 use crate::frame::{Frame, Parcel, Way};
 use crate::ids::NodeId;
 use crate::node::Node;
-use crate::time::{BEAT, Time};
+use crate::time::Time;
+use crate::timing::BEAT;
 
 /// Longer than the gap between the probes of a sender that relies on us.
 const WATCH_FOR: Duration = Duration::from_secs(7);

@@ -14,7 +14,8 @@ use crate::ids::{NodeId, Party};
 use crate::member::{Health, Standing};
 use crate::message::Message;
 use crate::node::Node;
-use crate::time::{SUSPECT_AFTER, TICK, Time};
+use crate::time::Time;
+use crate::timing::{SUSPECT_AFTER, TICK};
 use crate::{Map, Set};
 
 /// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
@@ -179,7 +180,7 @@ impl Node {
             route.stranded.take_if(|stranded| now - stranded.last > DIAL_IN_A_CROWD_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
             // It is not for long, because a node that is slow for having too many links must be able to shed them.
-            if now < route.direct_until && self.liveness.health(node.into()) != Health::Fine {
+            if now < route.direct_until && self.liveness.health(node.into()) != Health::Healthy {
                 route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
             }
             now - route.used_at < REMEMBER_FOR

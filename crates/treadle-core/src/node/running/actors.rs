@@ -10,7 +10,8 @@ use crate::node::Node;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::tasks::Task;
 use crate::serial_map::SerialMap;
-use crate::time::{LEASE, Time};
+use crate::time::Time;
+use crate::timing::LEASE;
 use crate::{Map, Set};
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
@@ -184,7 +185,7 @@ impl Node {
         let owners: Set<OwnerId> = self.actors.hosted.keys().map(|id| id.owner).collect();
         self.actors.leases.retain(|owner, _| owners.contains(owner));
         for actor in self.actors.hosted.values_mut() {
-            actor.callers.retain(|caller, queue| !queue.calls.is_empty() || !self.post.is_dead((*caller).into()));
+            actor.callers.retain(|caller, queue| !queue.calls.is_empty() || !self.transport.is_dead((*caller).into()));
         }
         self.renew_leases();
     }

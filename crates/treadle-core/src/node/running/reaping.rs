@@ -6,7 +6,7 @@ use crate::failure::Failure;
 use crate::ids::{JobId, OwnerId, Version};
 use crate::message::NodeToOwner;
 use crate::node::{Effect, Node};
-use crate::time::TICK;
+use crate::timing::TICK;
 
 /// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
 const KEEP_IDLE: Duration = Duration::from_secs(60);

@@ -63,7 +63,7 @@ impl Node {
 
     pub(crate) fn on_job(&mut self, owner: OwnerId, job: Arc<Job>) {
         self.client(owner).job = Some(job.id);
-        if !self.post.is_dead(job.id.driver.into()) {
+        if !self.transport.is_dead(job.id.driver.into()) {
             self.make_contact(job.id.driver);
             let amend = |known: &mut JobQueues| known.job = job.clone();
             self.jobs.entry(job.id).and_modify(amend).or_insert_with(|| JobQueues::new(job));

@@ -10,7 +10,8 @@ use crate::ids::{OwnerId, Version};
 use crate::message::{Fate, NodeToOwner};
 use crate::node::Node;
 use crate::resources::Resources;
-use crate::time::{TICK, Time};
+use crate::time::Time;
+use crate::timing::TICK;
 
 const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
 

@@ -68,7 +68,7 @@ impl Node {
         let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
         let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
         let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
-        let is_silent = |keeper: &Party| self.health(*keeper) != Health::Fine;
+        let is_silent = |keeper: &Party| self.health(*keeper) != Health::Healthy;
         Miss {
             object,
             sought_for,

@@ -4,7 +4,7 @@ use crate::Map;
 use crate::ids::{OwnerId, Version};
 use crate::message::{LIST_LIMIT, NodeToOwner};
 use crate::node::Node;
-use crate::time::TICK;
+use crate::timing::TICK;
 
 /// Copies are audited when they are this many ticks old, and then less and less often.
 const AUDIT_TICKS: u64 = 32;
@@ -22,7 +22,7 @@ impl Node {
                 due.entry(version.record.owner).or_default().push(version);
             }
         }
-        due.retain(|&owner, _| self.post.has_credit(owner.into()));
+        due.retain(|&owner, _| self.transport.has_credit(owner.into()));
         let stamp = self.store.last_stamp();
         for (owner, versions) in due {
             for versions in versions.chunks(LIST_LIMIT) {

@@ -10,7 +10,8 @@ use super::store::{Part, Place};
 use crate::ids::{OwnerId, Version};
 use crate::message::{LIST_LIMIT, NodeToOwner};
 use crate::node::{Chore, ChoreId, Extent, Node};
-use crate::time::{GIVE_UP_AFTER, Time};
+use crate::time::Time;
+use crate::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);

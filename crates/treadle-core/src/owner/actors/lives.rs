@@ -11,7 +11,8 @@ use crate::message::{Fate, OwnerToNode, OwnerToOwner, Product, Whereabouts};
 use crate::owner::objects::record::State;
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Submission};
-use crate::time::{LEASE, Time};
+use crate::time::Time;
+use crate::timing::LEASE;
 use crate::wire::Blob;
 use crate::{Map, Set};
 
@@ -124,7 +125,7 @@ impl Owner {
         let actor = self.actors.all.get_mut(&id).expect("only a known actor has news");
         if actor.whereabouts != whereabouts {
             actor.whereabouts = whereabouts.clone();
-            actor.followers.retain(|&follower| !self.post.is_dead(follower.into()));
+            actor.followers.retain(|&follower| !self.transport.is_dead(follower.into()));
             for follower in actor.followers.clone() {
                 self.tell_owner(follower, OwnerToOwner::Actor { actor: id, whereabouts: whereabouts.clone() });
             }
@@ -211,7 +212,7 @@ impl Owner {
     /// A suspect node is granted nothing, so that its lease has run out by the time we give up on it.
     pub(crate) fn on_renew_lease(&mut self, node: NodeId, asked: Time) {
         match self.health(node) {
-            Health::Fine => {
+            Health::Healthy => {
                 self.actors.granted_at.insert(node, self.clock.real());
                 self.tell_node(node, OwnerToNode::Lease { asked });
             }
@@ -242,7 +243,7 @@ impl Owner {
         let lease_over =
             self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
         match self.health(node) {
-            Health::Fine | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
+            Health::Healthy | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
             Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
             // Callers that heard nothing would give up on it before it could be restarted.
             Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),

@@ -70,7 +70,7 @@ impl Owner {
     pub(crate) fn fail_names_if_driver_is_lost(&mut self) {
         for ticket in self.tickets.those(|question| matches!(question, Question::Name { .. })) {
             let cause = match self.health(self.driver_id()) {
-                Health::Fine | Health::Suspect => return,
+                Health::Healthy | Health::Suspect => return,
                 Health::GivenUp => Loss::OwnerSilent,
                 Health::Dead => Loss::OwnerDied,
             };

@@ -10,17 +10,17 @@ use crate::task::Kind;
 impl Owner {
     /// Backs up the attempts on suspect nodes, and writes off those on nodes that we have given up on.
     pub(crate) fn reconsider_attempts(&mut self) {
-        if self.has_no_node() || self.flights.busy_nodes().all(|node| self.health(node) == Health::Fine) {
+        if self.has_no_node() || self.flights.busy_nodes().all(|node| self.health(node) == Health::Healthy) {
             return;
         }
         let mut unwell: Vec<_> =
-            self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Fine).collect();
+            self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Healthy).collect();
         // Each goes to the front of its queue, so the latest go first.
         unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
         for (serial, flight) in unwell {
             let version = flight.version(self.own_record(serial));
             let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
-            let may_not_have_arrived = !self.post.has_acknowledged_since(flight.node.into(), flight.sent_at);
+            let may_not_have_arrived = !self.transport.has_acknowledged_since(flight.node.into(), flight.sent_at);
             match (self.health(flight.node), task.template.kind) {
                 // Calls are written off together, by their caller.
                 (_, Kind::Method) => {}
@@ -52,7 +52,7 @@ impl Owner {
     /// A node that is cut off one way can still report a result, of which it has the only copy. A backup is better.
     pub(super) fn is_stranded(&self, version: Version, fate: &Fate) -> bool {
         let Fate::Made(Product { body: Body::Stored(seal), .. }) = fate else { return false };
-        let out_of_reach = |stripe| seal.holders(stripe).iter().all(|&node| self.health(node) != Health::Fine);
+        let out_of_reach = |stripe| seal.holders(stripe).iter().all(|&node| self.health(node) != Health::Healthy);
         self.flights.get(version).is_some_and(|flight| flight.backed_up) && (0..seal.stripes()).any(out_of_reach)
     }
 
@@ -60,7 +60,7 @@ impl Owner {
     pub(super) fn refuse_if_unsaved(&mut self, version: Version, fate: Fate) -> Fate {
         let Fate::Made(Product { body: Body::Stored(seal), .. }) = &fate else { return fate };
         let (node, alone) = (seal.home, seal.moved.iter().any(|(_, holders)| holders[..] == [seal.home]));
-        if !alone || self.health(node) == Health::Fine || !self.flights.is_out(version) {
+        if !alone || self.health(node) == Health::Healthy || !self.flights.is_out(version) {
             return fate;
         }
         self.discard(version, fate);

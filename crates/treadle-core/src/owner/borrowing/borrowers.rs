@@ -75,7 +75,8 @@ impl Owner {
     /// A dead borrower may have passed a ref on just before it died, so its holds outlast it by a grace period.
     pub(super) fn bury_dead_borrowers(&mut self) {
         let expired = |id: &OwnerId, borrower: &mut Borrower| {
-            self.post.is_dead((*id).into()) && self.grace.is_over(self.now, *borrower.died_at.get_or_insert(self.now))
+            self.transport.is_dead((*id).into())
+                && self.grace.is_over(self.now, *borrower.died_at.get_or_insert(self.now))
         };
         let Borrowers { all, dead_holds } = &mut self.borrowers;
         dead_holds.extend(all.extract_if(expired).map(|(_, borrower)| borrower.holds.into_iter()));

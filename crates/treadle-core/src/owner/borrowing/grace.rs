@@ -11,7 +11,8 @@ use crate::Set;
 use crate::ids::{NodeId, Party};
 use crate::message::{OwnerToNode, OwnerToOwner, RequestId};
 use crate::owner::Owner;
-use crate::time::{FORGET_AFTER, HOLD_GRACE, Time};
+use crate::time::Time;
+use crate::timing::{FORGET_AFTER, HOLD_GRACE};
 
 /// How long everyone has to answer.
 const CALL_LASTS: Duration = Duration::from_secs(5);
@@ -65,7 +66,7 @@ impl Owner {
     }
 
     fn close_call(&mut self, call: &Call) {
-        if !call.awaited.iter().all(|&party| self.post.is_dead(party)) {
+        if !call.awaited.iter().all(|&party| self.transport.is_dead(party)) {
             (self.grace.last_full, self.grace.next_call_from) = (None, self.now + REST_AFTER_FAILURE);
         } else if let Some(began) = self.grace.last_full.replace(call.began) {
             self.grace.cleared = began;

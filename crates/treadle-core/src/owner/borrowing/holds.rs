@@ -116,7 +116,7 @@ impl Owner {
         self.holds.round_due |= !self.holds.changed.is_empty() && (self.holds.has_dropped || !self.holds.lull.is_on());
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
         let Holds { unconfirmed, lenders, .. } = &mut self.holds;
-        unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.post.is_dead((*owner).into()));
+        unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.transport.is_dead((*owner).into()));
         self.bury_dead_borrowers();
     }
 

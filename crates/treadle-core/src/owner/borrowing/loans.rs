@@ -97,7 +97,7 @@ impl Owner {
         for (subject, loan) in &mut loans {
             // A worker on a silent node cannot register anything, and may yet come back.
             let in_grace =
-                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Fine));
+                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Healthy));
             loan.in_grace_since = in_grace.then(|| loan.in_grace_since.unwrap_or(self.now));
             let is_over = loan.in_grace_since.is_some_and(|since| self.grace.is_over(self.now, since));
             expired.extend(is_over.then_some(*subject));

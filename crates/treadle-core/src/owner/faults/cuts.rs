@@ -122,7 +122,7 @@ impl Owner {
         let mut is_silent = false;
         for holders in (seal.stripe_of(span.start)..=seal.stripe_of(span.end - 1)).map(|stripe| seal.holders(stripe)) {
             self.cuts.ahead.extend(holders.iter().map(|&node| (node, self.now)));
-            is_silent |= holders.iter().all(|&node| self.health(node) != Health::Fine);
+            is_silent |= holders.iter().all(|&node| self.health(node) != Health::Healthy);
         }
         is_silent && self.cuts.tried_through.insert(span.record.owner)
     }

@@ -11,7 +11,8 @@ use crate::ids::{NodeId, ObjectId, RecordId};
 use crate::member::Health;
 use crate::message::Miss;
 use crate::owner::Owner;
-use crate::time::{GIVE_UP_AFTER, Time};
+use crate::time::Time;
+use crate::timing::GIVE_UP_AFTER;
 
 /// Long enough to make the copy, and for the attempts that were sent without it to come back.
 const COPY_TAKES: Duration = Duration::from_secs(8);
@@ -85,7 +86,7 @@ impl Owner {
         let seal = record.seal().cloned().expect("it has a stripe");
         let stripe = seal.stripe_of(object.index);
         let holders = seal.holders(stripe);
-        let has_source = holders.iter().any(|&node| self.health(node) == Health::Fine);
+        let has_source = holders.iter().any(|&node| self.health(node) == Health::Healthy);
         if !record.wants_one_copy() && holders.len() < MOST_HOLDERS && has_source {
             self.detours
                 .copies

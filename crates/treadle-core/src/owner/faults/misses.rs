@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::time::{GIVE_UP_AFTER, SUSPECT_AFTER, Time, UNREACHABLE_AFTER};
+use crate::time::Time;
+use crate::timing::{GIVE_UP_AFTER, SUSPECT_AFTER, UNREACHABLE_AFTER};
 
 /// A stalled disk takes a long time to miss, so that time counts. But a long read may have gone well until its holder
 /// died a moment ago, so enough is left for the owner to hear of that, and run the task again.

@@ -13,7 +13,8 @@ use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State};
 use crate::owner::waiting::tickets::Question;
-use crate::time::{RECOVERY_LIMIT, Time};
+use crate::time::Time;
+use crate::timing::RECOVERY_LIMIT;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -127,7 +128,7 @@ impl Owner {
         // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun fails, and
         // the pieces that were kept are as readable as ever.
         let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !self.recovery.is_overdue(self.now, id);
-        if health == Health::Fine && !remaking {
+        if health == Health::Healthy && !remaking {
             if !self.is_behind_stalled_disks(id) {
                 self.end_trouble(id);
             } else if self.recovery.loss(id) != Some(Loss::Unreachable) {
@@ -162,7 +163,7 @@ impl Owner {
         let best =
             |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
         // If only trimmed pieces are wanted, no holder can fail us, but those must still be made again.
-        wanted.map(best).max().or(record.lacks_wanted_pieces().then_some(Health::Fine))
+        wanted.map(best).max().or(record.lacks_wanted_pieces().then_some(Health::Healthy))
     }
 
     fn declare_lost(&mut self, id: RecordId, cause: Loss) {

@@ -86,7 +86,7 @@ impl Owner {
             let wanted = self.records[&id].refs.overlaps(seal.indices_of(stripe));
             if wanted && (self.could_be_safer(&holders, &good, copies) || self.detours.awaits_copy(id, stripe)) {
                 self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
-            } else if (!wanted || good.iter().any(|&node| self.health(node) == Health::Fine))
+            } else if (!wanted || good.iter().any(|&node| self.health(node) == Health::Healthy))
                 && holders.iter().any(|&node| draining(self, node))
             {
                 let (leaving, staying): (Holders, Holders) =
@@ -117,7 +117,7 @@ impl Owner {
         if self.repairs.running.len() >= REPAIRS_AT_ONCE {
             self.repairs.queued.insert(version.record);
         } else if !self.repairs.running.values().any(|repair| repair.version == version && repair.stripe == stripe)
-            && let Some(&source) = holders.iter().find(|&&node| self.health(node) == Health::Fine)
+            && let Some(&source) = holders.iter().find(|&&node| self.health(node) == Health::Healthy)
         {
             let id = self.new_request();
             self.repairs.running.insert(id, Repair { version, stripe, source });
@@ -158,7 +158,7 @@ impl Owner {
     /// A repair whose source is silent is forgotten. The scan that follows any news of nodes starts another.
     pub(crate) fn reconsider_repairs(&mut self) {
         let mut running = mem::take(&mut self.repairs.running);
-        running.retain(|_, repair| self.health(repair.source) == Health::Fine);
+        running.retain(|_, repair| self.health(repair.source) == Health::Healthy);
         self.repairs.running = running;
     }
 

@@ -122,7 +122,7 @@ impl Owner {
         if self.id.is_driver() {
             return self.printing.unshown_bytes < UNSHOWN_BYTES;
         }
-        self.job.as_ref().is_some_and(|job| self.post.has_credit(job.id.driver.into()))
+        self.job.as_ref().is_some_and(|job| self.transport.has_credit(job.id.driver.into()))
     }
 
     fn pass_on(&mut self, printed: Printed) {

@@ -17,8 +17,8 @@ impl Owner {
         }
         let judged = |listing: &Listing| {
             let standing = match self.health(listing.member.id) {
-                Health::Fine | Health::Suspect if self.view.may_refute(listing) => Standing::Alive,
-                Health::Fine | Health::Suspect => self.view.standing_of(listing),
+                Health::Healthy | Health::Suspect if self.view.may_refute(listing) => Standing::Alive,
+                Health::Healthy | Health::Suspect => self.view.standing_of(listing),
                 Health::GivenUp => listing.standing.max(Standing::Silent),
                 Health::Dead => Standing::Dead,
             };
@@ -38,7 +38,7 @@ impl Owner {
 
     fn ask_for_reports(&mut self, ticket: Ticket) {
         let nodes = self.view.members().into_iter().map(|member| member.id);
-        let awaited: Set<NodeId> = nodes.filter(|&node| self.health(node) == Health::Fine).collect();
+        let awaited: Set<NodeId> = nodes.filter(|&node| self.health(node) == Health::Healthy).collect();
         awaited.iter().for_each(|&node| self.tell_node(node, OwnerToNode::AskReport(ticket)));
         self.tickets.open.insert(ticket, Question::Reports { awaited, reports: Vec::new() });
         self.answer_reports_if_all_in(ticket);
@@ -64,7 +64,7 @@ impl Owner {
 
     fn answer_reports_if_all_in(&mut self, ticket: Ticket) {
         if let Some(Question::Reports { awaited, reports }) = self.tickets.open.get(&ticket)
-            && awaited.iter().all(|&node| self.health(node) != Health::Fine)
+            && awaited.iter().all(|&node| self.health(node) != Health::Healthy)
         {
             self.answer(ticket, Answer::Reports(reports.clone()));
         }

@@ -26,7 +26,7 @@ impl Owner {
         if self.id.is_driver() || self.scoring.has_news() {
             self.introduce_job(self.node().id);
         }
-        if self.scoring.has_news() && self.post.has_credit(self.node().id.into()) {
+        if self.scoring.has_news() && self.transport.has_credit(self.node().id.into()) {
             self.scoring.told = self.scoring.score;
             self.tell_own_node(OwnerToNode::Score(self.scoring.score));
         }

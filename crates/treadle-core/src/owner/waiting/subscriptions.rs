@@ -10,7 +10,7 @@ use crate::ids::{NodeId, Party, RecordId};
 use crate::message::{LIST_LIMIT, OwnerToNode, Runs, Sources};
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State, Watcher};
-use crate::post::Post;
+use crate::transport::Transport;
 use crate::{BUDGET, Map};
 
 /// Outcomes may carry values, so a batch of them is kept shorter than other lists.
@@ -24,8 +24,8 @@ pub(crate) struct Subscriptions {
 }
 
 impl Subscriptions {
-    pub fn has_work(&self, post: &Post) -> bool {
-        !self.to_watch.is_empty() || self.owed.keys().any(|&node| post.has_credit(node.into()))
+    pub fn has_work(&self, transport: &Transport) -> bool {
+        !self.to_watch.is_empty() || self.owed.keys().any(|&node| transport.has_credit(node.into()))
     }
 
     pub fn subscribe_to(&mut self, id: RecordId) {
@@ -58,7 +58,7 @@ impl Owner {
     pub(crate) fn send_notifications(&mut self) {
         let mut budget = 2 * BUDGET;
         for (node, mut owed) in mem::take(&mut self.subscriptions.owed) {
-            while !owed.is_empty() && budget > 0 && self.post.has_credit(node.into()) {
+            while !owed.is_empty() && budget > 0 && self.transport.has_credit(node.into()) {
                 let batch = owed.drain(..owed.len().min(OUTCOMES_A_BATCH));
                 let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_of(id))).collect();
                 budget = budget.saturating_sub(outcomes.len());

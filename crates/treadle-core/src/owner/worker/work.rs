@@ -11,7 +11,8 @@ use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Pro
 use crate::owner::waiting::tickets::Question;
 use crate::owner::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
 use crate::task::{Function, Kind};
-use crate::time::{GIVE_UP_ON_DISK_AFTER, Time};
+use crate::time::Time;
+use crate::timing::GIVE_UP_ON_DISK_AFTER;
 use crate::wire::Blobs;
 
 /// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
@@ -136,7 +137,7 @@ impl Owner {
 
     /// Whether any report to our node waits for a poll, or for credit.
     pub fn has_unsent_reports(&self) -> bool {
-        self.post.has_unsent(self.node().id.into())
+        self.transport.has_unsent(self.node().id.into())
     }
 
     pub fn yield_item(&mut self, task: RecordId, output: Output) {

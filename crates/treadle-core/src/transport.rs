@@ -2,28 +2,28 @@
 
 use crate::channel::{Channel, Delivery};
 use crate::frame::{Lane, Packet};
-use crate::graves::Graves;
 use crate::ids::Party;
 use crate::message::Message;
 use crate::time::Time;
+use crate::tombstones::Tombstones;
 use crate::{Map, Set};
 
 const BULK_FROM_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
-pub(crate) struct Post {
+pub(crate) struct Transport {
     me: Party,
     channels: Map<(Party, Lane), Channel>,
     /// Channels that may have something to send. Short, and may repeat itself.
     stirred: Vec<(Party, Lane)>,
     /// Channels that wait for an acknowledgement, or owe one.
     unsettled: Set<(Party, Lane)>,
-    dead: Graves,
+    dead: Tombstones,
     pub messages_sent: u64,
     pub packets_sent: u64,
 }
 
-impl Post {
+impl Transport {
     pub fn new(me: Party) -> Self {
         let (channels, stirred, unsettled, dead) = Default::default();
         Self { me, channels, stirred, unsettled, dead, messages_sent: 0, packets_sent: 0 }
@@ -133,7 +133,7 @@ impl Post {
     }
 
     /// Returns whether this is news.
-    pub fn bury(&mut self, now: Time, peer: Party) -> bool {
+    pub fn mark_dead(&mut self, now: Time, peer: Party) -> bool {
         if self.is_dead(peer) {
             return false;
         }
@@ -148,7 +148,7 @@ impl Post {
         true
     }
 
-    pub fn forget_old_graves(&mut self, now: Time) {
+    pub fn forget_old_tombstones(&mut self, now: Time) {
         self.dead.forget_old_workers(now);
     }
 }

@@ -4,11 +4,12 @@
 //! that it has no such process. A driver may only have been asleep, and a node cut off, so their names are kept.
 
 use crate::ids::{NodeId, OwnerId, Party};
-use crate::time::{FORGET_AFTER, Time};
+use crate::time::Time;
+use crate::timing::FORGET_AFTER;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
-pub(crate) struct Graves {
+pub(crate) struct Tombstones {
     nodes: Set<NodeId>,
     plots: Map<PlotId, Plot>,
 }
@@ -32,7 +33,7 @@ fn locate(owner: OwnerId) -> (PlotId, u64) {
     (PlotId { first: of_its_kind(owner.home, owner.nth() - place) }, 1 << place)
 }
 
-impl Graves {
+impl Tombstones {
     /// A worker is dead if its node is.
     pub fn contains(&self, party: Party) -> bool {
         match party {
@@ -76,7 +77,7 @@ mod tests {
 
     #[test]
     fn only_the_buried_are_dead_and_they_take_a_bit_each() {
-        let (mut graves, mut rng) = (Graves::default(), fastrand::Rng::with_seed(0));
+        let (mut graves, mut rng) = (Tombstones::default(), fastrand::Rng::with_seed(0));
         let buried: Set<OwnerId> = processes(640).filter(|_| rng.bool()).collect();
         buried.iter().for_each(|&owner| graves.insert(Time(0), owner.into()));
         assert!(processes(1000).all(|owner| graves.contains(owner.into()) == buried.contains(&owner)));
@@ -86,7 +87,7 @@ mod tests {
     #[test]
     fn a_worker_is_remembered_for_an_hour_though_its_neighbour_died_long_before() {
         let [early, late] = [1, 2].map(|nth| OwnerId::worker(NodeId::from_bits(1), nth).into());
-        let mut graves = Graves::default();
+        let mut graves = Tombstones::default();
         graves.insert(Time(0), early);
         graves.insert(Time(0) + FORGET_AFTER / 2, late);
         graves.forget_old_workers(Time(0) + FORGET_AFTER);
