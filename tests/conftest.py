@@ -43,6 +43,18 @@ def pytest_configure(config: pytest.Config) -> None:
     config.pluginmanager.import_plugin("support.fixtures")
 
 
+def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:
+    """Lists the fault tests that this machine could not run, since a green run without them proves much less."""
+    from support.needs import NOT_RUN
+
+    skipped = terminalreporter.stats.get("skipped", [])
+    if missed := [report for report in skipped if NOT_RUN in report.longrepr[2]]:
+        terminalreporter.section(f"{len(missed)} FAULT TESTS DID NOT RUN", sep="!", red=True, bold=True)
+        for report in missed:
+            terminalreporter.line(f"{report.nodeid}: {report.longrepr[2].partition(NOT_RUN)[2]}", red=True)
+        terminalreporter.line("Run them as root, with iproute2 and nftables installed. With CI=true they fail instead.")
+
+
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     for item in items:
         if not item.get_closest_marker("timeout"):

@@ -7,6 +7,7 @@ import pytest
 
 import treadle
 from support import ON_RAY, living_node_ids
+from support.needs import need
 from support.tasks import echo
 
 if ON_RAY:
@@ -14,7 +15,7 @@ if ON_RAY:
 
 from drills import losses
 from drills.waiters import pinned
-from faultkit import Fleet, can_make_networks
+from faultkit import Fleet
 from treadle.exceptions import OwnerDiedError
 
 NODES = 72
@@ -35,8 +36,8 @@ def peers_of(node):
     return {remote.partition(":")[0] for _, _, remote, state, *_ in sockets if state == ESTABLISHED}
 
 
-@pytest.mark.skipif(not can_make_networks(), reason="network namespaces cannot be made here")
 def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
+    need(networked=True)
     with Fleet(networked=True, object_store_memory="64MiB") as fleet:
         nodes = fleet.start(NODES)
         treadle.init(address=nodes[0].address)
@@ -66,9 +67,9 @@ def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
             treadle.shutdown()
 
 
-@pytest.mark.skipif(not can_make_networks(), reason="network namespaces cannot be made here")
 def test_a_node_that_all_others_call_silent_lives_for_the_one_that_hears_from_it():
     """With so many nodes, that one is seldom among the few with which it gossips."""
+    need(networked=True)
     with Fleet(networked=True, object_store_memory="64MiB") as fleet:
         home, *others, parted = fleet.start(NODES)
         treadle.init(address=home.address)

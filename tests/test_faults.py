@@ -12,6 +12,7 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually, living_node_ids
+from support.needs import need
 from support.processes import driver, has_few_spare_stacks
 from support.signals import Gate
 from support.tasks import Keeper, echo
@@ -23,17 +24,10 @@ from drills import backlogs, copies, losses, partings
 from drills.faults import FAULTS
 from drills.main_job import drill
 from drills.waiters import pinned
-from faultkit import Fleet, can_make_disks, can_make_networks, flip_in_memory
+from faultkit import Fleet, flip_in_memory
 from treadle import _daemon
 from treadle.exceptions import ActorUnavailableError, OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
-
-
-def need(networked=False, disk=False):
-    if networked and not can_make_networks():
-        pytest.skip("network namespaces cannot be made here")
-    if disk and not can_make_disks():
-        pytest.skip("a disk cannot be mounted here")
 
 
 @contextlib.contextmanager

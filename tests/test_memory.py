@@ -10,6 +10,7 @@ import pytest
 
 import treadle
 from support import GIB, KIB, MIB, eventually, metrics
+from support.needs import cannot_run
 from support.processes import has_few_spare_stacks
 from support.tasks import echo, on
 from treadle.exceptions import ObjectStoreFullError, OutOfDiskError
@@ -125,7 +126,7 @@ class TestFromInside:
 def small_disk(home):
     mount = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m,mode=700", "none", home], capture_output=True)
     if mount.returncode:
-        pytest.skip("mounting a small file system is not permitted here")
+        cannot_run("mounting a small file system needs root")
     yield
     subprocess.run(["umount", "--lazy", home], check=True)
 

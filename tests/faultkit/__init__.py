@@ -5,18 +5,22 @@
         treadle.init(address=nodes[0].address)
         fleet.cut_off(nodes[3])
 
-Signals, restarts and flipped bytes need no privilege. Networks and disks need root: ask `can_make_networks` and
-`can_make_disks` first. Nothing here touches the machine's own network, and all of it ends with the process.
+Signals, restarts and flipped bytes need no privilege. Networks and disks need root: a test calls `support.needs.need`
+first, and other programs ask `can_make_networks` and `can_make_disks`.
+Nothing here touches the machine's own network, and all of it ends with the process.
 """
 
 from faultkit.corruption import flip_in_memory, flip_on_disk
 from faultkit.disk import Disk, can_make_disks
 from faultkit.fleet import Fleet, Member
+from faultkit.forwarder import Forwarder
 from faultkit.network import Host, Network, can_make_networks
+from faultkit.processes import out_of_descriptors
 
 __all__ = [
     "Disk",
     "Fleet",
+    "Forwarder",
     "Host",
     "Member",
     "Network",
@@ -24,4 +28,5 @@ __all__ = [
     "can_make_networks",
     "flip_in_memory",
     "flip_on_disk",
+    "out_of_descriptors",
 ]

@@ -1,4 +1,4 @@
-"""A small real file system that can fill up or stall."""
+"""A small real file system that can fill up, stall or fail its reads."""
 
 import contextlib
 import ctypes
@@ -22,7 +22,7 @@ fsfreeze --unfreeze "$2" 2>/dev/null; umount --lazy "$2"
 
 # From <linux/fanotify.h>.
 _FAN_CLOEXEC, _FAN_NONBLOCK, _FAN_CLASS_CONTENT, _FAN_MARK_ADD, _FAN_MARK_MOUNT = 0x1, 0x2, 0x4, 0x1, 0x10
-_FAN_ACCESS_PERM, _FAN_ALLOW, _AT_FDCWD = 0x20000, 0x1, -100
+_FAN_ACCESS_PERM, _FAN_ALLOW, _FAN_DENY, _AT_FDCWD = 0x20000, 0x1, 0x2, -100
 _EVENT, _RESPONSE = struct.Struct("IBBHQii"), struct.Struct("iI")
 
 
@@ -61,7 +61,12 @@ class Disk:
         self._tell_keeper("freeze")
         self._reads.is_open.clear()
 
+    def fail_reads(self) -> None:
+        """Every read fails with EPERM until `resume`. The files stay intact, and writes still work."""
+        self._reads.answer = _FAN_DENY
+
     def resume(self) -> None:
+        self._reads.answer = _FAN_ALLOW
         if not self._reads.is_open.is_set():
             self._reads.is_open.set()
             self._tell_keeper("unfreeze")
@@ -91,6 +96,7 @@ class _ReadGate:
         flags, mask = _FAN_MARK_ADD | _FAN_MARK_MOUNT, ctypes.c_uint64(_FAN_ACCESS_PERM)
         if self._group < 0 or libc.fanotify_mark(self._group, flags, mask, _AT_FDCWD, bytes(mount)) != 0:
             raise OSError(ctypes.get_errno(), f"cannot watch the reads of {mount}")
+        self.answer = _FAN_ALLOW
         self.is_open = threading.Event()
         self.is_open.set()
         self._closing = False
@@ -106,14 +112,14 @@ class _ReadGate:
     def _answer(self) -> None:
         while not self._closing:
             if select.select([self._group], [], [], 0.1)[0] and self.is_open.wait():
-                self._allow_those_waiting()
+                self._answer_those_waiting()
 
-    def _allow_those_waiting(self) -> None:
+    def _answer_those_waiting(self) -> None:
         """A reader that is killed takes its question back, before we have read it or after."""
         with contextlib.suppress(BlockingIOError):
             for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
                 with contextlib.suppress(FileNotFoundError):
-                    os.write(self._group, _RESPONSE.pack(file, _FAN_ALLOW))
+                    os.write(self._group, _RESPONSE.pack(file, self.answer))
                 os.close(file)
 
 

@@ -17,10 +17,12 @@ import psutil
 
 from faultkit.disk import Disk
 from faultkit.network import Host, Network
+from faultkit.processes import workers_of
 from support.metrics import scrape
 from treadle import _daemon
 
 _JOIN_S = 60
+_BUSY_S = 30
 
 
 class Member(_daemon.Node):
@@ -29,6 +31,7 @@ class Member(_daemon.Node):
     def __init__(self, host: Host | None, options: dict[str, Any]) -> None:
         self.host, self.options = host, options
         self._frozen: list[psutil.Process] = []
+        self._frozen_workers: list[psutil.Process] = []
         with host.entered() if host else contextlib.nullcontext():
             super().__init__("cluster", listen=host and host.ip, **options)
 
@@ -42,10 +45,27 @@ class Member(_daemon.Node):
                 self._frozen.append(process)
                 pending += process.children() if workers else []
 
+    def workers(self) -> list[psutil.Process]:
+        return workers_of(self.pid)
+
+    def freeze_worker(self, pid: int | None = None) -> int:
+        """Stops one worker until `thaw`, and returns its pid. By default it waits for one that is on a CPU."""
+        deadline = time.monotonic() + _BUSY_S
+        while time.monotonic() < deadline:
+            for worker in self.workers():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if worker.pid == pid or (pid is None and worker.status() == psutil.STATUS_RUNNING):
+                        worker.suspend()
+                        self._frozen_workers.append(worker)
+                        return worker.pid
+            time.sleep(0.001)
+        raise TimeoutError(f"After {_BUSY_S} s, {self} still has no such worker to freeze")
+
     def thaw(self) -> None:
-        while self._frozen:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self._frozen.pop().resume()
+        for frozen in (self._frozen, self._frozen_workers):
+            while frozen:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    frozen.pop().resume()
 
     def drain(self) -> None:
         """Returns once it has left."""
@@ -77,7 +97,8 @@ class Member(_daemon.Node):
 class Fleet:
     """Use it in a `with`. `options` are those of `treadle node`, for every node.
 
-    If it is `networked`, each node has a host of its own. So has the calling thread, `outside`, until the `with` ends.
+    If it is `networked`, each node has a host of its own, unless `start_machine` started it. So has the calling thread,
+    `outside`, until the `with` ends.
     """
 
     def __init__(self, *, networked: bool = False, **options: Any) -> None:
@@ -108,6 +129,20 @@ class Fleet:
         started = [self._launch(host, options) for host in hosts]
         await_rosters(started)
         return started
+
+    def start_machine(self, count: int, **options: Any) -> list[Member]:
+        """Adds one host with this many nodes on it, and returns once they and all other nodes list each other."""
+        host = self.network.add_host()
+        started = [self._launch(host, options) for _ in range(count)]
+        await_rosters(self.answering())
+        return started
+
+    def power_off(self, host: Host | None) -> None:
+        """Kills every node on a host, and no packet tells anyone. After `network.plug_in` they can be restarted."""
+        assert host, "Only a networked fleet has hosts."
+        self.network.unplug(host)
+        self.kill(*(node for node in self.members if node.host == host and node.is_running()))
+        host.reset_connections()
 
     def restart(self, node: Member, folder: Literal["old", "none"] | Path = "old") -> Member:
         """Kills a node and starts another at its address, with its old folder, with none, or with a copy of one."""

@@ -13,6 +13,7 @@ import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from typing import Literal
 
 _CLONE_NEWNET = 0x40000000
 _OWN_NAMESPACE = "/proc/thread-self/ns/net"
@@ -20,9 +21,24 @@ _ROUTER = ipaddress.IPv4Address("10.213.0.1")
 _RULES = """
 table ip faults {
     set cuts { type ipv4_addr . ipv4_addr; }
-    chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
+    set unplugged { type ipv4_addr; }
+    chain losses { }
+    chain forward {
+        type filter hook forward priority 0
+        ip saddr . ip daddr @cuts drop
+        ip saddr @unplugged drop
+        ip daddr @unplugged drop
+        jump losses
+    }
 }
 """
+# Jumbo frames, so that a path which carries only ordinary frames loses bulk data and passes small messages.
+_MTU = 9000
+_ORDINARY_MTU = 1500
+# The kernel's default for how many TCP segments cross a link as one packet.
+_MOST_SEGMENTS = 65535
+
+Way = Literal["both", "in", "out"]
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -65,10 +81,21 @@ class Host:
         with self.entered():
             subprocess.run(command.split(), input=script, text=True, check=True)
 
+    def reset_connections(self, peer: "Host | None" = None) -> int:
+        """Aborts this host's TCP connections to `peer`, or to all other hosts, and returns how many there were.
+
+        Both ends see a reset, unless a cut loses the packet that tells the far end. New connections work at once.
+        """
+        selection = ["dst", peer.ip] if peer else ["not", "dst", self.ip, "and", "not", "dst", "127.0.0.0/8"]
+        command = ["ss", "--kill", "--tcp", "--ipv4", "--numeric", "--no-header", "state", "connected", *selection]
+        with self.entered():
+            return len(subprocess.run(command, capture_output=True, check=True).stdout.splitlines())
+
 
 class Network:
     def __init__(self) -> None:
         self.hosts: list[Host] = []
+        self._is_segmenting = False
         self._router = Host.create(_ROUTER)
         self._router.run("ip -batch -", f"link set lo up\naddress add {_ROUTER}/32 dev lo")
         self._router.run("nft -f -", _RULES)
@@ -81,7 +108,8 @@ class Network:
         port, namespace = self._port(host), f"/proc/{os.getpid()}/fd/{host.descriptor}"
         self._router.run(
             "ip -batch -",
-            f"link add {port} up type veth peer name eth0 netns {namespace}\nroute add {host.ip} dev {port}",
+            f"link add {port} up mtu {_MTU} type veth peer name eth0 mtu {_MTU} netns {namespace}\n"
+            f"route add {host.ip} dev {port}",
         )
         host.run(
             "ip -batch -",
@@ -99,8 +127,30 @@ class Network:
         elements = ", ".join(f"{start} . {end}" for start, end in pairs)
         self._router.run("nft -f -", f"add element ip faults cuts {{ {elements} }}")
 
+    def drop_large_packets(self, host: Host, *, way: Way = "both") -> None:
+        """Until `heal`, loses this host's packets of over 1,500 bytes, as a switch without jumbo frames would."""
+        self._drop(host, way, f"meta length > {_ORDINARY_MTU}")
+
+    def drop_at_random(self, host: Host, percent: int, *, way: Way = "both") -> None:
+        """Until `heal`, loses this share of the host's packets, in each of the directions that `way` names."""
+        self._set_segmenting(True)
+        self._drop(host, way, f"numgen random mod 100 < {percent}")
+
+    def drop_tcp(self, host: Host, *, way: Way = "both") -> None:
+        """Until `heal`, loses this host's TCP packets. UDP, and so every heartbeat, still passes."""
+        self._drop(host, way, "meta l4proto tcp")
+
     def heal(self) -> None:
-        self._router.run("nft flush set ip faults cuts")
+        """Ends every cut and all packet loss. A host that is unplugged stays so."""
+        self._router.run("nft -f -", "flush set ip faults cuts\nflush chain ip faults losses")
+        self._set_segmenting(False)
+
+    def unplug(self, host: Host) -> None:
+        """Loses all that this host sends or is sent, until `plug_in`."""
+        self._router.run("nft -f -", f"add element ip faults unplugged {{ {host.ip} }}")
+
+    def plug_in(self, host: Host) -> None:
+        self._router.run("nft -f -", f"delete element ip faults unplugged {{ {host.ip} }}")
 
     def throttle(self, host: Host, mbit_s: int) -> None:
         """Slows what this host sends, and what it is sent."""
@@ -112,13 +162,25 @@ class Network:
         for host in [*self.hosts, self._router]:
             os.close(host.descriptor)
 
+    def _drop(self, host: Host, way: Way, condition: str) -> None:
+        fields = {"both": ["saddr", "daddr"], "in": ["daddr"], "out": ["saddr"]}[way]
+        rules = [f"add rule ip faults losses ip {field} {host.ip} {condition} drop" for field in fields]
+        self._router.run("nft -f -", "\n".join(rules))
+
+    def _set_segmenting(self, is_segmenting: bool) -> None:
+        """A veth link carries up to 64 KiB of TCP as one packet, unless it is made to send each segment alone."""
+        if is_segmenting != self._is_segmenting:
+            self._is_segmenting = is_segmenting
+            for host in self.hosts:
+                host.run(f"ip link set eth0 gso_max_segs {1 if is_segmenting else _MOST_SEGMENTS}")
+
     def _port(self, host: Host) -> str:
         return f"port{self.hosts.index(host)}"
 
 
 @functools.cache
 def can_make_networks() -> bool:
-    if not all(map(shutil.which, ["ip", "nft", "tc"])):
+    if not all(map(shutil.which, ["ip", "nft", "ss", "tc"])):
         return False
     try:
         with contextlib.closing(Network()) as network:

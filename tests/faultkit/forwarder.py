@@ -1,0 +1,98 @@
+"""A TCP forwarder, like an SSH tunnel or a load balancer, that can drop its connections."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Iterator
+from typing import Self
+
+from faultkit.network import Host
+
+_CHUNK_BYTES = 1 << 18
+_CONNECT_S = 5
+
+
+class Forwarder:
+    """Use it in a `with`. It passes connections to `address` on to `target`, which is "ip:port" and may be changed.
+
+    It runs on `host`, or else on the calling thread's loopback.
+    """
+
+    def __init__(self, target: str, host: Host | None = None) -> None:
+        self.target = target
+        self.connections_made = 0
+        self._is_refusing = False
+        self._sockets: set[socket.socket] = set()
+        self._lock = threading.Lock()
+        with host.entered() if host else contextlib.nullcontext():
+            self._listener = socket.create_server((host.ip if host else "127.0.0.1", 0))
+            self._acceptor = threading.Thread(target=self._accept, daemon=True)
+            self._acceptor.start()
+        self.address = "{}:{}".format(*self._listener.getsockname())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._is_refusing = True
+        _shut_down(self._listener)
+        self._acceptor.join()
+        self._listener.close()
+        self.drop_connections()
+
+    def drop_connections(self) -> int:
+        """Closes both ends of every connection, and returns how many there were. New connections work at once."""
+        with self._lock:
+            for each in self._sockets:
+                _shut_down(each)
+            return len(self._sockets) // 2
+
+    @contextlib.contextmanager
+    def refusing(self) -> Iterator[None]:
+        """Drops every connection, and meanwhile closes each new one as soon as it is made."""
+        self._is_refusing = True
+        self.drop_connections()
+        try:
+            yield
+        finally:
+            self._is_refusing = False
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):  # The listener has been shut down.
+            while True:
+                threading.Thread(target=self._forward, args=[self._listener.accept()[0]], daemon=True).start()
+
+    def _forward(self, near: socket.socket) -> None:
+        ip, _, port = self.target.rpartition(":")
+        with near, contextlib.suppress(OSError):
+            if not self._is_refusing:
+                with socket.create_connection((ip, int(port)), _CONNECT_S) as far:
+                    far.settimeout(None)
+                    self._join(near, far)
+
+    def _join(self, near: socket.socket, far: socket.socket) -> None:
+        with self._lock:
+            if self._is_refusing:
+                return
+            self._sockets |= {near, far}
+            self.connections_made += 1
+        replies = threading.Thread(target=_copy, args=[far, near], daemon=True)
+        replies.start()
+        _copy(near, far)
+        replies.join()
+        with self._lock:
+            self._sockets -= {near, far}
+
+
+def _copy(source: socket.socket, sink: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while chunk := source.recv(_CHUNK_BYTES):
+            sink.sendall(chunk)
+    _shut_down(source)
+    _shut_down(sink)
+
+
+def _shut_down(connection: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
