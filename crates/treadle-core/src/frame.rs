@@ -1,6 +1,7 @@
 //! What crosses one link. A link may drop frames when it breaks; channels make up for that, end to end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +77,16 @@ impl Parcel {
     }
 }
 
-pub type Verdicts = Vec<(Party, Health)>;
+pub type Verdicts = Vec<Verdict>;
+
+/// What a node's failure detector concludes about a party that is not healthy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub party: Party,
+    pub health: Health,
+    /// How long ago the party was last known to be good. It is a duration because the receiver has another clock.
+    pub silent_for: Duration,
+}
 
 impl Frame {
     pub fn lane(&self) -> Lane {

@@ -60,6 +60,10 @@ impl Link {
         }
     }
 
+    pub fn last_known_good(&self, now: Time) -> Time {
+        if self.health == Health::Healthy { now } else { now.earlier_by(self.silence(now)) }
+    }
+
     fn silence(&self, now: Time) -> Duration {
         let unanswered = self.unanswered_since.map(|since| now - since).unwrap_or_default();
         unanswered.min(now - self.heard_at).max(unanswered.saturating_sub(FRAMES_VOUCH_FOR))

@@ -4,8 +4,8 @@
 
 use std::collections::VecDeque;
 
+use crate::frame::Verdicts;
 use crate::ids::{OwnerId, Party};
-use crate::member::Health;
 use crate::message::{Message, NodeToOwner, SHORT_LIST};
 
 /// How much mail is dealt with for each poll, by weight: about as much work as the poll itself may do.
@@ -18,7 +18,7 @@ const CAPACITY: usize = 256 << 20;
 pub(super) enum Mail {
     Message(Party, Message),
     Gone(OwnerId),
-    Verdicts(Vec<(Party, Health)>),
+    Verdicts(Verdicts),
 }
 
 impl Mail {

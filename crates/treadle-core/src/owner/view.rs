@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Owner;
+use crate::frame::Verdicts;
 use crate::ids::{NodeId, Party};
 use crate::member::{Health, Listing, Member, Standing};
 use crate::message::OwnerToNode;
@@ -19,8 +20,8 @@ pub(super) struct View {
     pub spans_machines: bool,
     /// Its node has a CPU for each of the drivers that are attached to it.
     pub has_node_to_itself: bool,
-    /// Only those that are not fine.
-    verdicts: Map<Party, Health>,
+    /// The parties that are not healthy, each with the time when it was last known to be good.
+    verdicts: Map<Party, (Health, Time)>,
     /// The node that a driver has just left stays suspect until it is heard from, or the new node has had time to judge.
     left: Option<(NodeId, Time)>,
     /// Who has just been called silent, and may yet refute it. As a cut heals, each side brings stale news of the other.
@@ -85,7 +86,13 @@ impl View {
 
     fn verdict(&self, party: Party) -> Health {
         let just_left = self.left.is_some_and(|(node, _)| party == node.into());
-        self.verdicts.get(&party).copied().unwrap_or(if just_left { Health::Suspect } else { Health::Healthy })
+        let otherwise = if just_left { Health::Suspect } else { Health::Healthy };
+        self.verdicts.get(&party).map_or(otherwise, |&(health, _)| health)
+    }
+
+    fn last_known_good(&self, party: Party) -> Option<Time> {
+        let left_at = self.left.filter(|&(node, _)| party == node.into()).map(|(_, at)| at);
+        self.verdicts.get(&party).map(|&(_, at)| at).or(left_at)
     }
 
     pub fn moved_from(&mut self, now: Time, node: Option<NodeId>) {
@@ -124,6 +131,21 @@ impl Owner {
         }
     }
 
+    /// When `party` was last known to be good, by this process's running clock. That is `now` for a healthy party.
+    /// For a dead party it is the start of its last silence if this process still knows that, and otherwise `now`.
+    #[allow(dead_code)]
+    pub(super) fn last_known_good(&self, party: impl Into<Party>) -> Time {
+        let party = party.into();
+        let reported = self.view.last_known_good(party).unwrap_or(self.now);
+        match party {
+            _ if party == self.id.into() => self.now,
+            _ if party == self.node().id.into() => self.link.last_known_good(self.now),
+            // Without our node we can reach nobody.
+            _ if self.has_no_node() => reported.min(self.link.last_known_good(self.now)),
+            _ => reported,
+        }
+    }
+
     /// Whether a node should be given tasks and copies.
     pub(super) fn is_usable(&self, node: NodeId) -> bool {
         self.view.standing(node) == Some(Standing::Alive) && self.health(node) == Health::Healthy
@@ -153,14 +175,15 @@ impl Owner {
         self.answer_roster_questions();
     }
 
-    pub(super) fn on_verdicts(&mut self, verdicts: Vec<(Party, Health)>) {
-        let (dead, unwell): (Map<_, _>, Map<_, _>) =
-            verdicts.into_iter().partition(|(_, health)| *health == Health::Dead);
+    pub(super) fn on_verdicts(&mut self, verdicts: Verdicts) {
+        let verdicts = verdicts.into_iter().map(|it| (it.party, (it.health, self.now.earlier_by(it.silent_for))));
+        let (dead, unwell): (Map<_, _>, Map<_, _>) = verdicts.partition(|(_, (health, _))| *health == Health::Dead);
         dead.into_keys().for_each(|party| self.on_death(party));
         let before = mem::replace(&mut self.view.verdicts, unwell);
         let recovered = before.keys().filter(|party| !self.view.verdicts.contains_key(party));
         recovered.for_each(|&party| self.transport.forget_probes(party));
-        let changed = |party: &Party| before.get(party) != self.view.verdicts.get(party);
+        let health_in = |verdicts: &Map<Party, (Health, Time)>, party: &Party| verdicts.get(party).map(|it| it.0);
+        let changed = |party: &Party| health_in(&before, party) != health_in(&self.view.verdicts, party);
         for party in before.keys().chain(self.view.verdicts.keys()).copied().filter(changed).collect::<Vec<_>>() {
             self.note_change_in(party);
         }

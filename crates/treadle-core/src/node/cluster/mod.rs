@@ -5,6 +5,7 @@
 pub(super) mod drain;
 pub(super) mod gossip;
 pub(super) mod liveness;
+pub(super) mod local_health;
 pub(super) mod reunion;
 pub(super) mod roster;
 pub(super) mod verdicts;

@@ -1,22 +1,62 @@
 //! What a node does about silence and death, and how its processes learn of them.
 
+use std::time::Duration;
+
 use super::liveness::Crossing;
+use super::local_health::{ISOLATION_SAMPLE, LocalHealth};
 use crate::Set;
-use crate::frame::{Frame, Verdicts};
+use crate::frame::{Frame, Verdict, Verdicts};
 use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
 use crate::node::{Effect, Incident, Node};
+use crate::time::Time;
 
 impl Node {
     pub(crate) fn health(&self, party: Party) -> Health {
         if self.transport.is_dead(party) { Health::Dead } else { self.liveness.health(party) }
     }
 
+    /// When `party` was last known to be good, by this node's running clock. That is `now` for a healthy party.
+    pub(crate) fn last_known_good(&self, party: Party) -> Time {
+        match self.liveness.health(party) {
+            Health::Healthy => self.now,
+            _ => self.now.earlier_by(self.liveness.silence(self.now, party)),
+        }
+    }
+
+    /// How well this node itself seems to be connected, judging by how many of its peers answer.
+    pub(crate) fn local_health(&self) -> LocalHealth {
+        let poll = self.liveness.poll_beyond(self.me.id.machine());
+        if poll.given_up >= ISOLATION_SAMPLE && !poll.may_answer {
+            LocalHealth::LongIsolated
+        } else if poll.asked >= ISOLATION_SAMPLE && poll.fine == 0 {
+            LocalHealth::Isolated
+        } else if poll.is_discouraging() || self.liveness.misses_many() {
+            LocalHealth::Degraded
+        } else {
+            LocalHealth::Good
+        }
+    }
+
+    /// Watches more nodes at random while most of the watched ones are silent. That shows whether this node is isolated
+    /// sooner than trying the others one by one would, and finds the nodes that can still be reached.
+    pub(crate) fn sample_other_nodes(&mut self) {
+        let poll = self.liveness.poll_beyond(self.me.id.machine());
+        if poll.is_discouraging() && poll.asked < ISOLATION_SAMPLE {
+            let watched: Set<NodeId> = self.liveness.watched_nodes().collect();
+            let strangers =
+                self.roster.others().filter(|node| node.machine() != self.me.id.machine() && !watched.contains(node));
+            for node in self.rng.choose_multiple(strangers, ISOLATION_SAMPLE - poll.asked) {
+                self.liveness.watch(self.now, node.into());
+            }
+        }
+    }
+
     pub(crate) fn on_pulse(&mut self, owner: OwnerId, watching: Vec<Party>) {
         let mut verdicts = self.verdicts();
         for party in watching {
             if self.transport.is_dead(party) {
-                verdicts.push((party, Health::Dead));
+                verdicts.push(Verdict { party, health: Health::Dead, silent_for: Duration::ZERO });
             } else if party != self.me.id.into() {
                 self.liveness.watch(self.now, party);
             }
@@ -25,7 +65,8 @@ impl Node {
     }
 
     fn verdicts(&self) -> Verdicts {
-        self.liveness.unwell().collect()
+        let verdict = |(party, health)| Verdict { party, health, silent_for: self.now - self.last_known_good(party) };
+        self.liveness.unwell().map(verdict).collect()
     }
 
     fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::ids::NodeId;
 use crate::member::Standing;
 use crate::node::Node;
+use crate::node::cluster::local_health::LocalHealth;
 use crate::node::routes::layout::Layout;
 use crate::seal::Row;
 use crate::time::Time;
@@ -76,10 +77,10 @@ impl Node {
         let afar = |node: &NodeId| apart(node) && eligible(node);
         let mut candidates: Vec<NodeId> = self.grid.row.iter().copied().filter(afar).collect();
         // A node that we do not watch only seems fine, which counts for little while most that we do watch are silent.
-        if candidates.is_empty() || self.poll_afar().is_discouraging() {
+        if candidates.is_empty() || self.local_health() >= LocalHealth::Degraded {
             candidates = self.liveness.watched_nodes().filter(afar).collect();
         }
-        if candidates.is_empty() && !self.seems_cut_off() {
+        if candidates.is_empty() && self.local_health() < LocalHealth::Isolated {
             candidates = self.roster.others().filter(afar).collect();
         }
         if candidates.is_empty() {

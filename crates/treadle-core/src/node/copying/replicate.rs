@@ -7,17 +7,14 @@ use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
 use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
 use crate::node::Node;
-use crate::node::cluster::liveness::Poll;
+use crate::node::cluster::local_health::LocalHealth;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::Holders;
 use crate::segment::Segment;
-use crate::{Map, Set};
+use crate::Map;
 
 /// After this many nodes have had no room, the cluster is taken to be full.
 const REFUSALS: usize = 8;
-/// If this many nodes on other machines are silent, and none answers, the rest are taken to be out of reach as well.
-/// Asking them all would be the last thing that a cluster needs if it is merely overloaded.
-const WITNESSES: usize = 24;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pushes {
@@ -115,41 +112,17 @@ impl Node {
     /// A node that can reach few others is sure of one: that of the owner who has just asked it for a copy.
     fn way_out(&self, push: &Push) -> Option<NodeId> {
         let node = self.roster.node_of(push.version.record.owner);
-        let is_needed = matches!(push.reason, Reason::Repair(_)) && self.liveness.misses_many();
+        let is_needed = matches!(push.reason, Reason::Repair(_)) && self.local_health() >= LocalHealth::Degraded;
         let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
         (is_needed && will_do).then_some(node)
     }
 
     /// One copy will do only when every other node is taken to be gone. A suspect one may be back in a moment.
     fn awaits_any_but(&self, except: &[NodeId]) -> bool {
-        let poll = self.poll_afar();
-        let all_afar_are_gone = poll.given_up >= WITNESSES && !poll.may_answer;
+        let all_afar_are_gone = self.local_health() == LocalHealth::LongIsolated;
         let within_reach = |node: &NodeId| !all_afar_are_gone || node.machine() == self.me.id.machine();
         let may_return = |node: NodeId| !except.contains(&node) && self.health(node.into()) < Health::GivenUp;
         self.roster.others().filter(within_reach).any(may_return)
-    }
-
-    pub(super) fn poll_afar(&self) -> Poll {
-        self.liveness.poll_beyond(self.me.id.machine())
-    }
-
-    /// Enough nodes on other machines have been asked, and every one of them is silent.
-    pub(super) fn seems_cut_off(&self) -> bool {
-        let poll = self.poll_afar();
-        poll.asked >= WITNESSES && poll.fine == 0
-    }
-
-    /// We may be the ones cut off. Judging several strangers at once is quicker than trying them one by one.
-    fn call_witnesses(&mut self) {
-        let poll = self.poll_afar();
-        if poll.is_discouraging() && poll.asked < WITNESSES {
-            let watched: Set<NodeId> = self.liveness.watched_nodes().collect();
-            let strangers =
-                self.roster.others().filter(|node| node.machine() != self.me.id.machine() && !watched.contains(node));
-            for node in self.rng.choose_multiple(strangers, WITNESSES - poll.asked) {
-                self.liveness.watch(self.now, node.into());
-            }
-        }
     }
 
     fn finish_push(&mut self, push: Push, holder: Option<NodeId>) {
@@ -181,7 +154,7 @@ impl Node {
             }
         }
         if !stuck.is_empty() {
-            self.call_witnesses();
+            self.sample_other_nodes();
         }
         for id in stuck {
             let (push, _) = self.pushes.open.remove(&id).expect("it was just listed");
