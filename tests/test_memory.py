@@ -102,6 +102,22 @@ class TestFromInside:
                 lost += 1
         assert lost == 1
 
+    def test_a_spill_file_with_another_objects_bytes_is_not_believed(self, cluster, home):
+        start(cluster, "a")
+        refs = [treadle.put(noise(seed, 10 * MIB)) for seed in range(16)]
+        treadle.wait(refs, num_returns=len(refs))
+        eventually(lambda: metrics.total("treadle_store_memory_bytes") <= STORE)
+        overwritten, other, *_ = sorted(spill_files(home), key=os.path.getmtime)
+        overwritten.write_bytes(other.read_bytes())
+        lost = 0
+        for seed, ref in enumerate(refs):
+            try:
+                is_right = treadle.get(ref) == noise(seed, 10 * MIB)
+                assert is_right, f"object {seed} was read as another"
+            except treadle.exceptions.ObjectLostError:
+                lost += 1
+        assert lost == 1
+
     @pytest.mark.parametrize("store", [GIB, 16 * MIB], ids=["in memory", "spilled"])
     def test_keeping_one_piece_in_a_hundred_does_not_keep_the_rest(self, cluster, store):
         start(cluster, "abc", store)

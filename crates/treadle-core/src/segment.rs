@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::ids::RecordId;
 use crate::piece::{self, Header};
 use crate::wire::Blob;
 
@@ -162,8 +163,11 @@ impl Segment {
         Segment { contents, data: Blob(slice(&self.data, place)) }
     }
 
-    pub fn is_intact(&self) -> bool {
-        self.contents.iter().all(|(_, place)| piece::open(&slice(&self.data, place)).is_some())
+    /// Whether every piece is as it was written for its place in this record.
+    pub fn is_intact(&self, record: RecordId) -> bool {
+        self.contents
+            .iter()
+            .all(|(index, place)| piece::open(&slice(&self.data, place), record.object(index)).is_some())
     }
 
     /// Equal for two attempts only if they made the same bytes.

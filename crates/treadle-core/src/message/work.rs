@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Picks, Pieces};
 use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Version};
+use crate::piece::IdHash;
 use crate::seal::Seal;
 use crate::segment::Segment;
 use crate::task::Template;
@@ -74,6 +75,8 @@ pub struct Execution {
     pub depth: u16,
     pub arguments: Blob,
     pub inputs: Pieces,
+    /// The hash of the ids of `inputs`, against which the worker verifies them.
+    pub input_ids: IdHash,
     pub gpus: Vec<u32>,
 }
 

@@ -13,6 +13,7 @@ use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
 use crate::member::{Listing, Member};
 use crate::message::{Finding, HistoryPage, Sources};
 use crate::node::Report;
+use crate::piece::IdHash;
 use crate::segment::Segment;
 use crate::task::{Function, Template};
 use crate::wire::Blob;
@@ -150,6 +151,8 @@ pub struct Assignment {
     pub arguments: Bytes,
     /// A piece for each of the submission's inputs, not yet checked against their checksums.
     pub inputs: Vec<Bytes>,
+    /// The hash of the ids of `inputs`, which their checksums must bear out.
+    pub input_ids: IdHash,
     pub gpus: Vec<u32>,
     /// For a constructor, whether the actor has run before.
     pub restarted: bool,

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use treadle_core::ids::Span;
 use treadle_core::owner::{Answer, Misses, Owner, Status};
+use treadle_core::piece::IdHash;
 use treadle_core::time::Time;
 
 use super::failure::Failure;
@@ -148,7 +149,7 @@ impl<'py, 's> Reading<'py, 's> {
         let mut retry = None;
         for _ in 0..=CAREFUL_READS {
             let (pieces, misses) = self.fetch(spans, retry, &meanwhile)?;
-            if let Some(pieces) = Checked::all(self.py, pieces) {
+            if let Some(pieces) = Checked::all(self.py, pieces, IdHash::of_spans(spans)) {
                 return Ok(pieces);
             }
             retry = Some(misses);

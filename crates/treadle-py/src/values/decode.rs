@@ -7,7 +7,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
-use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header};
+use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::wire;
 use treadle_net::memory;
 
@@ -31,23 +31,31 @@ pub struct Checked {
 }
 
 impl Checked {
+    /// For a piece that is not an object, such as an argument or a function.
     pub fn new(py: Python<'_>, piece: Bytes) -> Option<Self> {
-        let checked =
-            if piece.len() < DETACH_FROM_BYTES { Self::check(piece) } else { py.detach(|| Self::check(piece)) }?;
-        let copy = (checked.tag == Tag::Bytes).then(|| PyBytes::new(py, &checked.body).unbind());
-        Some(Self { copy, ..checked })
+        Self::identify(py, piece).filter(|(id, _)| *id == IdHash::default()).map(|(_, checked)| checked)
     }
 
-    pub fn all(py: Python<'_>, pieces: Vec<Bytes>) -> Option<Vec<Self>> {
-        pieces.into_iter().map(|piece| Self::new(py, piece)).collect()
+    /// For objects. `ids` is the hash of the ids that they are expected to have, in order.
+    pub fn all(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> Option<Vec<Self>> {
+        let (mut all, mut found) = (Vec::with_capacity(pieces.len()), IdHash::default());
+        for piece in pieces {
+            let (id, checked) = Self::identify(py, piece)?;
+            found = found.followed_by(id);
+            all.push(checked);
+        }
+        (found == ids).then_some(all)
     }
 
-    fn check(mut piece: Bytes) -> Option<Self> {
+    /// The piece may be used only if the id that comes with it is the expected one.
+    fn identify(py: Python<'_>, mut piece: Bytes) -> Option<(IdHash, Self)> {
         let (header, body) = Header::split(&piece)?;
-        let tag = Tag::from_repr(header.tag).filter(|_| header_of(header.tag, body) == header)?;
+        let (tag, compute) = (Tag::from_repr(header.tag)?, || header_of(header.tag, body));
+        let computed = if body.len() < DETACH_FROM_BYTES { compute() } else { py.detach(compute) };
+        let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, body).unbind());
         piece.advance(HEADER_BYTES);
         piece.truncate(header.body_bytes);
-        Some(Self { tag, body: piece, copy: None })
+        Some((header.id_hash(computed), Self { tag, body: piece, copy }))
     }
 
     pub fn decode<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {

@@ -11,7 +11,7 @@ use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyT
 use smallvec::{SmallVec, smallvec};
 use treadle_core::ids::Span;
 use treadle_core::owner::Hints;
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::piece::{self, ALIGNMENT, IdHash};
 use treadle_core::wire;
 
 use super::{Envelope, Tag, array, pack};
@@ -160,8 +160,13 @@ impl Encoded {
 
     /// Makes it an object. Does not wait for a large one to be stored.
     pub fn put(mut self, py: Python<'_>, session: &Session, second_copy: bool) -> PyResult<ObjectRef> {
-        let piece = pack::pieces(py, slice::from_ref(&self))?;
-        let object = session.with(|owner| owner.put(piece, mem::take(&mut self.nested.spans), second_copy))?;
+        let mut piece = pack::Unfrozen::write(py, slice::from_ref(&self), None)?;
+        let nested = mem::take(&mut self.nested.spans);
+        let object = session.with(|owner| {
+            let object = owner.next_put_id(piece.bytes().len(), !nested.is_empty());
+            piece::bind(piece.bytes(), IdHash::of(object));
+            owner.put(piece.freeze(), nested, second_copy)
+        })?;
         session.flush_later();
         Ok(ObjectRef::adopt(session, object))
     }

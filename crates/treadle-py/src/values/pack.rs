@@ -4,7 +4,9 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header};
+use smallvec::SmallVec;
+use treadle_core::ids::RecordId;
+use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::segment::Segment;
 use treadle_core::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::{self, Buffer, Hatch};
@@ -15,38 +17,63 @@ use super::encode::Encoded;
 /// A frozen [`Buffer`] takes a second allocation, which would outweigh the arguments of most tasks.
 const BARE_UNDER_BYTES: usize = 512;
 
-/// The values' pieces, back to back.
-pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
-    pack(py, values, None)
+/// Pieces that have been written, and can still be bound to their objects' ids.
+#[derive(Debug)]
+pub enum Unfrozen {
+    Bare(Vec<u8>),
+    Buffer(Buffer),
 }
 
-fn pack(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Bytes> {
-    match values.iter().map(piece_bytes).sum() {
-        0 => Ok(Bytes::new()),
-        total @ ..BARE_UNDER_BYTES => {
-            let mut bytes = vec![0; total];
-            write_each(values, &mut bytes);
-            Ok(bytes.into())
+impl Unfrozen {
+    pub fn write(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Self> {
+        Ok(match values.iter().map(piece_bytes).sum() {
+            total @ ..BARE_UNDER_BYTES => {
+                let mut bytes = vec![0; total];
+                write_each(values, &mut bytes);
+                Self::Bare(bytes)
+            }
+            total @ ..DETACH_FROM_BYTES => Self::Buffer(write_all(values, total, hatch)?),
+            total => Self::Buffer(py.detach(|| write_all(values, total, hatch))?),
+        })
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        match self {
+            Self::Bare(bytes) => bytes,
+            Self::Buffer(buffer) => buffer,
         }
-        total @ ..DETACH_FROM_BYTES => Ok(write_all(values, total, hatch)?),
-        total => Ok(py.detach(|| write_all(values, total, hatch))?),
+    }
+
+    pub fn freeze(self) -> Bytes {
+        match self {
+            Self::Bare(bytes) => bytes.into(),
+            Self::Buffer(buffer) => buffer.freeze(),
+        }
     }
 }
 
-/// A task's returns. Only its node keeps them, so they are made where that can read them.
-pub fn segment(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Segment> {
-    let ends = values.iter().scan(0, |end, value| {
-        *end += piece_bytes(value) as u64;
-        Some(*end)
-    });
-    Ok(Segment::new(ends, pack(py, values, hatch)?))
+/// The pieces of values that are not objects, such as a task's arguments, back to back.
+pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
+    Ok(Unfrozen::write(py, values, None)?.freeze())
+}
+
+/// A task's returns, as the objects of `record`. Only its node keeps them, so they are made where that can read them.
+pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Segment> {
+    let (mut pieces, first) = (Unfrozen::write(py, values, hatch)?, IdHash::of(record.object(0)));
+    let (mut ends, mut start) = (SmallVec::<[u64; 1]>::with_capacity(values.len()), 0);
+    for (index, value) in (0..).zip(values) {
+        piece::bind(&mut pieces.bytes()[start..], first.later(index));
+        start += piece_bytes(value);
+        ends.push(start as u64);
+    }
+    Ok(Segment::new(ends, pieces.freeze()))
 }
 
 fn piece_bytes(value: &Encoded) -> usize {
     piece::padded_len(value.body_bytes())
 }
 
-fn write_all(values: &[Encoded], total: usize, hatch: Option<&Hatch>) -> io::Result<Bytes> {
+fn write_all(values: &[Encoded], total: usize, hatch: Option<&Hatch>) -> io::Result<Buffer> {
     let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
     let unshared = || hatch.and_then(|hatch| hatch.buffer(total)).map_or_else(|| Buffer::private(total), Ok);
     let mut buffer = if shared { Buffer::recycled(total)? } else { unshared()? };
@@ -55,7 +82,7 @@ fn write_all(values: &[Encoded], total: usize, hatch: Option<&Hatch>) -> io::Res
         buffer.prepare(0..total);
     }
     write_each(values, &mut buffer);
-    Ok(buffer.freeze())
+    Ok(buffer)
 }
 
 fn write_each(values: &[Encoded], mut rest: &mut [u8]) {

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
+use treadle_core::ids::RecordId;
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
 
@@ -26,9 +27,11 @@ type Values = SmallVec<[Encoded; 1]>;
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     refuse_if_cut_short(task)?;
     let mut values = [Encoded::repeatable(value)?];
-    let output = output(value.py(), task, &mut values)?;
+    let ended = || PyValueError::new_err("A task that has ended cannot yield.");
+    let item = task.session.with(|owner| owner.next_yield_id(task.record))?.ok_or_else(ended)?;
+    let output = output(value.py(), task, item, &mut values)?;
     if task.ended.load(Ordering::Relaxed) {
-        return Err(PyValueError::new_err("A task that has ended cannot yield."));
+        return Err(ended());
     }
     task.session.with(|owner| owner.yield_item(task.record, output))?;
     task.session.flush_soon();
@@ -37,7 +40,7 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
 
 pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
     let encoded = encode_returns(task.get(), value).and_then(|values| refuse_if_cut_short(task.get()).map(|()| values));
-    match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), &mut values)?, values))) {
+    match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), task.get().record, &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
         Err(error) => raised(task, error),
     }
@@ -139,8 +142,8 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
     }
 }
 
-fn output(py: Python<'_>, task: &Task, values: &mut [Encoded]) -> PyResult<Output> {
-    let segment = pack::segment(py, values, task.session.hatch.as_ref())?;
+fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded]) -> PyResult<Output> {
+    let segment = pack::segment(py, record, values, task.session.hatch.as_ref())?;
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
     Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
 }

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use treadle_core::ids::{Attempt, RecordId};
 use treadle_core::owner::{Answer, Assignment, Ending, Target};
+use treadle_core::piece::IdHash;
 use treadle_core::task::{Kind, Returns, Template};
 use treadle_core::time::Time;
 
@@ -38,6 +39,7 @@ pub struct Task {
     pub(super) cancellation: Arc<Cancellation>,
     /// The arguments and the inputs, until they are decoded.
     undecoded: Mutex<Option<(Bytes, Vec<Bytes>)>>,
+    input_ids: IdHash,
     /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
     pub(super) started: Mutex<Option<Time>>,
     pub(super) ended: AtomicBool,
@@ -45,7 +47,7 @@ pub struct Task {
 
 impl Task {
     pub(super) fn new(session: &Arc<Session>, assignment: Assignment, cancellation: Arc<Cancellation>) -> Self {
-        let Assignment { task, attempt, template, target, arguments, inputs, gpus, restarted } = assignment;
+        let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted } = assignment;
         Self {
             session: Arc::clone(session),
             record: task,
@@ -56,6 +58,7 @@ impl Task {
             restarted,
             cancellation,
             undecoded: Mutex::new(Some((arguments, inputs))),
+            input_ids,
             started: Mutex::new(None),
             ended: AtomicBool::new(false),
         }
@@ -77,7 +80,7 @@ impl Task {
     }
 
     fn check_inputs(&self, py: Python<'_>, inputs: Vec<Bytes>) -> PyResult<Option<Vec<Checked>>> {
-        let mut checked = Checked::all(py, inputs);
+        let mut checked = Checked::all(py, inputs, self.input_ids);
         for _ in 0..CAREFUL_READS {
             if checked.is_some() {
                 break;
@@ -85,7 +88,7 @@ impl Task {
             let Answer::Pieces(inputs, _) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
                 break;
             };
-            checked = Checked::all(py, inputs);
+            checked = Checked::all(py, inputs, self.input_ids);
         }
         Ok(checked)
     }

@@ -46,17 +46,19 @@ pub fn perform(task: &Assignment) -> Ending {
         pieces => (0..pieces.into()).collect(),
     };
     let (mut data, mut body) = (Vec::new(), vec![0; PIECE_BYTES + task.arguments.len()]);
-    let write = |number: u64| {
+    let write = |(index, number): (u32, u64)| {
+        let start = data.len();
         body[..8].copy_from_slice(&number.to_le_bytes());
         piece::write(&mut data, 0, &body);
+        piece::bind(&mut data[start..], piece::IdHash::of(task.task.object(index)));
         data.len() as u64
     };
-    let ends: Vec<u64> = numbers.into_iter().map(write).collect();
+    let ends: Vec<u64> = (0..).zip(numbers).map(write).collect();
     Ending::Returned(Output { segment: Segment::new(ends, data.into()), nested: Vec::new() })
 }
 
 pub fn number_in(piece: &Bytes) -> u64 {
-    let (_, body) = piece::open(piece).expect("nothing spoils a piece here");
+    let (_, body) = piece::Header::split(piece).expect("nothing spoils a piece here");
     u64::from_le_bytes(*body.first_chunk().expect("every piece is as long"))
 }
 

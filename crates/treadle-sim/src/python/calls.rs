@@ -133,7 +133,8 @@ impl Script {
         let refs = self.draw_refs(cx);
         let nested = spans_of(&refs);
         let value = Value { stamp: cx.chance.bits(), index: 0, hints: cx.owner.hints(&nested), refs };
-        let (piece, second_copy) = (value.to_piece(cx.draw_size()), !(cx.features.options && cx.chance.one_in(4)));
+        let piece = value.to_piece(cx.draw_size(), |bytes| cx.owner.next_put_id(bytes, !nested.is_empty()));
+        let second_copy = !(cx.features.options && cx.chance.one_in(4));
         let bytes = piece.len();
         let object = cx.owner.put(piece, nested, second_copy);
         cx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));

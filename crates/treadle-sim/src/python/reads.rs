@@ -173,7 +173,11 @@ impl Script {
     /// Unpickles the pieces of these objects, and returns their stamps, unless a checksum fails.
     pub(super) fn open(&mut self, cx: &mut Context, objects: &[ObjectId], pieces: &[bytes::Bytes]) -> Option<Vec<u64>> {
         assert!(objects.len() == pieces.len(), "a reader got the wrong number of pieces: {objects:?}");
-        let values: Vec<Value> = pieces.iter().map(|piece| Value::from_piece(piece)).collect::<Option<_>>()?;
+        let values: Vec<Value> = pieces
+            .iter()
+            .zip(objects)
+            .map(|(piece, &object)| Value::from_piece(piece, object))
+            .collect::<Option<_>>()?;
         let unpickle = |(&object, value): (&ObjectId, Value)| {
             cx.ledger.saw_value(object, &value);
             if cx.ledger.may_hold_dangling_refs(object) {

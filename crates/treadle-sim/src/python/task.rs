@@ -48,7 +48,7 @@ pub struct Instance {
 
 impl Script {
     pub fn for_task(cx: &mut Context, assignment: Assignment) -> Self {
-        let Assignment { task: id, attempt, template, target, arguments, inputs: pieces, .. } = assignment;
+        let Assignment { task: id, attempt, template, target, arguments, inputs: pieces, input_ids, .. } = assignment;
         let call: Call = wire::from_bytes(&arguments).expect("arguments arrive as they were sent");
         cx.note(format_args!("starts {id:?} {attempt:?} {call:?}"));
         let actor = match target {
@@ -61,6 +61,8 @@ impl Script {
         let job = cx.owner.job().expect("a worker knows its job before its first task").id;
         cx.ledger.works_for(cx.owner.id(), job.driver);
         let inputs = cx.ledger.taken_up(id, attempt, cx.owner.id());
+        let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs.iter().copied()));
+        assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
         let (created, began) = (Vec::new(), cx.now);
         let running =
@@ -177,7 +179,7 @@ impl Script {
             let value = Value { stamp, index, refs, hints: Default::default() };
             cx.ledger.made(record.object(index), &value);
             let padding = if marker { 0 } else { running.call.result_bytes / count as usize };
-            data.extend_from_slice(&value.to_piece(padding));
+            data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
             ends.push(data.len() as u64);
         }
         Output { segment: Segment::new(ends, data.into()), nested }

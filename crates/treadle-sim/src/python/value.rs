@@ -50,15 +50,18 @@ pub struct Value {
 }
 
 impl Value {
-    pub fn to_piece(&self, padding: usize) -> Bytes {
+    /// `id` is given the piece's length, and says which object it is to be.
+    pub fn to_piece(&self, padding: usize, id: impl FnOnce(usize) -> ObjectId) -> Bytes {
         let mut piece = Vec::new();
         piece::write(&mut piece, 0, &padded(self, padding));
+        let object = id(piece.len());
+        piece::bind(&mut piece, piece::IdHash::of(object));
         piece.into()
     }
 
     /// `None` if its checksum fails.
-    pub fn from_piece(piece: &[u8]) -> Option<Self> {
-        piece::open(piece).map(|(_, body)| wire::from_bytes(body).expect("a sound piece holds a value"))
+    pub fn from_piece(piece: &[u8], object: ObjectId) -> Option<Self> {
+        piece::open(piece, object).map(|(_, body)| wire::from_bytes(body).expect("a sound piece holds a value"))
     }
 }
 

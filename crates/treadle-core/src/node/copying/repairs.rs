@@ -43,7 +43,7 @@ impl Node {
 
     /// A copy that has rotted on disk must not be passed on, least of all to replace a good one.
     pub(crate) fn on_loaded_for_repair(&mut self, repair: Repair, segment: Option<Segment>) {
-        if segment.as_ref().is_some_and(|segment| !segment.is_intact()) {
+        if segment.as_ref().is_some_and(|segment| !segment.is_intact(repair.version.record)) {
             self.drop_spoiled_copy(repair.version, |part| part.indices.contains(&repair.indices.start));
             return self.start_repair(repair, None);
         }

@@ -178,7 +178,7 @@ impl Node {
 
     /// Takes a piece from our own store, or drops the copy if the piece could not be read or is not as it was written.
     fn check_own_copy(&mut self, mut want: Want, piece: Option<Bytes>) {
-        if let Some(piece) = piece.filter(|piece| !want.careful || piece::open(piece).is_some()) {
+        if let Some(piece) = piece.filter(|piece| !want.careful || piece::open(piece, want.object()).is_some()) {
             return self.settle(&want, Some(piece));
         }
         self.drop_spoiled_copy(want.version, |part| part.contents.find(want.index).is_some());

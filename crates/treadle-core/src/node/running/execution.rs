@@ -74,7 +74,8 @@ impl Node {
                 _ => Pieces::default(),
             };
             let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
-            let execution = Execution { version, depth, arguments, inputs, gpus: gpus.clone() };
+            let input_ids = task.table.as_ref().map(|(table, picks)| table.id_hash(picks)).unwrap_or_default();
+            let execution = Execution { version, depth, arguments, inputs, input_ids, gpus: gpus.clone() };
             match messages.last_mut() {
                 Some(NodeToOwner::Execute { batch, executions }) if *batch == task.batch => executions.push(execution),
                 _ => messages.push(NodeToOwner::Execute { batch: task.batch.clone(), executions: vec![execution] }),

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use super::queues::JobQueues;
 use crate::Map;
 use crate::ids::{FunctionId, JobId, OwnerId, TableId};
+use crate::message::Picks;
 use crate::message::{Children, Sources};
 use crate::node::Node;
+use crate::piece::{ColumnHashes, IdHash};
 use crate::task::{Function, Job};
 use crate::wire::{self, Blob};
 
@@ -23,6 +25,20 @@ pub(crate) struct Table {
     pub id: TableId,
     pub sources: Sources,
     pub expected_bytes: u64,
+    column_hashes: ColumnHashes,
+}
+
+impl Table {
+    /// The hash of the ids of the objects that a task picks from this table.
+    pub fn id_hash(&self, picks: &Picks) -> IdHash {
+        match picks {
+            Picks::Same(index) => self.column_hashes.at(*index),
+            Picks::Each(indices) => {
+                let objects = self.sources.0.iter().zip(indices).map(|((record, _), &index)| record.object(index));
+                objects.map(IdHash::of).fold(IdHash::default(), IdHash::followed_by)
+            }
+        }
+    }
 }
 
 impl Client {
@@ -48,7 +64,9 @@ impl Client {
 
     pub fn set_table(&mut self, id: TableId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner of our own version encoded it");
-        self.tables.insert(id, Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources }));
+        let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
+        self.tables
+            .insert(id, Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources, column_hashes }));
     }
 
     pub fn forget_table(&mut self, id: TableId) {

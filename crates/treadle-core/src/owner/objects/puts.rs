@@ -42,48 +42,65 @@ impl Puts {
 }
 
 impl Owner {
+    /// The id that `put` would give to a piece of this length now. The caller binds the piece to that id, and then puts
+    /// it with no other call in between.
+    pub fn next_put_id(&self, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
+        let new = self.own_record(self.last_serial + 1);
+        // A value with refs inside stays alone, so that a neighbour never keeps those refs alive.
+        if has_refs_inside || !self.may_keep_in_memory(piece_bytes) {
+            return new.object(0);
+        }
+        if let Some((id, ..RUN_BYTES)) = self.puts.run
+            && let Some(Record { state: State::Pieces(pieces), pins: 0, mentions: 0, .. }) = self.records.get(&id)
+            && pieces.len() < RUN_PIECES
+        {
+            return id.object(pieces.len() as u32);
+        }
+        RecordId { item: RecordId::RUN_OF_PUTS, ..new }.object(0)
+    }
+
+    fn may_keep_in_memory(&self, piece_bytes: usize) -> bool {
+        piece_bytes <= SMALL_BYTES && self.lifetimes.held_bytes < HELD_BYTES
+    }
+
     /// A small value is saved on return. A large one is pending until it is stored, and fails if there is no room.
     /// The caller gets one count on the object.
     pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
-        let object = if piece.len() <= SMALL_BYTES && self.lifetimes.held_bytes < HELD_BYTES {
-            self.keep(piece, nested.is_empty())
+        let object = self.next_put_id(piece.len(), !nested.is_empty());
+        let id = object.record;
+        if object.index > 0 {
+            self.extend_run(object, piece);
         } else {
-            let id = self.new_record_id();
-            self.create(id, 1).rare().one_copy = !second_copy;
-            self.follow_roster();
-            self.store(id, Storing { attempt: Attempt::default(), piece, second_copy });
-            id.object(0)
-        };
+            self.last_serial = id.serial;
+            self.create(id, 1);
+            if id.is_run_of_puts() {
+                self.puts.run = Some((id, piece.len()));
+                self.set_state(id, State::Pieces(vec![piece]));
+            } else if self.may_keep_in_memory(piece.len()) {
+                self.set_state(id, State::Value(piece));
+            } else {
+                self.records[&id].rare().one_copy = !second_copy;
+                self.follow_roster();
+                self.store(id, Storing { attempt: Attempt::default(), piece, second_copy });
+            }
+        }
         if !nested.is_empty() {
             self.hold(&nested);
-            self.records[&object.record].rare().nested.push((object.index, nested));
+            self.records[&id].rare().nested.push((object.index, nested));
         }
         object
     }
 
-    /// A value with refs inside stays alone, so that a neighbour never keeps those alive.
-    fn keep(&mut self, piece: Bytes, may_join_a_run: bool) -> ObjectId {
-        let bytes = piece.len();
-        if let Some((id, run_bytes)) = self.puts.run.as_mut().filter(|_| may_join_a_run)
-            && let Some(Record { refs, state: State::Pieces(pieces), pins: 0, mentions: 0, .. }) =
-                self.records.get_mut(id)
-            && pieces.len() < RUN_PIECES
-            && *run_bytes < RUN_BYTES
-        {
-            let index = pieces.len() as u32;
-            pieces.push(piece);
-            refs.add(index..index + 1);
-            *run_bytes += bytes;
-            self.lifetimes.held_bytes += bytes;
-            return id.object(index);
-        }
-        let id = RecordId { item: if may_join_a_run { RecordId::RUN_OF_PUTS } else { 0 }, ..self.new_record_id() };
-        self.create(id, 1);
-        if may_join_a_run {
-            self.puts.run = Some((id, bytes));
-        }
-        self.set_state(id, if may_join_a_run { State::Pieces(vec![piece]) } else { State::Value(piece) });
-        id.object(0)
+    fn extend_run(&mut self, object: ObjectId, piece: Bytes) {
+        let (Some((_, run_bytes)), Record { refs, state: State::Pieces(pieces), .. }) =
+            (&mut self.puts.run, &mut self.records[&object.record])
+        else {
+            unreachable!("the id was chosen because the run is open")
+        };
+        *run_bytes += piece.len();
+        self.lifetimes.held_bytes += piece.len();
+        refs.add(object.span().indices());
+        pieces.push(piece);
     }
 
     fn store(&mut self, record: RecordId, storing: Storing) {

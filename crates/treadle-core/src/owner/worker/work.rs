@@ -121,12 +121,13 @@ impl Owner {
         let (batch, target, execution) = queue.pop_front_if(|(batch, _, execution)| {
             (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
         })?;
-        let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, gpus } = execution;
+        let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
+            execution;
         running.insert(task, Running::new(batch.template.kind, attempt, now, depth));
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
-        Some(Assignment { task, attempt, template, target, arguments, inputs, gpus, restarted })
+        Some(Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted })
     }
 
     /// Whether the next task is known to be so brief that the last result may wait for it and share a packet.
@@ -138,6 +139,11 @@ impl Owner {
     /// Whether any report to our node waits for a poll, or for credit.
     pub fn has_unsent_reports(&self) -> bool {
         self.transport.has_unsent(self.node().id.into())
+    }
+
+    /// The record that the next item of this running stream will have, to which its piece must be bound.
+    pub fn next_yield_id(&self, task: RecordId) -> Option<RecordId> {
+        Some(RecordId { item: self.work.running.get(&task)?.items + 1, ..task })
     }
 
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
