@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{LIST_LIMIT, RequestId};
-use crate::ids::{NodeId, OwnerId, Version};
+use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::Listing;
 use crate::seal::Holders;
 use crate::segment::Segment;
@@ -27,6 +27,8 @@ pub enum NodeToNode {
     Push {
         id: RequestId,
         version: Version,
+        /// The job of the process that created the record. It is `None` if that job has ended.
+        job: Option<JobId>,
         indices: Range<u32>,
         segment: Segment,
     },

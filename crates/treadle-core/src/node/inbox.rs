@@ -67,7 +67,10 @@ impl Node {
             Unfriend => self.gossip.unfriended_by(node),
             Rumours(rumours) => self.on_rumours(node, rumours),
 
-            Push { id, version, indices, segment } => self.on_push(node, id, version, indices, segment),
+            Push { id, version, job, indices, segment } => {
+                self.note_job_of(version, job);
+                self.on_push(node, id, version, indices, segment);
+            }
             Pushed { id, reception } => self.on_pushed(id, reception),
             Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
             FetchFor { id, pieces, manner } => self.fetch_for(node, id, pieces, manner),

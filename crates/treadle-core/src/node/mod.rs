@@ -75,6 +75,7 @@ pub struct Node {
     leaving: cluster::drain::Leaving,
 
     store: storing::store::Store,
+    worker_jobs: storing::custody::WorkerJobs,
     upkeep: storing::upkeep::Upkeep,
     compaction: storing::compaction::Compaction,
     chores: Map<ChoreId, storing::chores::Pending>,
@@ -125,6 +126,7 @@ impl Node {
             liveness: Default::default(),
             leaving: Default::default(),
             store: Default::default(),
+            worker_jobs: Default::default(),
             upkeep: Default::default(),
             compaction: Default::default(),
             chores: Default::default(),

@@ -198,8 +198,20 @@ impl Owner {
         }
     }
 
+    /// Whether this process decides where the record's copies are, whether it is lost, and when it is freed.
     fn owns(&self, record: RecordId) -> bool {
         record.owner == self.id
+    }
+
+    /// The process to ask about a record. It is not always the creator that the id names, so use this and not `id.owner`.
+    fn owner_of(&self, record: RecordId) -> OwnerId {
+        record.owner
+    }
+
+    /// The process without which this record cannot be read, if there is one. Its silence or death fails the record's
+    /// waiters. There is none if we own the record, or if it is saved and has an heir.
+    fn required_owner(&self, record: RecordId) -> Option<OwnerId> {
+        (!self.owns(record)).then(|| self.owner_of(record))
     }
 
     fn own_job(&self) -> &Arc<Job> {

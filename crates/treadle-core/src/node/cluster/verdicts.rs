@@ -174,6 +174,7 @@ impl Node {
             self.drop_client(owner);
             if owner.is_driver() {
                 self.end_job(JobId { driver: owner });
+                self.remove_copies_of_job(JobId { driver: owner });
             }
         }
         self.route_around_the_unwell();

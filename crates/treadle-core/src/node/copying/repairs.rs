@@ -35,7 +35,7 @@ impl Node {
             }
             None => {
                 let indices = repair.indices.clone();
-                self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices });
+                self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices });
                 self.start_repair(repair, None);
             }
         }
@@ -52,7 +52,7 @@ impl Node {
 
     fn start_repair(&mut self, Repair { id, version, indices, holders }: Repair, segment: Option<Segment>) {
         let Some(segment) = segment else {
-            return self.tell_owner(version.record.owner, NodeToOwner::Copied { id, holder: None });
+            return self.tell_owner(self.responsible_for(version), NodeToOwner::Copied { id, holder: None });
         };
         self.push_repair(Replica { version, indices, segment }, id, holders);
     }

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use crate::Map;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
 use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
@@ -11,7 +12,6 @@ use crate::node::cluster::local_health::LocalHealth;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::Holders;
 use crate::segment::Segment;
-use crate::Map;
 
 /// After this many nodes have had no room, the cluster is taken to be full.
 const REFUSALS: usize = 8;
@@ -87,13 +87,14 @@ impl Node {
             let (version, indices, segment) = (push.version, push.indices.clone(), push.segment.clone());
             self.counters.bytes_pushed += segment.contents.bytes();
             self.liveness.watch(self.now, node.into());
-            self.tell_node(node, NodeToNode::Push { id, version, indices, segment });
+            let job = self.worker_jobs.job_of(version.record.owner);
+            self.tell_node(node, NodeToNode::Push { id, version, job, indices, segment });
         }
         self.pushes.open.insert(id, (push, to));
     }
 
     fn redirect(&mut self, push: Push) {
-        if push.refusals >= REFUSALS || self.transport.is_dead(push.version.record.owner.into()) {
+        if push.refusals >= REFUSALS || self.is_abandoned(push.version) {
             return self.finish_push(push, None);
         }
         let (stand_in, twin) = match push.reason {
@@ -111,7 +112,7 @@ impl Node {
 
     /// A node that can reach few others is sure of one: that of the owner who has just asked it for a copy.
     fn way_out(&self, push: &Push) -> Option<NodeId> {
-        let node = self.roster.node_of(push.version.record.owner);
+        let node = self.roster.node_of(self.responsible_for(push.version));
         let is_needed = matches!(push.reason, Reason::Repair(_)) && self.local_health() >= LocalHealth::Degraded;
         let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
         (is_needed && will_do).then_some(node)
@@ -131,7 +132,9 @@ impl Node {
                 self.on_stripe_placed(push.version, stripe, holder, holder.is_none() && push.refusals > 0);
             }
             Reason::Rehome(stripe, _) => self.on_rehomed(push.version, stripe, holder),
-            Reason::Repair(id) => self.tell_owner(push.version.record.owner, NodeToOwner::Copied { id, holder }),
+            Reason::Repair(id) => {
+                self.tell_owner(self.responsible_for(push.version), NodeToOwner::Copied { id, holder })
+            }
         }
     }
 
@@ -163,7 +166,7 @@ impl Node {
     }
 
     pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, version: Version, indices: Range<u32>, cut: Segment) {
-        if self.is_leaving() || self.transport.is_dead(version.record.owner.into()) {
+        if self.is_leaving() || self.is_abandoned(version) {
             self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
         } else {
             self.deposit(version, indices, cut, Depositor::Peer(from, id));

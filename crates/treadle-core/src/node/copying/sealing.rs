@@ -50,6 +50,7 @@ impl Sealing {
 
 impl Node {
     pub(crate) fn on_put(&mut self, version: Version, segment: Segment, second_copy: bool) {
+        self.note_job_of(version, self.workers.all.get(&version.record.owner).map(|worker| worker.job));
         let product = Product { body: Body::Inline(segment), digest: 0, nested: None };
         let storage = Storage { inline_bytes: 0, second_copy, job: None };
         self.report_result(Ended::new(version, Fate::Made(product)), storage);
@@ -76,6 +77,7 @@ impl Node {
     }
 
     fn start_sealing(&mut self, version: Version, segment: Segment, storage: Storage) {
+        self.note_job_of(version, storage.job);
         let (pieces, bytes) = (segment.contents.count() as u32, segment.contents.bytes());
         let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
         let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };

@@ -19,7 +19,7 @@ impl Node {
         for (version, part) in self.store.iter() {
             let age = (self.now - part.stored_at).as_secs() / round_length.as_secs();
             if age > 0 && (self.is_leaving() || round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
-                due.entry(version.record.owner).or_default().push(version);
+                due.entry(self.responsible_for(version)).or_default().push(version);
             }
         }
         due.retain(|&owner, _| self.transport.has_credit(owner.into()));

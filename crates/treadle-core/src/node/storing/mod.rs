@@ -5,6 +5,7 @@
 pub(super) mod audit;
 pub(super) mod chores;
 pub(super) mod compaction;
+pub(super) mod custody;
 pub(super) mod stall;
 pub(super) mod store;
 pub(super) mod upkeep;

@@ -38,7 +38,7 @@ pub(crate) enum Depositor {
 
 impl Node {
     pub(crate) fn deposit(&mut self, version: Version, indices: Range<u32>, segment: Segment, from: Depositor) {
-        self.make_contact(version.record.owner);
+        self.make_contact(self.responsible_for(version));
         let stamp = self.store.insert(self.now, version, indices, segment);
         self.upkeep.awaiting_room.push_back((version, stamp, from));
     }

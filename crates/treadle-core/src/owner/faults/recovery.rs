@@ -86,7 +86,7 @@ impl Owner {
             self.examine(id);
         } else if self.records.contains_key(&id) && !self.recovery.is_troubled(id) {
             self.recovery.trouble(self.now, id);
-            self.tell_owner(id.owner, OwnerToOwner::Locate(object));
+            self.tell_owner(self.owner_of(id), OwnerToOwner::Locate(object));
         }
     }
 
@@ -115,7 +115,7 @@ impl Owner {
             self.fire_waiters(id);
         } else if self.owns(id) {
             self.examine(id);
-        } else if self.health(id.owner) >= Health::GivenUp {
+        } else if self.required_owner(id).is_some_and(|owner| self.health(owner) >= Health::GivenUp) {
             self.fire_watchers(id);
         }
         true

@@ -68,7 +68,8 @@ impl Owner {
             State::Failed(failure) => return Readability::Failed(failure.clone()),
             _ => {}
         }
-        match (self.health(id.owner), self.recovery.loss(id), &record.state) {
+        let owner_health = self.required_owner(id).map_or(Health::Healthy, |owner| self.health(owner));
+        match (owner_health, self.recovery.loss(id), &record.state) {
             (Health::Dead, ..) => failed(Loss::OwnerDied),
             (Health::GivenUp, ..) => failed(Loss::OwnerSilent),
             (_, Some(cause), _) => failed(cause),

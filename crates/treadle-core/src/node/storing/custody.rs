@@ -1,0 +1,53 @@
+//! Which process a node deals with about the copies that it stores.
+//!
+//! A copy is stored under the id of the process that created its record, but a saved object may outlive the worker that
+//! created it (`owner/inheritance`). So a node remembers the job of each worker for which it stores anything.
+
+use crate::Map;
+use crate::ids::{JobId, OwnerId, Version};
+use crate::node::Node;
+
+/// The job of each worker whose copies this node has stored or sent on. An entry lasts until its job ends.
+#[derive(Debug, Default)]
+pub(crate) struct WorkerJobs(Map<OwnerId, JobId>);
+
+impl WorkerJobs {
+    pub fn note(&mut self, creator: OwnerId, job: JobId) {
+        if !creator.is_driver() {
+            self.0.insert(creator, job);
+        }
+    }
+
+    pub fn job_of(&self, creator: OwnerId) -> Option<JobId> {
+        if creator.is_driver() { Some(JobId { driver: creator }) } else { self.0.get(&creator).copied() }
+    }
+
+    /// Forgets a job that has ended, and returns its workers.
+    fn end_job(&mut self, job: JobId) -> Vec<OwnerId> {
+        self.0.extract_if(|_, its_job| *its_job == job).map(|(worker, _)| worker).collect()
+    }
+}
+
+impl Node {
+    /// The process that decides whether this copy is still wanted, and that is told when it moves or is lost.
+    pub(crate) fn responsible_for(&self, version: Version) -> OwnerId {
+        version.record.owner
+    }
+
+    /// Whether nobody is left who could want this copy, so that it should be neither accepted nor sent on.
+    pub(crate) fn is_abandoned(&self, version: Version) -> bool {
+        self.transport.is_dead(self.responsible_for(version).into())
+    }
+
+    /// Call this before a copy of this version is stored or pushed.
+    pub(crate) fn note_job_of(&mut self, version: Version, job: Option<JobId>) {
+        if let Some(job) = job.filter(|job| !self.transport.is_dead(job.driver.into())) {
+            self.worker_jobs.note(version.record.owner, job);
+        }
+    }
+
+    /// Deletes the copies of every worker of a job that has ended, including workers that are only silent.
+    pub(crate) fn remove_copies_of_job(&mut self, job: JobId) {
+        self.worker_jobs.end_job(job).into_iter().for_each(|worker| self.store.remove_owner(worker));
+    }
+}
