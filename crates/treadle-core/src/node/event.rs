@@ -14,10 +14,7 @@ use crate::resources::Resources;
 #[derive(Debug)]
 pub enum Event {
     /// `link` is who is at the other end of the link, not who wrote the frame.
-    Frame {
-        link: Party,
-        frame: Frame,
-    },
+    Frame { link: Party, frame: Frame },
     /// A handshake with this node succeeded, in either direction.
     Met(Arc<Member>),
     /// The node at the address that we were told to join through is this one.
@@ -27,33 +24,19 @@ pub enum Event {
     /// Another node answers at its address, or nothing does and the address is loopback.
     ProvedDead(NodeId),
     /// A node called our address, but wanted another node, and no link was made.
-    WrongNumber {
-        caller: Arc<Member>,
-        wanted: NodeId,
-    },
+    WrongNumber { caller: Arc<Member>, wanted: NodeId },
     /// These nodes answered a heartbeat, and their core loops are making progress.
     Heartbeats(Vec<NodeId>),
     /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
-    Attached {
-        owner: OwnerId,
-        moves: u32,
-    },
+    Attached { owner: OwnerId, moves: u32 },
     /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
     MidFrame(OwnerId),
     /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
-    Detached {
-        owner: OwnerId,
-        closed: bool,
-    },
+    Detached { owner: OwnerId, closed: bool },
     /// The process is gone, or could not be started. Comes after the last frame that it sent.
-    Exited {
-        owner: OwnerId,
-        reason: String,
-    },
-    ChoreDone {
-        id: ChoreId,
-        result: Result<Vec<Option<Bytes>>, ChoreFailed>,
-    },
+    Exited { owner: OwnerId, reason: String },
+    /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.
+    IoDone { id: IoJobId, results: Vec<IoResult> },
     /// The machine is short of memory: retire idle workers.
     MemoryPressure,
     /// End this job on every node, and tell its driver so.
@@ -76,8 +59,8 @@ pub enum Effect {
     StartWorker(OwnerId),
     /// Answered by `Exited`.
     KillWorker(OwnerId),
-    /// Answered by `ChoreDone`. Chores may run in any order, and at once.
-    Chore { id: ChoreId, chore: Chore },
+    /// Answered by `IoDone`. I/O jobs may run in any order, and at once.
+    Io { id: IoJobId, job: IoJob },
     /// Nobody reads this file any more.
     Delete(FileId),
     /// The node has the roster of the cluster that it joined.
@@ -87,7 +70,7 @@ pub enum Effect {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct ChoreId(pub u64);
+pub struct IoJobId(pub u64);
 
 /// A spill file. Never reused by one run of a node, and never believed by another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -95,12 +78,12 @@ pub struct FileId(pub u64);
 
 /// Work on bytes that is too slow for the core's thread.
 #[derive(Debug)]
-pub enum Chore {
-    /// Write a new file. Gives nothing. A failure leaves no file.
-    Spill { file: FileId, data: Bytes },
-    /// Gives one buffer for each extent, or `None` for one that cannot be read.
+pub enum IoJob {
+    /// Writes a new file that holds the extents back to back. It gives one empty result. A failure leaves no file.
+    Spill { file: FileId, extents: Vec<Extent> },
+    /// Gives one result for each extent.
     Load(Vec<Extent>),
-    /// Gives one new buffer that holds the extents back to back.
+    /// Gives one result: a new buffer that holds the extents back to back.
     Pack(Vec<Extent>),
 }
 
@@ -110,8 +93,25 @@ pub enum Extent {
     Disk { file: FileId, range: Range<u64> },
 }
 
+impl Extent {
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Memory(bytes) => bytes.len() as u64,
+            Self::Disk { range, .. } => range.end - range.start,
+        }
+    }
+}
+
+pub type IoResult = Result<Bytes, IoError>;
+
+/// Why an I/O job failed, and so whether the copy that it was reading is still worth keeping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChoreFailed;
+pub enum IoError {
+    /// A spill file is missing, or is shorter than it was written. The copy in it is lost.
+    Damaged,
+    /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the copy.
+    Transient,
+}
 
 /// A node's view of itself, for people and for metrics.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,10 +14,10 @@ use treadle_net::heartbeat::Slowest;
 use treadle_net::{now, random};
 
 use super::admin::{Account, Reply, Request};
-use super::chores::Chores;
 use super::housekeeping::Housekeeping;
 use super::inbox::Input;
 use super::incidents::{self, Incidents};
+use super::io_pool::IoPool;
 use super::owners::Owners;
 use super::peers::Peers;
 use super::rest::Rest;
@@ -35,7 +35,7 @@ pub struct CoreLoop {
     peers: Peers,
     owners: Owners,
     zygote: Zygote,
-    chores: Chores,
+    io_pool: IoPool,
     watch: Watch,
     housekeeping: Housekeeping,
     incidents: Incidents,
@@ -50,7 +50,7 @@ impl CoreLoop {
     pub fn new(config: &Config, context: &Arc<Context>, watch: Watch) -> Result<(Self, oneshot::Receiver<()>), Error> {
         let (joined, has_joined) = oneshot::channel();
         let core_loop = Self {
-            chores: Chores::new(&config.spill, context.inbox.clone())?,
+            io_pool: IoPool::new(&config.spill, context.inbox.clone())?,
             node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
@@ -157,8 +157,8 @@ impl CoreLoop {
                 self.zygote.fork(worker);
             }
             Effect::KillWorker(worker) => self.zygote.kill(worker),
-            Effect::Chore { id, chore } => self.chores.start(id, chore),
-            Effect::Delete(file) => self.chores.delete(file),
+            Effect::Io { id, job } => self.io_pool.start(id, job),
+            Effect::Delete(file) => self.io_pool.delete(file),
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
             Effect::Left => self.left = true,
         }

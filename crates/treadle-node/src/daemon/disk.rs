@@ -1,19 +1,21 @@
 //! The spill folder. Its files are never synced: no later run of a node believes them.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use treadle_core::Map;
-use treadle_core::node::{Chore, Extent, FileId};
+use treadle_core::node::{Extent, FileId, IoError, IoJob, IoResult};
 use treadle_core::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
 const MOST_OPEN_FILES: usize = 256;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
+/// Long reads and writes are made in steps of this size.
+const STEP_BYTES: usize = 512 << 10;
 
 pub struct Disk {
     folder: PathBuf,
@@ -29,48 +31,65 @@ impl Disk {
         Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
     }
 
-    pub fn perform(&self, chore: Chore) -> io::Result<Vec<Option<Bytes>>> {
-        match chore {
-            Chore::Spill { file, data } => {
-                fs::write(self.path(file), data).inspect_err(|_| self.delete(file))?;
-                Ok(Vec::new())
+    pub fn perform(&self, job: IoJob) -> Vec<IoResult> {
+        match job {
+            IoJob::Spill { file, extents } => {
+                vec![self.write(file, &extents).map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
             }
-            Chore::Load(extents) => Ok(runs(&extents).flat_map(|run| self.load_together(run)).collect()),
-            Chore::Pack(extents) => Ok(vec![Some(self.pack(&extents)?)]),
+            IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run)).collect(),
+            IoJob::Pack(extents) => vec![self.pack(extents)],
         }
+    }
+
+    fn write(&self, file: FileId, extents: &[Extent]) -> Result<(), IoError> {
+        let mut out = File::create(self.path(file)).map_err(transient)?;
+        for step in extents.iter().flat_map(steps) {
+            let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step])? };
+            out.write_all(&bytes).map_err(transient)?;
+        }
+        Ok(())
     }
 
     /// Small pieces share a buffer from the pool. Each thread's own heap would stay as large as it had ever been.
-    fn load_together(&self, extents: &[Extent]) -> Vec<Option<Bytes>> {
-        match self.pack(extents) {
-            Ok(mut packed) => extents.iter().map(|extent| Some(packed.split_to(length(extent)))).collect(),
-            Err(_) => extents.iter().map(|extent| self.load(extent.clone())).collect(),
-        }
-    }
-
-    fn load(&self, extent: Extent) -> Option<Bytes> {
-        match extent {
-            Extent::Memory(bytes) => Some(bytes),
-            Extent::Disk { file, .. } => {
-                self.pack(&[extent]).inspect_err(|error| tracing::warn!(?file, %error, "cannot read a spill file")).ok()
+    fn load_together(&self, extents: &[Extent]) -> Vec<IoResult> {
+        match self.pack(extents.to_vec()) {
+            Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
+            // Only the copy that is damaged may be condemned, so each is read again alone.
+            Err(IoError::Damaged) if extents.len() > 1 => {
+                extents.chunks(1).flat_map(|it| self.load_together(it)).collect()
             }
+            Err(error) => vec![Err(error); extents.len()],
         }
     }
 
-    fn pack(&self, extents: &[Extent]) -> io::Result<Bytes> {
+    /// Each extent is dropped as soon as it has been copied, so joining buffers does not need twice their memory.
+    fn pack(&self, extents: Vec<Extent>) -> IoResult {
         let total = extents.iter().map(length).sum();
         let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
-        let mut buffer = if has_large { Buffer::shared(total)? } else { Buffer::private(total)? };
-        buffer.prepare(0..total);
-        let mut rest = &mut buffer[..];
+        let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
+        let mut filled = 0;
         for extent in extents {
-            let place = rest.split_off_mut(..length(extent)).expect("the buffer is as long as the extents");
-            match extent {
-                Extent::Memory(bytes) => place.copy_from_slice(bytes),
-                Extent::Disk { file, range } => self.open(*file)?.read_exact_at(place, range.start)?,
+            for step in steps(&extent) {
+                let place = filled..filled + length(&step);
+                filled = place.end;
+                buffer.prepare(place.clone());
+                match step {
+                    Extent::Memory(bytes) => buffer[place].copy_from_slice(&bytes),
+                    Extent::Disk { file, range } => self.read(file, range.start, &mut buffer[place])?,
+                }
             }
         }
         Ok(buffer.freeze())
+    }
+
+    fn read(&self, file: FileId, offset: u64, into: &mut [u8]) -> Result<(), IoError> {
+        self.open(file).and_then(|open| open.read_exact_at(into, offset)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
+                tracing::warn!(?file, %error, "a spill file is missing or too short");
+                IoError::Damaged
+            }
+            _ => transient(error),
+        })
     }
 
     fn open(&self, file: FileId) -> io::Result<Arc<File>> {
@@ -122,11 +141,26 @@ fn runs(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
     })
 }
 
+/// The same bytes, in extents of at most [`STEP_BYTES`].
+fn steps(extent: &Extent) -> impl Iterator<Item = Extent> {
+    (0..length(extent)).step_by(STEP_BYTES).map(move |start| {
+        let end = length(extent).min(start + STEP_BYTES);
+        match extent {
+            Extent::Memory(bytes) => Extent::Memory(bytes.slice(start..end)),
+            Extent::Disk { file, range } => {
+                Extent::Disk { file: *file, range: range.start + start as u64..range.start + end as u64 }
+            }
+        }
+    })
+}
+
 fn length(extent: &Extent) -> usize {
-    match extent {
-        Extent::Memory(bytes) => bytes.len(),
-        Extent::Disk { range, .. } => (range.end - range.start) as usize,
-    }
+    extent.bytes() as usize
+}
+
+fn transient(error: io::Error) -> IoError {
+    tracing::warn!(%error, "the store could not write or read, and will try again");
+    IoError::Transient
 }
 
 #[cfg(test)]
@@ -136,21 +170,34 @@ mod tests {
 
     use super::*;
 
+    fn spill(disk: &Disk, file: FileId, text: &'static str) {
+        assert_eq!(disk.perform(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
+    }
+
     #[test]
     fn what_was_spilled_is_read_back_until_it_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Disk::wiped(folder.path()).unwrap();
         let file = FileId(7);
         let on_disk = |range| Extent::Disk { file, range };
-        disk.perform(Chore::Spill { file, data: "warp and weft".into() }).unwrap();
+        spill(&disk, file, "warp and weft");
 
-        let packed = disk.perform(Chore::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
-        assert_eq!(packed.unwrap(), [Some("weft+warp".into())]);
-        let loaded = disk.perform(Chore::Load(vec![on_disk(5..8), on_disk(9..14)]));
-        assert_eq!(loaded.unwrap(), [Some("and".into()), None]);
+        let packed = disk.perform(IoJob::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
+        assert_eq!(packed, [Ok("weft+warp".into())]);
+        let loaded = disk.perform(IoJob::Load(vec![on_disk(5..8), on_disk(9..14)]));
+        assert_eq!(loaded, [Ok("and".into()), Err(IoError::Damaged)]);
 
         disk.delete(file);
-        assert!(disk.perform(Chore::Pack(vec![on_disk(0..4)])).is_err());
+        assert_eq!(disk.perform(IoJob::Pack(vec![on_disk(0..4)])), [Err(IoError::Damaged)]);
+    }
+
+    #[test]
+    fn an_error_other_than_a_missing_or_short_file_is_transient() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::wiped(folder.path()).unwrap();
+        let file = FileId(7);
+        fs::create_dir(disk.path(file)).unwrap();
+        assert_eq!(disk.perform(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
     }
 
     #[test]
@@ -159,7 +206,7 @@ mod tests {
         let disk = Disk::wiped(folder.path()).unwrap();
         let together = Barrier::new(2);
         for file in (0..2000).map(FileId) {
-            disk.perform(Chore::Spill { file, data: "weft".into() }).unwrap();
+            spill(&disk, file, "weft");
             thread::scope(|scope| {
                 scope.spawn(|| (together.wait(), disk.open(file)));
                 together.wait();
@@ -173,7 +220,8 @@ mod tests {
     fn files_of_an_earlier_run_are_never_read() {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
-        Disk::wiped(folder.path()).unwrap().perform(Chore::Spill { file, data: "old".into() }).unwrap();
-        assert_eq!(Disk::wiped(folder.path()).unwrap().load(Extent::Disk { file, range: 0..3 }), None);
+        spill(&Disk::wiped(folder.path()).unwrap(), file, "old");
+        let loaded = Disk::wiped(folder.path()).unwrap().perform(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+        assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

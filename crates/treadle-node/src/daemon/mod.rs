@@ -6,7 +6,6 @@
 mod accept;
 pub mod admin;
 mod attachment;
-mod chores;
 mod config;
 mod core_loop;
 mod disk;
@@ -14,6 +13,7 @@ mod housekeeping;
 mod http;
 mod inbox;
 mod incidents;
+mod io_pool;
 mod join;
 mod line;
 mod owners;
@@ -81,7 +81,7 @@ impl Daemon {
     /// Returns once the node has left, and its workers are gone.
     pub fn run(self) {
         self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
-        // A chore that is stuck on a bad disk must not keep the process.
+        // A job that is stuck on a bad disk must not keep the process.
         self.runtime.shutdown_timeout(Duration::from_secs(1));
     }
 }

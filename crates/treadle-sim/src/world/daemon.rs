@@ -1,4 +1,4 @@
-//! The shell around a node: its turns, heartbeats, chores and death.
+//! The shell around a node: its turns, heartbeats, I/O jobs and death.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::member::Member;
-use treadle_core::node::{Chore, ChoreId, Effect, Event, Node};
+use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
 use treadle_core::resources::{CPU, Resources};
 use treadle_core::time::Time;
 use treadle_core::timing::BEAT;
@@ -184,8 +184,8 @@ impl World {
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
             Effect::StartWorker(worker) => self.start_worker(worker),
             Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
-            Effect::Chore { id: chore_id, chore } => {
-                self.agenda.after(self.chance.micros(20..20_000), Happening::DoChore(id, chore_id, chore));
+            Effect::Io { id: job_id, job } => {
+                self.agenda.after(self.chance.micros(20..20_000), Happening::DoIo(id, job_id, job));
             }
             Effect::Delete(file) => daemon.disk.delete(file),
             Effect::Joined => daemon.joined = true,
@@ -216,14 +216,14 @@ impl World {
         }
     }
 
-    pub(super) fn do_chore(&mut self, node: NodeId, id: ChoreId, chore: Chore) {
+    pub(super) fn do_io(&mut self, node: NodeId, id: IoJobId, job: IoJob) {
         let now = self.now();
         let Some(Daemon { disk, .. }) = self.daemons.get_mut(&node) else { return };
-        if now < disk.stalled_until && Disk::is_touched_by(&chore) {
-            return self.agenda.at(disk.stalled_until, Happening::DoChore(node, id, chore));
+        if now < disk.stalled_until && Disk::is_touched_by(&job) {
+            return self.agenda.at(disk.stalled_until, Happening::DoIo(node, id, job));
         }
-        let result = disk.perform(now, chore);
-        self.tell(node, Event::ChoreDone { id, result });
+        let results = disk.perform(now, job);
+        self.tell(node, Event::IoDone { id, results });
     }
 
     /// Its workers die with it. Its drivers do not.

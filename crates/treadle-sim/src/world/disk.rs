@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use treadle_core::frame::{Frame, Packet};
 use treadle_core::message::{Message, NodeToNode};
-use treadle_core::node::{Chore, ChoreFailed, Event, Extent, FileId};
+use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult};
 use treadle_core::time::Time;
 
 use crate::chance::Chance;
@@ -19,34 +19,37 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn is_touched_by(chore: &Chore) -> bool {
-        match chore {
-            Chore::Spill { .. } => true,
-            Chore::Load(extents) | Chore::Pack(extents) => {
+    pub fn is_touched_by(job: &IoJob) -> bool {
+        match job {
+            IoJob::Spill { .. } => true,
+            IoJob::Load(extents) | IoJob::Pack(extents) => {
                 extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
             }
         }
     }
 
-    pub fn perform(&mut self, now: Time, chore: Chore) -> Result<Vec<Option<Bytes>>, ChoreFailed> {
-        match chore {
-            Chore::Spill { .. } if now < self.full_until => Err(ChoreFailed),
-            Chore::Spill { file, data } => {
+    pub fn perform(&mut self, now: Time, job: IoJob) -> Vec<IoResult> {
+        match job {
+            IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
+            IoJob::Spill { file, extents } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
-                Ok(Vec::new())
-            }
-            Chore::Load(extents) => Ok(extents.iter().map(|extent| self.read(extent)).collect()),
-            Chore::Pack(extents) => {
-                let parts: Option<Vec<Bytes>> = extents.iter().map(|extent| self.read(extent)).collect();
-                Ok(vec![Some(parts.ok_or(ChoreFailed)?.concat().into())])
-            }
+                Bytes::new()
+            })],
+            IoJob::Load(extents) => extents.iter().map(|extent| self.read(extent)).collect(),
+            IoJob::Pack(extents) => vec![self.pack(&extents)],
         }
     }
 
-    fn read(&self, extent: &Extent) -> Option<Bytes> {
+    fn pack(&self, extents: &[Extent]) -> IoResult {
+        Ok(extents.iter().map(|extent| self.read(extent)).collect::<Result<Vec<_>, _>>()?.concat().into())
+    }
+
+    fn read(&self, extent: &Extent) -> IoResult {
         match extent {
-            Extent::Memory(bytes) => Some(bytes.clone()),
-            Extent::Disk { file, range } => Some(self.files.get(file)?.slice(range.start as usize..range.end as usize)),
+            Extent::Memory(bytes) => Ok(bytes.clone()),
+            Extent::Disk { file, range } => {
+                Ok(self.files.get(file).ok_or(IoError::Damaged)?.slice(range.start as usize..range.end as usize))
+            }
         }
     }
 

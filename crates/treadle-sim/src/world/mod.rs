@@ -14,7 +14,7 @@ use std::fmt::Arguments;
 use std::time::Duration;
 
 use treadle_core::ids::{NodeId, OwnerId};
-use treadle_core::node::{Chore, ChoreId, Event};
+use treadle_core::node::{Event, IoJob, IoJobId};
 use treadle_core::time::Time;
 
 use self::budget::Budget;
@@ -39,7 +39,7 @@ enum Happening {
     Dial(Wire),
     Heartbeat(NodeId),
     Tell(NodeId, Event),
-    DoChore(NodeId, ChoreId, Chore),
+    DoIo(NodeId, IoJobId, IoJob),
     Fork(OwnerId),
     Kill(OwnerId),
     StartNode(Site),
@@ -124,7 +124,7 @@ impl World {
             Happening::Dial(wire) => self.dial(wire),
             Happening::Heartbeat(node) => self.heartbeat(node),
             Happening::Tell(node, event) => self.tell(node, event),
-            Happening::DoChore(node, id, chore) => self.do_chore(node, id, chore),
+            Happening::DoIo(node, id, job) => self.do_io(node, id, job),
             Happening::Fork(worker) => self.fork(worker),
             Happening::Kill(worker) => self.kill_on_request(worker),
             Happening::StartNode(site) => self.start_node(site),

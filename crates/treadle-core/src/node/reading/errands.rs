@@ -9,9 +9,9 @@ use super::go_between::Turns;
 use crate::ids::{Attempt, NodeId, ObjectId, Party, Version};
 use crate::member::Health;
 use crate::message::{LIST_LIMIT, Manner, NodeToNode, NodeToOwner, Referral, RequestId};
-use crate::node::storing::chores::{Pending, disk_patience};
+use crate::node::storing::io::{Pending, disk_patience};
 use crate::node::storing::store::Part;
-use crate::node::{Chore, Extent, FileId, Node};
+use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
 use crate::outcome::Outcome;
 use crate::seal::Holders;
 use crate::time::Time;
@@ -181,16 +181,16 @@ impl Node {
         if let Some(piece) = piece.filter(|piece| !want.careful || piece::open(piece, want.object()).is_some()) {
             return self.settle(&want, Some(piece));
         }
-        self.drop_spoiled_copy(want.version, |part| part.contents.find(want.index).is_some());
+        self.drop_corrupt_copy(want.version, |part| part.contents.find(want.index).is_some());
         want.next = Next::Holders;
         self.pursue(want);
     }
 
-    pub(crate) fn drop_spoiled_copy(&mut self, version: Version, is_spoiled: impl Fn(&Part) -> bool) {
-        self.counters.corrupt_copies += 1;
-        self.note(crate::node::Incident::CorruptCopy);
+    pub(crate) fn drop_corrupt_copy(&mut self, version: Version, is_spoiled: impl Fn(&Part) -> bool) {
         let spoiled = self.store.parts_of(version).iter().find(|part| is_spoiled(part));
         if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
+            self.counters.corrupt_copies += 1;
+            self.note(crate::node::Incident::CorruptCopy);
             self.store.remove_part(version, stamp);
             self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices });
         }
@@ -266,18 +266,22 @@ impl Node {
         let due_at = self.now + disk_patience(bytes);
         self.errands.disk_due_at.get_or_insert(due_at);
         self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline: Some(due_at + last_resort) });
-        self.start_chore(Chore::Load(extents), Pending::Errand(id));
+        self.start_io(IoJob::Load(extents), Pending::Errand(id));
     }
 
-    pub(crate) fn on_loaded(&mut self, id: RequestId, pieces: Vec<Option<Bytes>>) {
+    pub(crate) fn on_loaded(&mut self, id: RequestId, pieces: Vec<IoResult>) {
         self.errands.disk_due_at = None;
         let Some(errand) = self.errands.open.remove(&id) else { return };
         let mut pieces = pieces.into_iter();
         for want in errand.wants {
-            let piece = pieces.next().flatten();
+            let piece = pieces.next().expect("a load gives one result for each extent");
+            if piece == Err(IoError::Transient) {
+                self.pursue(want);
+                continue;
+            }
             // The file may have been compacted away while we read it, which is no fault of the copy.
             match self.store.find(want.version, want.index) {
-                Some(Extent::Disk { file, .. }) if Some(file) == want.reading => self.check_own_copy(want, piece),
+                Some(Extent::Disk { file, .. }) if Some(file) == want.reading => self.check_own_copy(want, piece.ok()),
                 _ => self.pursue(Want { next: Next::Store, ..want }),
             }
         }

@@ -6,7 +6,7 @@ use super::errands::Want;
 use super::gather::Purpose;
 use crate::ids::{NodeId, ObjectId, Version};
 use crate::message::{Manner, NodeToNode, Referral, RequestId};
-use crate::node::storing::chores::disk_patience;
+use crate::node::storing::io::disk_patience;
 use crate::node::{Extent, Node};
 
 impl Node {

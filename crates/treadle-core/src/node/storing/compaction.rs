@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::chores::{CHORES_AT_ONCE, Pending, Rewrite};
+use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Part, Place};
 use crate::BUDGET;
 use crate::ids::Version;
-use crate::node::{Chore, Extent, Node};
+use crate::node::{Extent, IoJob, Node};
 use crate::segment::Contents;
 
 #[derive(Debug, Default)]
@@ -26,7 +26,7 @@ impl Node {
 
     pub(super) fn start_compactions(&mut self) {
         for _ in 0..BUDGET {
-            let has_room = self.compaction.running < CHORES_AT_ONCE;
+            let has_room = self.compaction.running < IO_JOBS_AT_ONCE;
             let Some((version, live)) = self.compaction.waiting.pop_front_if(|_| has_room) else { break };
             let plans: Vec<_> = self.store.parts_of(version).iter().filter_map(|it| plan(version, it, &live)).collect();
             for (rewrite, extents) in plans {
@@ -34,7 +34,7 @@ impl Node {
                     self.store.remove_part(version, rewrite.stamp);
                 } else {
                     self.compaction.running += 1;
-                    self.start_chore(Chore::Pack(extents), Pending::Compact(rewrite));
+                    self.start_io(IoJob::Pack(extents), Pending::Compact(rewrite));
                 }
             }
         }

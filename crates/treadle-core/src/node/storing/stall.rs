@@ -5,11 +5,11 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::chores::{Pending, disk_patience};
+use super::io::{Pending, disk_patience};
 use super::store::{Part, Place};
 use crate::ids::{OwnerId, Version};
 use crate::message::{LIST_LIMIT, NodeToOwner};
-use crate::node::{Chore, ChoreId, Extent, Node};
+use crate::node::{Extent, IoJob, IoJobId, Node};
 use crate::time::Time;
 use crate::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
@@ -18,8 +18,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Stall {
-    /// The chores that the disk has been given: how many bytes each moves, and whether it reads them.
-    unfinished: Map<ChoreId, (u64, bool)>,
+    /// The jobs that the disk has been given: how many bytes each moves, and whether it reads them.
+    unfinished: Map<IoJobId, (u64, bool)>,
     bytes: u64,
     reads: usize,
     /// While there are reads: when owners are told, unless the disk finishes something first.
@@ -29,14 +29,14 @@ pub(crate) struct Stall {
 }
 
 impl Stall {
-    pub fn note_start(&mut self, now: Time, id: ChoreId, chore: &Chore) {
+    pub fn note_start(&mut self, now: Time, id: IoJobId, job: &IoJob) {
         let on_disk = |extent: &Extent| match extent {
             Extent::Disk { range, .. } => range.end - range.start,
             Extent::Memory(_) => 0,
         };
-        let (bytes, reads) = match chore {
-            Chore::Spill { data, .. } => (data.len() as u64, false),
-            Chore::Load(extents) | Chore::Pack(extents) => (extents.iter().map(on_disk).sum(), true),
+        let (bytes, reads) = match job {
+            IoJob::Spill { extents, .. } => (extents.iter().map(Extent::bytes).sum(), false),
+            IoJob::Load(extents) | IoJob::Pack(extents) => (extents.iter().map(on_disk).sum(), true),
         };
         if bytes == 0 {
             return;
@@ -56,7 +56,7 @@ impl Stall {
 }
 
 impl Node {
-    pub(super) fn note_chore_done(&mut self, id: ChoreId) {
+    pub(super) fn note_io_done(&mut self, id: IoJobId) {
         let stall = &mut self.stall;
         let Some((bytes, reads)) = stall.unfinished.remove(&id) else { return };
         (stall.bytes, stall.reads) = (stall.bytes - bytes, stall.reads - usize::from(reads));
@@ -72,7 +72,7 @@ impl Node {
         } else if self.store.spilled_bytes > 0 && self.stall.reads == 0 && self.now - self.stall.read_at >= PROBE_EVERY
         {
             let (_, part) = self.store.iter().find(|(_, part)| has_bytes_on_disk(part)).expect("it spilled");
-            self.start_chore(Chore::Load(vec![part.extent(0..1)]), Pending::Probe);
+            self.start_io(IoJob::Load(vec![part.extent(0..1)]), Pending::Probe);
         }
     }
 

@@ -48,6 +48,11 @@ pub(crate) enum Place {
 }
 
 impl Part {
+    /// Its spill file, if it is on disk.
+    pub fn file(&self) -> Option<FileId> {
+        if let Place::Disk(file) = self.place { Some(file) } else { None }
+    }
+
     pub fn extent(&self, range: Range<u64>) -> Extent {
         match &self.place {
             Place::Memory(data) => Extent::Memory(segment::slice(data, range)),

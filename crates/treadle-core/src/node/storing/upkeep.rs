@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::chores::{CHORES_AT_ONCE, Pending, Rewrite, disk_patience};
+use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite, disk_patience};
 use super::store::{Place, Stamp};
 use crate::ids::{NodeId, Version};
 use crate::message::{NodeToNode, Reception, RequestId};
-use crate::node::{Chore, Effect, FileId, Incident, Node};
+use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
 use crate::segment::Segment;
 use crate::time::Time;
 
@@ -83,7 +83,7 @@ impl Node {
     fn start_spills(&mut self) {
         let comfortable = self.me.store_bytes / 5 * 4;
         while self.store.memory_bytes.saturating_sub(self.upkeep.spilling_bytes) > comfortable
-            && self.upkeep.spills < CHORES_AT_ONCE
+            && self.upkeep.spills < IO_JOBS_AT_ONCE
             && self.upkeep.disk_failed_at.is_none_or(|at| self.now - at >= RETRY_DISK_AFTER)
         {
             if self.upkeep.spills == 0 {
@@ -96,7 +96,8 @@ impl Node {
             self.upkeep.spilled_up_to = stamp;
             self.upkeep.spills += 1;
             self.upkeep.spilling_bytes += contents.bytes();
-            self.start_chore(Chore::Spill { file, data }, Pending::Spill(Rewrite { version, stamp, contents }, file));
+            let job = IoJob::Spill { file, extents: vec![Extent::Memory(data)] };
+            self.start_io(job, Pending::Spill(Rewrite { version, stamp, contents }, file));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use treadle_core::node::{Chore, ChoreFailed, ChoreId, Event, FileId};
+use treadle_core::node::{Event, FileId, IoJob, IoJobId};
 
 use super::Error;
 use super::disk::Disk;
@@ -13,24 +13,20 @@ use super::inbox::Inbox;
 
 const MOST_AT_ONCE: usize = 16;
 
-pub struct Chores {
+pub struct IoPool {
     disk: Arc<Disk>,
     threads: Arc<Semaphore>,
     inbox: Inbox,
 }
 
-impl Chores {
+impl IoPool {
     pub fn new(folder: &Path, inbox: Inbox) -> Result<Self, Error> {
         let disk = Disk::wiped(folder).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
         Ok(Self { disk: Arc::new(disk), threads: Arc::new(Semaphore::new(MOST_AT_ONCE)), inbox })
     }
 
-    pub fn start(&self, id: ChoreId, chore: Chore) {
-        self.run(move |disk| {
-            let result =
-                disk.perform(chore).inspect_err(|error| tracing::warn!(%error, "the store could not write or read"));
-            Some(Event::ChoreDone { id, result: result.map_err(|_| ChoreFailed) })
-        });
+    pub fn start(&self, id: IoJobId, job: IoJob) {
+        self.run(move |disk| Some(Event::IoDone { id, results: disk.perform(job) }));
     }
 
     pub fn delete(&self, file: FileId) {
