@@ -1,7 +1,7 @@
 """The process that a node's workers are forked from: `python -m treadle._zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to its standard input, and reads `exit N REASON` from descriptor 3.
-It never starts a thread, so that a child inherits no lock that is held.
+The node writes `fork N` and `kill N` to its standard input, and reads `exit N REASON` and `stopped N` from
+descriptor 3. It never starts a thread, so that a child inherits no lock that is held.
 """
 
 from __future__ import annotations
@@ -97,10 +97,15 @@ class Zygote:
 
     def _reap(self) -> None:
         while self._children:
-            pid, status = os.waitpid(-1, os.WNOHANG)
+            pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED)
             if pid == 0:
                 return
-            if child := self._children.pop(pid, None):  # A script that started this Python may have left it others.
+            if pid not in self._children:  # A script that started this Python may have left it others.
+                continue
+            if os.WIFSTOPPED(status):
+                os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
+            else:
+                child = self._children.pop(pid)
                 _report(child.number, _describe(pid, status, child.pipes.last_words(pid)))
 
     def _become_worker(self, number: int, pipes: Pipes) -> NoReturn:

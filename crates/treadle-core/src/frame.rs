@@ -21,8 +21,10 @@ pub enum Frame {
     Verdicts(Verdicts),
     /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
     Alert(Verdicts),
-    /// Either way between a process and its node, once a beat: your bytes are arriving. On a slow link or a starved
-    /// machine, answers can be stuck behind a long frame for minutes, and this stands in for them.
+    /// From a node to one of its processes that has said nothing for a while. The answer is `Receiving`.
+    Ping,
+    /// Either way between a process and its node, at most once a beat: your bytes are arriving. On a slow link or a
+    /// starved machine, a ping or an answer can be stuck behind a long frame for minutes, and this stands in for it.
     Receiving,
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
@@ -32,6 +34,32 @@ pub enum Frame {
     Way { node: NodeId, way: Way },
     /// From one node to another, perhaps through a third: I send to you over a link of my own, so do likewise.
     Direct { from: NodeId },
+    /// From one node to another: all the failure detector's probes and replies that are to cross this link just now.
+    Probes(Vec<Probe>),
+}
+
+/// A failure detector's probe, or the reply to one. A node passes on a probe that is addressed to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub body: ProbeBody,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProbeBody {
+    /// Are you there, and how are these processes of yours?
+    Request(Vec<OwnerId>),
+    Reply(Vec<(OwnerId, ProcessReport)>),
+}
+
+/// What a node says of one of its own processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProcessReport {
+    Answering,
+    /// The process is frozen, or is a driver whose link has stalled or closed.
+    SilentFor(Duration),
+    Dead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,12 +149,6 @@ pub struct Packet {
 impl Packet {
     pub(crate) fn weight(&self) -> usize {
         self.messages.iter().flat_map(|messages| messages.iter()).map(Message::weight).sum()
-    }
-
-    /// What the addressee's node says for it: it is there, and nothing more.
-    pub(crate) fn answer_by_proxy(&self) -> Packet {
-        let signals = Signals { answer: true, ..Signals::default() };
-        Packet { from: self.to, to: self.from, lane: self.lane, sequence: 0, acknowledged: 0, signals, messages: None }
     }
 }
 

@@ -24,11 +24,33 @@ pub const BEAT: Duration = Duration::from_millis(500);
 
 // The failure detector.
 
-/// Silence after which a peer gets no new work, and its work is started elsewhere.
+/// How often a healthy node is probed, and an idle local process pinged, when no other traffic shows that it answers.
+pub const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// The longest that a probe and its reply are held for batching: a tick at the relay each way, and one at the far node.
+const PROBE_HELD_FOR: Duration = TICK.saturating_mul(3);
+/// How long a healthy party stays watched after the last sign that anything depends on it.
+pub const WATCH_FOR: Duration = Duration::from_secs(3);
+/// Silence that is not yet suspect, but is longer than the gap between two heartbeats.
+pub const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Silence after which a peer gets no new work, and its work is started elsewhere, while local health is good.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
-/// Silence after which waiters that nothing else can help are failed. Nothing is deleted.
+/// A peer is suspect after this long without a round trip, whatever local health and its heartbeats say.
+pub const SUSPECT_AT_THE_LATEST: Duration = Duration::from_secs(8);
+/// A pause or a partition of up to this long causes no error.
+pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
+/// Time without a round trip after which waiters that nothing else can help are failed. Nothing is deleted.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
-const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK], PROMISED_LIMIT));
+/// A node that has been silent for this long no longer counts against the observer's local health.
+pub const OLD_NEWS_AFTER: Duration = Duration::from_secs(60);
+/// The longest from a party's falling silent until a process that depends on it hears that it is given up on, whichever
+/// packets are dropped: the process's next pulse, its node's next tick, the fixed wait, and the tick that ends the wait.
+pub const DETECTION_LIMIT: Duration = BEAT.saturating_add(GIVE_UP_AFTER).saturating_add(TICK.saturating_mul(2));
+const _: () = assert!(fit_within(&[DETECTION_LIMIT], RECOVERY_LIMIT));
+// A pause that begins just before a probe is due ends in time for the next probe's reply.
+const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, HARMLESS_PAUSE, BEAT, PROBE_HELD_FOR], GIVE_UP_AFTER));
+// A frozen worker's task is started again within 6 s, even if the worker froze while it was idle.
+const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
+const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 // Relays.
 

@@ -19,6 +19,11 @@ pub enum NodeToOwner {
     Ended(Ended),
     /// This task has given up its slot to wait, so there is room for another.
     Blocked(Version),
+    /// The worker that was sent this task has stopped answering. Sent when it becomes suspect, and when it is given up on.
+    WorkerFrozen {
+        version: Version,
+        is_given_up: bool,
+    },
     /// Your tasks are waiting for these resources here. `Free` follows when the resources are going spare.
     Full(Resources),
     Free(Resources),

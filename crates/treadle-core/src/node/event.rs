@@ -33,6 +33,8 @@ pub enum Event {
     MidFrame(OwnerId),
     /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
     Detached { owner: OwnerId, closed: bool },
+    /// The operating system says that a signal has stopped this worker.
+    WorkerStopped(OwnerId),
     /// The process is gone, or could not be started. Comes after the last frame that it sent.
     Exited { owner: OwnerId, reason: String },
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.

@@ -29,6 +29,7 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::cluster::failure_detector::health_after;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
@@ -66,12 +67,12 @@ pub struct Node {
     latest_layout: routes::layout::Latest,
     ways: routes::ways::Ways,
     transit: routes::transit::Transit,
-    hush: routes::hush::Hush,
+    batcher: routes::batching::Batcher,
     roster: cluster::roster::Roster,
     gossip: cluster::gossip::Gossip,
     callers: cluster::reunion::Callers,
     still_heard: cluster::witness::StillHeard,
-    liveness: cluster::liveness::Liveness,
+    liveness: cluster::failure_detector::FailureDetector,
     leaving: cluster::drain::Leaving,
 
     store: storing::store::Store,
@@ -118,12 +119,12 @@ impl Node {
             latest_layout: Default::default(),
             ways: Default::default(),
             transit: Default::default(),
-            hush: Default::default(),
+            batcher: Default::default(),
             roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
             callers: Default::default(),
             still_heard: Default::default(),
-            liveness: Default::default(),
+            liveness: cluster::failure_detector::FailureDetector::new(me.id),
             leaving: Default::default(),
             store: Default::default(),
             worker_jobs: Default::default(),
@@ -161,10 +162,11 @@ impl Node {
             Event::Refused(node) => self.liveness.refused(self.now, node),
             Event::ProvedDead(node) => self.publish_death(node),
             Event::WrongNumber { caller, wanted } => self.on_wrong_number(caller, wanted),
-            Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.beat(self.now, node)),
+            Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.heartbeat(self.now, node)),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
             Event::MidFrame(owner) => self.on_mid_frame(owner),
             Event::Detached { owner, closed } => self.on_detached(owner, closed),
+            Event::WorkerStopped(worker) => self.on_worker_stopped(worker),
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
             Event::IoDone { id, results } => self.on_io_done(id, results),
             Event::MemoryPressure => self.relieve_memory(),
@@ -200,7 +202,10 @@ impl Node {
 
     fn is_at_rest(&self) -> bool {
         let unused = self.jobs.is_empty() && self.links.is_empty() && self.store.is_empty() && !self.is_leaving();
-        unused && !self.transport.needs_ticks() && self.liveness.unwell().next().is_none()
+        unused
+            && !self.transport.needs_ticks()
+            && !self.batcher.has_probes()
+            && self.liveness.unhealthy().next().is_none()
     }
 
     fn tick(&mut self) {
@@ -209,7 +214,6 @@ impl Node {
         self.tend_links();
         self.tend_ways();
         self.tend_transit();
-        self.hush.tick(self.now);
         self.call_back();
         self.tend_neighbours();
         self.tend_pushes();
@@ -220,7 +224,8 @@ impl Node {
         self.tend_leases();
         self.tend_drain();
         if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
-            self.ask_after_owners();
+            self.watch_known_owners();
+            self.forget_long_silent_parties();
             self.forget_dead_contacts();
             self.transport.forget_old_tombstones(self.now);
             self.roster.forget_old_deaths(self.now);

@@ -12,6 +12,7 @@ impl Owner {
     pub fn handle(&mut self, now: Time, frame: Frame) {
         self.now = self.clock.advance(now);
         let answer = matches!(frame, Frame::Verdicts(_) | Frame::Receiving);
+        self.acknowledge_bytes(matches!(frame, Frame::Ping));
         match frame {
             Frame::Packet(packet) => {
                 let from = packet.from;
@@ -21,11 +22,11 @@ impl Owner {
                 }
             }
             Frame::Gone { owner, .. } if owner == self.id => self.on_taken_for_dead(),
-            Frame::Receiving => {}
+            Frame::Receiving | Frame::Ping => {}
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
-            Frame::Pulse { .. } | Frame::Via { .. } | Frame::Way { .. } | Frame::Direct { .. } => {
+            Frame::Pulse { .. } | Frame::Via { .. } | Frame::Way { .. } | Frame::Direct { .. } | Frame::Probes(_) => {
                 debug_assert!(false, "a node sent an owner {frame:?}")
             }
         }
@@ -68,6 +69,7 @@ impl Owner {
         match message {
             Ended(ended) => self.on_ended(node, ended),
             Blocked(version) => self.on_blocked(version),
+            WorkerFrozen { version, is_given_up } => self.on_worker_frozen(version, is_given_up),
             Full(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
             Free(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
             Recalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),

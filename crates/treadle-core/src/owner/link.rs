@@ -10,13 +10,12 @@ use crate::Set;
 use crate::frame::Frame;
 use crate::ids::Party;
 use crate::member::{Health, Member};
+use crate::node::health_after;
 use crate::time::Time;
-use crate::timing::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER};
+use crate::timing::{BEAT, SUSPECT_AFTER};
 
 /// How many nodes a driver is offered to move to at a time.
 const CANDIDATES: usize = 4;
-/// An answer may be behind other frames, so they vouch for the node. But only for this long: it may not be hearing us.
-const FRAMES_VOUCH_FOR: Duration = Duration::from_secs(6);
 const ASK_TO_MOVE_EVERY: Duration = Duration::from_secs(1);
 /// A holder's death is announced, and delays nobody, so holders are asked after only on every so many pulses.
 const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
@@ -65,8 +64,7 @@ impl Link {
     }
 
     fn silence(&self, now: Time) -> Duration {
-        let unanswered = self.unanswered_since.map(|since| now - since).unwrap_or_default();
-        unanswered.min(now - self.heard_at).max(unanswered.saturating_sub(FRAMES_VOUCH_FOR))
+        self.unanswered_since.map(|since| now - since).unwrap_or_default()
     }
 }
 
@@ -92,7 +90,13 @@ impl Owner {
     pub fn mid_frame(&mut self, now: Time) {
         self.now = self.clock.advance(now);
         self.on_sign_of_life(true);
-        if self.now - self.link.receiving_at >= BEAT {
+        self.acknowledge_bytes(false);
+    }
+
+    /// Tells the node that its bytes are arriving: at once if it has asked, and otherwise once a beat, because its ping
+    /// may be far behind the bytes that are arriving now.
+    pub(super) fn acknowledge_bytes(&mut self, is_ping: bool) {
+        if is_ping || self.now - self.link.receiving_at >= BEAT {
             self.link.receiving_at = self.now;
             self.effects.push(Effect::Send(Frame::Receiving));
         }
@@ -132,11 +136,11 @@ impl Owner {
         }
     }
 
-    /// `answer` if the frame shows that the node hears us too.
+    /// `answer` if the frame shows that the node hears us too. A worker's socket cannot be cut one way, so any frame does.
     pub(super) fn on_sign_of_life(&mut self, answer: bool) {
         if !self.link.broken && self.link.unanswered_since.is_some() {
             self.link.heard_at = self.now;
-            self.link.unanswered_since.take_if(|_| answer);
+            self.link.unanswered_since.take_if(|_| answer || !self.id.is_driver());
             self.judge_link();
         }
     }
@@ -150,10 +154,13 @@ impl Owner {
     }
 
     fn judge_link(&mut self) {
-        let health = match self.link.silence(self.now) {
-            silence if silence >= GIVE_UP_AFTER || self.link.disowned => Health::GivenUp,
-            silence if silence >= SUSPECT_AFTER || self.link.broken => Health::Suspect,
-            _ => Health::Healthy,
+        // Other frames from the node put off suspicion, as heartbeats do between nodes: an answer may be behind them.
+        let silence = self.link.silence(self.now);
+        let is_unheard = silence.min(self.now - self.link.heard_at) >= SUSPECT_AFTER;
+        let health = match health_after(silence) {
+            _ if self.link.disowned => Health::GivenUp,
+            Health::Healthy if is_unheard || self.link.broken => Health::Suspect,
+            health => health,
         };
         if mem::replace(&mut self.link.health, health) != health {
             self.view.note_change_in_everyone();

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId};
+use treadle_core::node::Event;
 
 use super::Config;
 use super::inbox::{Inbox, Input};
@@ -122,8 +123,13 @@ impl Keeper {
                 count = stdin.write(&unsent), if !unsent.is_empty() => drop(unsent.drain(..count.ok()?)),
                 line = reports.next_line() => {
                     let line = line.ok()??;
-                    let (number, reason) = line.strip_prefix("exit ")?.split_once(' ')?;
-                    self.report(number.parse().ok()?, reason).await;
+                    if let Some(number) = line.strip_prefix("stopped ") {
+                        let worker = OwnerId { home: self.node, number: number.parse().ok()? };
+                        self.inbox.send(Event::WorkerStopped(worker)).await;
+                    } else {
+                        let (number, reason) = line.strip_prefix("exit ")?.split_once(' ')?;
+                        self.report(number.parse().ok()?, reason).await;
+                    }
                 }
                 () = sleep(IDLE_LIFE), if self.workers.is_empty() => return None,
             }

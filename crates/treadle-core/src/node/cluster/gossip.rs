@@ -76,7 +76,7 @@ impl Gossip {
 
 impl Node {
     pub(crate) fn on_met(&mut self, member: Arc<Member>) {
-        self.probe_afresh(member.id);
+        self.reset_retransmission_backoff(&Set::from_iter([member.id]));
         self.hear(Rumour::Node(Listing { member, edition: 0, standing: Standing::Alive }), None);
     }
 
@@ -126,7 +126,7 @@ impl Node {
 
     /// A node that was cut off thinks everyone else silent, so when it comes back we do not take its word for that.
     pub(crate) fn on_rumours(&mut self, from: NodeId, mut rumours: Vec<Rumour>) {
-        if self.liveness.was_lately_unwell(self.now, from.into()) {
+        if self.liveness.was_lately_unhealthy(self.now, from) {
             let accuses_another = |it: &Listing| it.standing == Standing::Silent && it.member.id != self.me.id;
             rumours.retain(|rumour| !rumour.listing().is_some_and(accuses_another));
         }
@@ -166,7 +166,9 @@ impl Node {
                 self.on_death(owner.into());
             }
             Rumour::Driver { owner, moves, at } => {
-                self.links.moved_on(owner, moves);
+                if self.links.moved_on(owner, moves) {
+                    self.liveness.driver_moved(owner);
+                }
                 if at != Some(self.me.id) {
                     self.gossip.forget(owner.into());
                 }

@@ -1,11 +1,13 @@
 //! Who is in the cluster, and who is answering.
 //!
-//! In the order to read them: `roster`, `gossip`, `reunion`, `liveness`, `verdicts`, `witness`, `drain`.
+//! In the order to read them: `roster`, `gossip`, `reunion`, `failure_detector`, `process_monitor`, `local_health`,
+//! `verdicts`, `witness`, `drain`.
 
 pub(super) mod drain;
+pub(super) mod failure_detector;
 pub(super) mod gossip;
-pub(super) mod liveness;
 pub(super) mod local_health;
+mod process_monitor;
 pub(super) mod reunion;
 pub(super) mod roster;
 pub(super) mod verdicts;

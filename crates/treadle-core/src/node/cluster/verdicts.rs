@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use super::liveness::Crossing;
+use super::failure_detector::Relay;
 use super::local_health::{ISOLATION_SAMPLE, LocalHealth};
 use crate::Set;
-use crate::frame::{Frame, Verdict, Verdicts};
+use crate::frame::{Frame, ProcessReport, Verdict, Verdicts};
 use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
 use crate::node::{Effect, Incident, Node};
 use crate::time::Time;
+use crate::timing::FORGET_AFTER;
 
 impl Node {
     pub(crate) fn health(&self, party: Party) -> Health {
@@ -18,35 +19,22 @@ impl Node {
 
     /// When `party` was last known to be good, by this node's running clock. That is `now` for a healthy party.
     pub(crate) fn last_known_good(&self, party: Party) -> Time {
-        match self.liveness.health(party) {
-            Health::Healthy => self.now,
-            _ => self.now.earlier_by(self.liveness.silence(self.now, party)),
-        }
+        self.liveness.last_known_good(self.now, party)
     }
 
     /// How well this node itself seems to be connected, judging by how many of its peers answer.
     pub(crate) fn local_health(&self) -> LocalHealth {
-        let poll = self.liveness.poll_beyond(self.me.id.machine());
-        if poll.given_up >= ISOLATION_SAMPLE && !poll.may_answer {
-            LocalHealth::LongIsolated
-        } else if poll.asked >= ISOLATION_SAMPLE && poll.fine == 0 {
-            LocalHealth::Isolated
-        } else if poll.is_discouraging() || self.liveness.misses_many() {
-            LocalHealth::Degraded
-        } else {
-            LocalHealth::Good
-        }
+        self.liveness.local_health()
     }
 
-    /// Watches more nodes at random while most of the watched ones are silent. That shows whether this node is isolated
+    /// Watches more nodes at random while many of the watched ones are silent. That shows whether this node is isolated
     /// sooner than trying the others one by one would, and finds the nodes that can still be reached.
     pub(crate) fn sample_other_nodes(&mut self) {
-        let poll = self.liveness.poll_beyond(self.me.id.machine());
-        if poll.is_discouraging() && poll.asked < ISOLATION_SAMPLE {
-            let watched: Set<NodeId> = self.liveness.watched_nodes().collect();
-            let strangers =
-                self.roster.others().filter(|node| node.machine() != self.me.id.machine() && !watched.contains(node));
-            for node in self.rng.choose_multiple(strangers, ISOLATION_SAMPLE - poll.asked) {
+        if self.local_health() >= LocalHealth::Degraded {
+            let is_remote = |node: &NodeId| node.machine() != self.me.id.machine();
+            let watched: Set<NodeId> = self.liveness.watched_nodes().filter(is_remote).collect();
+            let strangers = self.roster.others().filter(|node| is_remote(node) && !watched.contains(node));
+            for node in self.rng.choose_multiple(strangers, ISOLATION_SAMPLE.saturating_sub(watched.len())) {
                 self.liveness.watch(self.now, node.into());
             }
         }
@@ -57,7 +45,7 @@ impl Node {
         for party in watching {
             if self.transport.is_dead(party) {
                 verdicts.push(Verdict { party, health: Health::Dead, silent_for: Duration::ZERO });
-            } else if party != self.me.id.into() {
+            } else {
                 self.liveness.watch(self.now, party);
             }
         }
@@ -66,7 +54,7 @@ impl Node {
 
     fn verdicts(&self) -> Verdicts {
         let verdict = |(party, health)| Verdict { party, health, silent_for: self.now - self.last_known_good(party) };
-        self.liveness.unwell().map(verdict).collect()
+        self.liveness.unhealthy().map(verdict).collect()
     }
 
     fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
@@ -75,37 +63,57 @@ impl Node {
     }
 
     pub(crate) fn tend_liveness(&mut self) {
-        for party in self.liveness.watched().collect::<Vec<_>>() {
-            let node = self.node_of(party);
-            let crossing = self
-                .crossing_to(node)
-                .map(|node_between| Crossing { node: node_between, vouches: !self.ways.is_in_doubt(node) });
-            if self.liveness.reach_through(self.now, party, crossing) {
-                self.transport.forget_probes(party);
+        // Nobody is probed about a process that should be here, so this node must notice for itself that one is gone.
+        let here = self.liveness.watched_processes().filter(|&owner| self.roster.node_of(owner) == self.me.id);
+        for owner in here.collect::<Vec<_>>() {
+            match self.report_on(owner) {
+                Some(ProcessReport::Dead) => self.on_death(owner.into()),
+                _ => self.liveness.forget(owner.into()),
             }
         }
-        for party in self.liveness.tick(self.now, |party| self.transport.is_dead(party)) {
-            self.transport.probe(self.now, party);
+        let is_dead = |party| self.transport.is_dead(party);
+        self.liveness.locate_processes(self.now, is_dead, |owner| self.roster.node_of(owner));
+        let mut rerouted = Set::default();
+        for node in self.liveness.watched_nodes().collect::<Vec<_>>() {
+            let relay =
+                self.crossing_to(node).map(|relay| Relay { node: relay, is_blocked: self.ways.is_in_doubt(node) });
+            rerouted.extend(self.liveness.set_relay(self.now, node, relay).then_some(node));
         }
+        self.reset_retransmission_backoff(&rerouted);
+
+        let is_idle = |owner| self.workers.all.get(&owner).is_some_and(|worker| worker.sent.is_empty());
+        let due = self.liveness.tick(self.now, self.clock.real(), is_idle);
+        self.send_probes(due.probes);
+        due.pings.into_iter().for_each(|owner| self.send_to_guest(owner, Frame::Ping));
         self.bear_witness();
-        if let Some(nodes) = self.liveness.take_nodes_to_beat() {
+        if let Some(nodes) = self.liveness.take_heartbeat_targets() {
             let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
             self.effects.push(Effect::Watch(members));
         }
     }
 
-    /// A new link may follow one that broke, and took our last probes with it.
-    pub(super) fn probe_afresh(&mut self, node: NodeId) {
-        let is_there = |&party: &Party| self.node_of(party) == node;
-        let there: Vec<Party> = self.liveness.watched().filter(is_there).chain([node.into()]).collect();
-        there.into_iter().for_each(|party| self.transport.forget_probes(party));
+    /// There is a new link or route to these nodes. The old one may have lost packets for them or their processes.
+    pub(super) fn reset_retransmission_backoff(&mut self, nodes: &Set<NodeId>) {
+        if !nodes.is_empty() {
+            let there = self.transport.undelivered().filter(|&party| nodes.contains(&self.node_of(party)));
+            there.collect::<Vec<_>>().into_iter().for_each(|party| self.transport.forget_probes(party));
+        }
     }
 
-    /// News of a death can be lost, and a machine that vanishes sends none.
-    pub(crate) fn ask_after_owners(&mut self) {
-        let remote = |party: &Party| matches!(party, Party::Owner(owner) if !self.workers.exists(*owner));
-        for party in self.transport.peers().filter(remote).collect::<Vec<_>>() {
+    /// Watches, until its node has reported on it once, every process that this node may be keeping something for. The
+    /// news of a process's death can be lost, and a machine that vanishes sends none.
+    pub(crate) fn watch_known_owners(&mut self) {
+        for party in self.transport.peers().filter(|party| matches!(party, Party::Owner(_))) {
             self.liveness.watch(self.now, party);
+        }
+    }
+
+    /// An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
+    pub(crate) fn forget_long_silent_parties(&mut self) {
+        let is_own_worker = |party| matches!(party, Party::Owner(owner) if self.workers.exists(owner));
+        let is_old = |&party: &Party| self.now - self.last_known_good(party) >= FORGET_AFTER && !is_own_worker(party);
+        for party in self.liveness.unhealthy().map(|(party, _)| party).filter(is_old).collect::<Vec<_>>() {
+            self.on_death(party);
         }
     }
 
@@ -133,8 +141,10 @@ impl Node {
                     }
                     self.accuse(node);
                 }
-                // An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
-                (Health::Dead, _) => self.on_death(party),
+                (Health::Dead, _) => unreachable!("silence is never proof of death"),
+            }
+            if let Party::Owner(owner) = party {
+                self.on_worker_health(owner, health);
             }
         }
         self.route_around_the_unwell();
@@ -167,6 +177,7 @@ impl Node {
         self.gossip.forget(party);
         for owner in lodgers {
             self.announce_death(owner);
+            self.liveness.forget(owner.into());
             self.store.remove_owner(owner);
             self.subscriptions.remove_owner(owner);
             self.end_actors_of(owner);

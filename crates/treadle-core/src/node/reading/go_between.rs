@@ -17,12 +17,12 @@ use crate::ids::{NodeId, Version};
 use crate::member::Health;
 use crate::message::{Manner, RequestId};
 use crate::node::Node;
-use crate::node::cluster::liveness::LONG_SILENCE;
 use crate::seal::Holders;
+use crate::timing::HARMLESS_PAUSE;
 
 /// Holders that are merely slow must not turn a job's reads onto its driver's node, so this is as long as a harmless
 /// pause. It is well short of giving up on them, so the way round is tried before any miss can become an error.
-const GO_ROUND_AFTER: Duration = LONG_SILENCE;
+const GO_ROUND_AFTER: Duration = HARMLESS_PAUSE;
 
 /// Or one piece, if that is more.
 const BYTES_A_TURN: u64 = 4 << 20;

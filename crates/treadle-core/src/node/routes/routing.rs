@@ -7,7 +7,6 @@ use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::Rumour;
 use crate::node::{Effect, Node};
 use crate::time::Time;
-use crate::timing::SUSPECT_AFTER;
 use crate::{Map, Set};
 
 /// A driver that closed its link has ended, unless it turns up somewhere within this long.
@@ -26,8 +25,6 @@ struct Guest {
     closed_at: Option<Time>,
     /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
     worried: bool,
-    /// When bytes of a long frame last crossed its link, in either direction.
-    transferring_at: Option<Time>,
     /// Everyone it has exchanged packets with. They are told when it dies.
     contacts: Set<Party>,
 }
@@ -53,22 +50,9 @@ impl Links {
         self.guests.iter().filter(|(_, guest)| guest.worried).map(|(id, _)| *id)
     }
 
-    /// A driver has turned up at another node.
-    pub fn moved_on(&mut self, owner: OwnerId, moves: u32) {
-        if self.guests.get(&owner).is_some_and(|guest| guest.moves < moves) {
-            self.guests.remove(&owner);
-        }
-    }
-
-    fn note_transfer(&mut self, now: Time, owner: OwnerId) {
-        if let Some(guest) = self.guests.get_mut(&owner) {
-            guest.transferring_at = Some(now);
-        }
-    }
-
-    fn is_transferring(&self, now: Time, party: Party) -> bool {
-        let Party::Owner(owner) = party else { return false };
-        self.guests.get(&owner).and_then(|guest| guest.transferring_at).is_some_and(|at| now - at < SUSPECT_AFTER)
+    /// A driver has turned up at another node. Returns whether it was last attached to this one.
+    pub fn moved_on(&mut self, owner: OwnerId, moves: u32) -> bool {
+        self.guests.get(&owner).is_some_and(|guest| guest.moves < moves) && self.guests.remove(&owner).is_some()
     }
 
     fn note_contact(&mut self, guest: Party, contact: Party) {
@@ -82,6 +66,10 @@ impl Links {
 
 impl Node {
     pub(crate) fn on_frame(&mut self, link: Party, frame: Frame) {
+        // A worker's socket cannot be cut one way, so any frame will do, and its answer to a ping may be far behind.
+        if matches!(link, Party::Owner(owner) if !owner.is_driver()) {
+            self.liveness.round_trip(self.now, link);
+        }
         match (frame, link) {
             // It may have found a node that has not heard of its death. It must not wait for us for ever.
             (Frame::Packet(Packet { from: Party::Owner(owner), .. }), _)
@@ -99,15 +87,17 @@ impl Node {
             (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
             (Frame::Direct { from }, Party::Node(_)) => self.keep_direct(from),
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
-            (Frame::Receiving, Party::Owner(owner)) => self.links.note_transfer(self.now, owner),
+            (Frame::Receiving, Party::Owner(owner)) => self.liveness.round_trip(self.now, owner.into()),
+            (Frame::Probes(probes), Party::Node(link)) => self.on_probes(link, probes),
             (Frame::Goodbye, Party::Owner(owner)) => self.on_exited(owner, "it shut down"),
             (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
         }
     }
 
+    /// A stream of bytes moves only while both ends hear each other, so it counts as a round trip.
     pub(crate) fn on_mid_frame(&mut self, owner: OwnerId) {
         if self.links.is_attached(owner) {
-            self.links.note_transfer(self.now, owner);
+            self.liveness.round_trip(self.now, owner.into());
             self.send_to_guest(owner, Frame::Receiving);
         }
     }
@@ -118,7 +108,7 @@ impl Node {
         self.note_business(from, &packet);
         let delivery = self.transport.receive(self.now, packet);
         if delivery.round_trip {
-            self.liveness.answered(self.now, from);
+            self.liveness.round_trip(self.now, from);
         }
         for message in delivery.messages {
             self.on_message(from, message);
@@ -141,25 +131,17 @@ impl Node {
         }
         self.links.note_contact(packet.from, packet.to);
         self.links.note_contact(packet.to, packet.from);
-        if packet.signals.probe && self.links.is_transferring(self.now, packet.to) {
-            self.answer_for_guest(&packet);
-        }
         self.send_parcel(Parcel::Packet(packet));
     }
 
-    /// The guest's own answer may be long in coming, but we can see that it is alive.
-    fn answer_for_guest(&mut self, probe: &Packet) {
-        if probe.from == self.me.id.into() {
-            self.liveness.answered(self.now, probe.to);
-        } else {
-            self.send_parcel(Parcel::Packet(probe.answer_by_proxy()));
-        }
+    /// Whether the process is one of this node's workers, or a driver that is attached here or last was.
+    pub(super) fn hosts(&self, owner: OwnerId) -> bool {
+        self.links.guests.contains_key(&owner) || self.workers.exists(owner)
     }
 
-    fn is_gone(&self, owner: OwnerId) -> bool {
+    pub(super) fn is_gone(&self, owner: OwnerId) -> bool {
         let should_be_here = || owner.home == self.me.id && self.roster.driver(owner).is_none();
-        let is_here = || self.links.guests.contains_key(&owner) || self.workers.exists(owner);
-        self.transport.is_dead(owner.into()) || (should_be_here() && !is_here())
+        self.transport.is_dead(owner.into()) || (should_be_here() && !self.hosts(owner))
     }
 
     fn send_gone(&mut self, owner: OwnerId, to: Party) {
@@ -188,14 +170,16 @@ impl Node {
             Party::Owner(owner) if self.links.is_attached(owner) => return self.send_to_guest(owner, parcel.into()),
             party => self.node_of(party),
         };
-        let crossing = self.crossing_to(node).filter(|_| self.is_addressable(node));
-        crossing.into_iter().for_each(|crossing| self.liveness.watch(self.now, crossing.into()));
-        if self.ways.spares_probes(node, crossing) && self.hush.is_repeat(self.now, crossing, node, &parcel) {
-            return;
-        }
-        let Some(crossing) = crossing else { return self.send_directly(node, parcel.into()) };
+        let Some(crossing) = self.relay_to(node) else { return self.send_directly(node, parcel.into()) };
         self.ways.add_load(self.now, node, parcel.weight());
         self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
+    }
+
+    /// The relay to send to `node` through just now, if there is one. It is watched from now on.
+    pub(super) fn relay_to(&mut self, node: NodeId) -> Option<NodeId> {
+        let relay = self.crossing_to(node).filter(|_| self.is_addressable(node))?;
+        self.liveness.watch(self.now, relay.into());
+        Some(relay)
     }
 
     pub(super) fn send_directly(&mut self, node: NodeId, frame: Frame) {
@@ -228,6 +212,8 @@ impl Node {
         }
         let guest = self.links.guests.entry(owner).or_default();
         (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);
+        self.liveness.monitor(self.now, owner);
+        self.liveness.round_trip(self.now, owner.into());
         if !owner.is_driver() {
             self.on_worker_attached(owner);
         } else if moves > 0 {

@@ -1,7 +1,6 @@
 //! Being a crossing (`ways`): passing parcels on to a node of our row or column, and watching it for those who send them.
 
 use std::mem;
-use std::time::Duration;
 
 use super::ways::REMEMBER_FOR;
 use crate::Map;
@@ -9,10 +8,8 @@ use crate::frame::{Frame, Parcel, Way};
 use crate::ids::NodeId;
 use crate::node::Node;
 use crate::time::Time;
-use crate::timing::BEAT;
+use crate::timing::{BEAT, WATCH_FOR};
 
-/// Longer than the gap between the probes of a sender that relies on us.
-const WATCH_FOR: Duration = Duration::from_secs(7);
 /// A row or a column has a crossing in every node, so this many senders at each are a good part of the cluster.
 const POPULAR_FROM: usize = 3;
 
@@ -29,9 +26,16 @@ struct Onward {
     is_blocked: bool,
 }
 
+impl Transit {
+    /// `sender` relies on us to reach `node`, so it is told when we cannot.
+    pub fn note_sender(&mut self, now: Time, sender: NodeId, node: NodeId) {
+        self.onward.entry(node).or_default().senders.insert(sender, now);
+    }
+}
+
 impl Node {
     pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel) {
-        self.transit.onward.entry(node).or_default().senders.insert(sender, self.now);
+        self.transit.note_sender(self.now, sender, node);
         self.send_hop(node, parcel, Frame::from);
     }
 
@@ -52,7 +56,7 @@ impl Node {
             self.keep_direct(node);
             self.liveness.watch(self.now, node.into());
         }
-        let is_blocked = !self.is_addressable(node) || self.liveness.is_late(self.now, node.into());
+        let is_blocked = !self.is_addressable(node) || self.liveness.is_late(self.now, node);
         let is_news = mem::replace(&mut onward.is_blocked, is_blocked) != is_blocked;
         let way = if is_blocked { Way::Blocked { popular: onward.senders.len() >= POPULAR_FROM } } else { Way::Open };
         for (&sender, &at) in &onward.senders {

@@ -75,12 +75,6 @@ impl Ways {
         }
     }
 
-    /// Whether repeated probes can do no good, since a crossing vouches for it, or may be what keeps it behind.
-    pub fn spares_probes(&self, node: NodeId, crossing: Option<NodeId>) -> bool {
-        let spares = |route: &Route| if route.blocked.is_empty() { crossing.is_some() } else { route.is_popular };
-        self.routes.get(&node).is_some_and(spares)
-    }
-
     /// Whether a crossing has lately failed to reach it. The other may not have had time to notice.
     pub fn is_in_doubt(&self, node: NodeId) -> bool {
         self.routes.get(&node).is_some_and(|route| !route.blocked.is_empty())
@@ -101,7 +95,7 @@ impl Node {
         if !messages.iter().all(Message::is_part_of_a_read) || packet.weight() >= LARGE_READ_BYTES {
             self.keep_direct(node);
         }
-        // If our link to it is cut, it must meet the cut too, and not wait while a crossing vouches for us.
+        // If our link to it is cut, it must meet the cut too, and not wait while a crossing says that we are well.
         let route = self.ways.route(self.now, node);
         if let Some(crossing) = route.heard_through.take_if(|_| self.now < route.direct_until) {
             self.send_directly(crossing, Frame::Via { node, parcel: Parcel::Direct { from: self.me.id, to: node } });
@@ -141,14 +135,14 @@ impl Node {
         });
         let (first, route) = (*crossings.first()?, self.ways.route(now, node));
         let is_blocked = |crossing: NodeId| route.blocked.iter().any(|(it, _)| *it == crossing);
-        let open = crossings.into_iter().find(|&it| !is_blocked(it) && !self.liveness.is_late(now, it.into()));
+        let open = crossings.into_iter().find(|&it| !is_blocked(it) && !self.liveness.is_late(now, it));
         if open.is_some() {
             // Short spells must not add up. A long one outlasts this, for we may only have forgotten that it is blocked.
             route.stranded.take_if(|stranded| !stranded.has_dialled);
             return open;
         }
         let stranded = route.stranded.get_or_insert(Stranded { since: now, last: now, has_dialled: false });
-        let in_a_crowd = route.is_popular || self.liveness.many_are_late();
+        let in_a_crowd = route.is_popular || self.liveness.is_congested();
         stranded.last = now;
         stranded.has_dialled = now - stranded.since >= if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER };
         (!stranded.has_dialled).then_some(first)
@@ -158,10 +152,7 @@ impl Node {
         let route = self.ways.route(self.now, node);
         route.blocked.retain(|(it, _)| *it != crossing);
         match way {
-            Way::Open => {
-                route.stranded = None;
-                self.hush.reopen(node);
-            }
+            Way::Open => route.stranded = None,
             Way::Blocked { popular } => {
                 route.blocked.push((crossing, self.now));
                 route.is_popular = popular;

@@ -13,7 +13,7 @@ impl Node {
             self.tasks.get_mut(version).expect("it was just queued").stage = Stage::Assigned(id);
         }
         let worker = self.workers.all.get_mut(&id).expect("it is idle or new");
-        (worker.grant, worker.unsent) = (Some(grant), tasks);
+        (worker.grant, worker.unsent, worker.blocked) = (Some(grant), tasks, false);
         self.workers.stir(Some(id));
     }
 
@@ -36,7 +36,7 @@ impl Node {
         }
         worker.idle_since = self.now;
         let (job, grant) = (worker.job, worker.grant.take());
-        if let Some(job) = self.jobs.get_mut(&job).filter(|_| !worker.retiring) {
+        if let Some(job) = self.jobs.get_mut(&job).filter(|_| !worker.retiring && !worker.frozen) {
             job.idle_workers.push(id);
         }
         self.workers.set_deadline(id, None);
@@ -49,13 +49,19 @@ impl Node {
     }
 
     pub(crate) fn on_blocked(&mut self, id: OwnerId, blocked: bool) {
-        let Some(Worker { job, grant: Some(grant), actor: None, sent, .. }) = self.workers.all.get_mut(&id) else {
-            return;
-        };
-        let (job, change, task) = (*job, self.slots.lend(grant, blocked), sent.iter().next().copied());
-        self.count_cpus(job, change);
-        if let Some(version) = task.filter(|_| blocked) {
+        let Some(worker) = self.workers.all.get_mut(&id).filter(|worker| worker.actor.is_none()) else { return };
+        worker.blocked = blocked;
+        if let Some(&version) = worker.sent.iter().next().filter(|_| blocked) {
             self.tell_owner(version.record.owner, NodeToOwner::Blocked(version));
+        }
+        self.update_lent_cpus(id);
+    }
+
+    /// Other tasks may use a worker's CPUs while it is blocked or frozen.
+    pub(super) fn update_lent_cpus(&mut self, id: OwnerId) {
+        if let Some(Worker { job, grant: Some(grant), blocked, frozen, .. }) = self.workers.all.get_mut(&id) {
+            let (job, change) = (*job, self.slots.lend(grant, *blocked || *frozen));
+            self.count_cpus(job, change);
         }
     }
 

@@ -48,6 +48,10 @@ pub(crate) struct Worker {
     pub calls: Map<FunctionId, u32>,
     pub actor: Option<RecordId>,
     pub retiring: bool,
+    /// Its task is waiting in `get` or `wait`.
+    pub blocked: bool,
+    /// It has stopped answering, so it is given no tasks (`frozen`).
+    pub frozen: bool,
     /// The task that it was killed to stop, and what its owner is told.
     pub killed_for: Option<(Version, Failure)>,
     deadline: Option<Time>,
@@ -67,6 +71,8 @@ impl Worker {
             calls: Map::default(),
             actor: None,
             retiring: false,
+            blocked: false,
+            frozen: false,
             killed_for: None,
             deadline: None,
             idle_since: now,

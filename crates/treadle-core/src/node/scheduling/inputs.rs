@@ -7,6 +7,7 @@ use crate::ids::{ObjectId, OwnerId, Party, Version};
 use crate::member::Health;
 use crate::message::{Fate, Miss, Pieces, RequestId};
 use crate::node::Node;
+use crate::node::cluster::local_health::LocalHealth;
 use crate::node::reading::gather::Purpose;
 use crate::time::Time;
 
@@ -74,7 +75,7 @@ impl Node {
             sought_for,
             may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
             cut_off: outcome.is_some_and(|it| it.keepers(object).iter().all(is_silent)),
-            isolated: self.liveness.misses_many(),
+            isolated: self.local_health() >= LocalHealth::Degraded,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Attempts on nodes that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
+//! Attempts on nodes or workers that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
 
 use crate::failure::Failure;
 use crate::ids::Version;
@@ -6,6 +6,7 @@ use crate::member::Health;
 use crate::message::{Body, Fate, Product};
 use crate::owner::{Owner, Target};
 use crate::task::Kind;
+use crate::timing::GIVE_UP_AFTER;
 
 impl Owner {
     /// Backs up the attempts on suspect nodes, and writes off those on nodes that we have given up on.
@@ -40,6 +41,21 @@ impl Owner {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Backs up an attempt whose worker is suspect, and writes it off once its node has given up on that worker.
+    pub(crate) fn on_worker_frozen(&mut self, version: Version, is_given_up: bool) {
+        let (Some(flight), Some(task)) = (self.flights.get(version), self.task(version.record)) else { return };
+        let needs_backup = task.retries_left > 0 && !task.cancelled && !flight.backed_up;
+        // The attempt no longer holds a slot, so its node has room for another.
+        self.on_blocked(version);
+        if is_given_up {
+            let reason = format!("it stopped answering for {GIVE_UP_AFTER:?}. Something may have paused or traced it");
+            self.abandon(version);
+            self.retry_or_fail(version.record, Failure::WorkerCrashed { reason }, true);
+        } else if needs_backup {
+            self.back_up(version);
         }
     }
 

@@ -78,11 +78,8 @@ impl Owner {
         }
     }
 
-    pub(crate) fn lenders_to_watch(&mut self) -> impl Iterator<Item = OwnerId> {
-        let only_reads_wait = self.tasks.active == 0 && self.tickets.are_all_reading();
-        let lenders =
-            (!only_reads_wait || self.holds.lull.take_turn_to_ask(self.now)).then(|| self.holds.lenders.keys());
-        lenders.into_iter().flatten().chain(self.holds.unconfirmed.values()).copied()
+    pub(crate) fn lenders_to_watch(&self) -> impl Iterator<Item = OwnerId> {
+        self.holds.lenders.keys().chain(self.holds.unconfirmed.values()).copied()
     }
 
     /// Whether we hold anything that its owner may not know of.

@@ -1,23 +1,18 @@
-//! A worker leaves its lenders alone, when there are many.
+//! Deferred registration: a worker that borrows from many owners waits a while before it registers its holds.
 //!
 //! A task that reads a piece from each of hundreds of owners will most likely drop them all when it ends. Registering with
-//! each, and asking after each, would cost several times what the reads do. Worse, it would cost that for as long as the
-//! slowest took to answer, and so keep a busy machine from ever catching up. Our node watches those that it is reading from.
+//! each would cost several times what the reads do, on a machine that is busy already.
 
 use std::time::Duration;
 
 use crate::time::Time;
 
 const MANY_LENDERS: usize = 16;
-/// Lenders are still asked after this often, so that a silent one is known within 30 s to whoever then comes to wait for it.
-const ASK_EVERY: Duration = Duration::from_secs(7);
 const LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Lull {
     stage: Stage,
-    /// Since when there have been lenders that were not asked after. Some may outlast many lulls.
-    unasked_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,16 +38,9 @@ impl Lull {
         if lenders < MANY_LENDERS {
             self.stage = Stage::FewLenders;
         }
-        self.unasked_since.take_if(|_| lenders == 0);
     }
 
     pub fn is_on(&self) -> bool {
         matches!(self.stage, Stage::Until(_))
-    }
-
-    pub fn take_turn_to_ask(&mut self, now: Time) -> bool {
-        let is_due = !self.is_on() || now - *self.unasked_since.get_or_insert(now) >= ASK_EVERY;
-        self.unasked_since.take_if(|_| is_due);
-        is_due
     }
 }

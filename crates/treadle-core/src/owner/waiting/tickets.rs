@@ -83,12 +83,6 @@ impl Tickets {
         self.open.values().filter_map(Question::reading_since).min()
     }
 
-    pub fn are_all_reading(&self) -> bool {
-        self.open
-            .values()
-            .all(|question| matches!(question, Question::Answered(_)) || question.reading_since().is_some())
-    }
-
     /// Whoever owes us an answer.
     pub fn awaited(&self) -> Vec<Party> {
         let parties = |question: &Question| match question {

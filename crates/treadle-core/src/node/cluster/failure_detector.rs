@@ -1,0 +1,439 @@
+//! The failure detector: which of the parties that this node depends on are answering.
+//!
+//! It works between nodes only. A node probes each node that it watches, however many processes there it cares about,
+//! and the reply says how those processes are. Each node judges its own processes (`process_monitor`).
+//!
+//! What it guarantees:
+//! - A party is `GivenUp` exactly `GIVE_UP_AFTER` after its last round trip over the path that messages take. Nothing
+//!   extends that. Only a round trip counts, so a partition in either direction is noticed on both sides.
+//! - `Suspect` comes sooner, and is only a reason to steer work elsewhere. Heartbeats, a relay's heartbeats and poor
+//!   local health all put it off, but never beyond `SUSPECT_AT_THE_LATEST`.
+//! - Silence never makes a party `Dead`. A silent party stays watched until it answers or the caller forgets it.
+//!
+//! It leaves to its callers whom to watch, how probes travel (`probes`), and what to do about a verdict (`verdicts`).
+
+use std::mem;
+use std::time::Duration;
+
+use super::local_health::{LocalHealth, LocalHealthScore, Observation};
+use super::process_monitor::ProcessMonitor;
+use crate::Map;
+use crate::ids::{NodeId, OwnerId, Party};
+use crate::member::Health;
+use crate::time::Time;
+use crate::timing::{
+    BEAT, GIVE_UP_AFTER, HARMLESS_PAUSE, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+};
+
+#[derive(Debug)]
+pub(crate) struct FailureDetector {
+    me: NodeId,
+    nodes: Map<NodeId, WatchedNode>,
+    remote_processes: Map<OwnerId, RemoteProcess>,
+    local_processes: ProcessMonitor,
+    score: LocalHealthScore,
+    changes: Vec<(Party, Health)>,
+    heartbeat_targets_changed: bool,
+}
+
+#[derive(Debug)]
+struct WatchedNode {
+    health: Health,
+    wanted_at: Time,
+    /// Its last round trip with us, or else when we began to watch it.
+    last_good: Time,
+    has_answered: bool,
+    /// When it last answered a heartbeat, or the relay to it did while that relay could reach it.
+    heartbeat_at: Option<Time>,
+    /// A node that is reached through a relay is sent no heartbeats.
+    relay: Option<Relay>,
+    probed_at: Time,
+    /// Nothing listened at its address when we last dialled it.
+    refused: bool,
+    unhealthy_at: Option<Time>,
+}
+
+/// The node through which a far node is reached. The relay exchanges heartbeats with that node, and says when they are late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Relay {
+    pub node: NodeId,
+    pub is_blocked: bool,
+}
+
+#[derive(Debug)]
+struct RemoteProcess {
+    health: Health,
+    wanted_at: Time,
+    last_good: Time,
+    /// Where it is attached, or last was.
+    node: NodeId,
+    is_reported_silent: bool,
+}
+
+/// What a tick asks the node to send.
+#[derive(Debug, Default)]
+pub(crate) struct Due {
+    /// The nodes to probe, each with the processes to ask it about.
+    pub probes: Vec<(NodeId, Vec<OwnerId>)>,
+    /// The local processes to ping.
+    pub pings: Vec<OwnerId>,
+}
+
+impl WatchedNode {
+    fn new(now: Time) -> Self {
+        Self {
+            health: Health::Healthy,
+            wanted_at: now,
+            last_good: now,
+            has_answered: false,
+            heartbeat_at: None,
+            relay: None,
+            probed_at: now,
+            refused: false,
+            unhealthy_at: None,
+        }
+    }
+
+    fn heard_at(&self) -> Time {
+        self.heartbeat_at.map_or(self.last_good, |at| at.max(self.last_good))
+    }
+
+    fn is_late(&self, now: Time) -> bool {
+        self.health != Health::Healthy || now - self.heard_at() > LATE_AFTER
+    }
+
+    fn may_answer(&self) -> bool {
+        self.has_answered && self.health < Health::GivenUp
+    }
+
+    /// Returns the node's health if that has changed.
+    fn judge(&mut self, now: Time, score: &LocalHealthScore) -> Option<Health> {
+        let is_healthy = self.health == Health::Healthy;
+        // Worsening local health must not clear a node that is already suspect.
+        let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
+        let health = match health_after(now - self.last_good) {
+            _ if self.refused => Health::GivenUp,
+            Health::Healthy if now - self.heard_at() >= suspect_after => Health::Suspect,
+            health => health,
+        };
+        if !is_healthy {
+            self.unhealthy_at = Some(now);
+        }
+        (mem::replace(&mut self.health, health) != health).then_some(health)
+    }
+
+    /// `oldest` is the earliest last round trip, and `worst` the worst health, of the node and its watched processes.
+    fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
+        let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
+        let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { BEAT };
+        now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER)
+    }
+}
+
+impl RemoteProcess {
+    /// `node` is `None` if the process's node is dead. A driver outlives its node, and may yet move to another.
+    fn judge(&mut self, now: Time, node: Option<&WatchedNode>) -> Option<Health> {
+        let is_in_doubt = self.is_reported_silent || node.is_none_or(|node| node.health != Health::Healthy);
+        let at_best = if is_in_doubt { Health::Suspect } else { Health::Healthy };
+        let health = health_after(now - self.last_good).max(at_best);
+        (mem::replace(&mut self.health, health) != health).then_some(health)
+    }
+}
+
+/// The best health that a party can have after so long without a round trip, whatever else is heard from it.
+pub(crate) fn health_after(silence: Duration) -> Health {
+    match silence {
+        _ if silence >= GIVE_UP_AFTER => Health::GivenUp,
+        _ if silence >= SUSPECT_AT_THE_LATEST => Health::Suspect,
+        _ => Health::Healthy,
+    }
+}
+
+/// A party that nobody depends on any more is dropped only once it has answered, so that no silence goes unmeasured.
+fn is_no_longer_needed(now: Time, wanted_at: Time, last_good: Time) -> bool {
+    now - wanted_at > WATCH_FOR && now - last_good < WATCH_FOR
+}
+
+/// Whom to watch.
+impl FailureDetector {
+    pub fn new(me: NodeId) -> Self {
+        let (nodes, remote_processes, local_processes, score, changes) = Default::default();
+        Self { me, nodes, remote_processes, local_processes, score, changes, heartbeat_targets_changed: false }
+    }
+
+    /// Says that something here depends on `party`. Repeat it at least every `WATCH_FOR` for as long as that is so.
+    pub fn watch(&mut self, now: Time, party: Party) {
+        match party {
+            Party::Node(node) if node == self.me => {}
+            Party::Node(node) => {
+                let watched = self.nodes.entry(node).or_insert_with(|| {
+                    self.heartbeat_targets_changed = true;
+                    WatchedNode::new(now)
+                });
+                watched.wanted_at = now;
+            }
+            Party::Owner(owner) if self.local_processes.state(owner).is_some() => {}
+            Party::Owner(owner) => {
+                let process = self.remote_processes.entry(owner).or_insert_with(|| {
+                    // A worker is as silent as its node. Counting afresh would let a chain of waits outlast any limit.
+                    let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
+                    let (health, last_good) = (Health::Healthy, home.map_or(now, |home| home.last_good));
+                    RemoteProcess { health, wanted_at: now, last_good, node: owner.home, is_reported_silent: false }
+                });
+                process.wanted_at = now;
+            }
+        }
+    }
+
+    /// Starts to judge one of this node's own processes, and goes on until it is forgotten.
+    pub fn monitor(&mut self, now: Time, owner: OwnerId) {
+        if self.local_processes.state(owner).is_none() {
+            self.driver_moved(owner);
+            self.local_processes.add(now, owner);
+        }
+    }
+
+    /// The driver has attached to this node, or has left it for another. It is judged afresh, and is healthy for now.
+    pub fn driver_moved(&mut self, driver: OwnerId) {
+        let was_silent = self.health(driver.into()) != Health::Healthy;
+        self.forget(driver.into());
+        self.changes.extend(was_silent.then_some((driver.into(), Health::Healthy)));
+    }
+
+    /// Drops all that is known of `party`, and reports no change. It counts as healthy until it is watched again.
+    pub fn forget(&mut self, party: Party) {
+        match party {
+            Party::Node(node) => self.heartbeat_targets_changed |= self.nodes.remove(&node).is_some(),
+            Party::Owner(owner) => {
+                self.remote_processes.remove(&owner);
+                self.local_processes.remove(owner);
+            }
+        }
+        self.changes.retain(|&(changed, _)| changed != party);
+    }
+
+    /// Call this before each tick. It forgets the dead, follows drivers that have moved, and watches each process's node.
+    pub fn locate_processes(
+        &mut self,
+        now: Time,
+        is_dead: impl Fn(Party) -> bool,
+        node_of: impl Fn(OwnerId) -> NodeId,
+    ) {
+        let watched = self.watched_nodes().map(Party::Node).chain(self.watched_processes().map(Party::Owner));
+        watched.filter(|&party| is_dead(party)).collect::<Vec<_>>().into_iter().for_each(|party| self.forget(party));
+        let mut hosts = Vec::new();
+        for (&owner, process) in &mut self.remote_processes {
+            process.node = node_of(owner);
+            hosts.push(Party::Node(process.node));
+        }
+        hosts.into_iter().filter(|&node| !is_dead(node)).for_each(|node| self.watch(now, node));
+    }
+
+    /// Call this before each tick, for each watched node. Returns whether the route to the node has changed.
+    pub fn set_relay(&mut self, now: Time, node: NodeId, relay: Option<Relay>) -> bool {
+        let relay_heard_at = relay.filter(|relay| !relay.is_blocked).and_then(|relay| {
+            self.watch(now, relay.node.into());
+            self.nodes.get(&relay.node).map(WatchedNode::heard_at)
+        });
+        let Some(watched) = self.nodes.get_mut(&node) else { return false };
+        watched.heartbeat_at = watched.heartbeat_at.max(relay_heard_at);
+        if relay.is_some_and(|relay| relay.is_blocked) {
+            // The node had been late for that long by the time that the relay said so.
+            watched.heartbeat_at = watched.heartbeat_at.min(Some(now.earlier_by(LATE_AFTER)));
+        }
+        let before = mem::replace(&mut watched.relay, relay);
+        self.heartbeat_targets_changed |= before.is_some() != relay.is_some();
+        before != relay
+    }
+}
+
+/// Evidence.
+impl FailureDetector {
+    /// `party` has answered a probe or acknowledged a packet. A process can do that only through its node.
+    pub fn round_trip(&mut self, now: Time, party: Party) {
+        match party {
+            Party::Node(node) => {
+                self.update_node(now, node, |it| (it.last_good, it.has_answered, it.refused) = (now, true, false));
+            }
+            Party::Owner(owner) => {
+                if self.local_processes.heard(now, owner) {
+                    self.changes.push((party, Health::Healthy));
+                }
+                self.reported(now, owner, None);
+            }
+        }
+    }
+
+    /// The process's node says how long the process has been silent, or with `None` that it is answering.
+    pub fn reported(&mut self, now: Time, owner: OwnerId, silent_for: Option<Duration>) {
+        let Some(process) = self.remote_processes.get_mut(&owner) else { return };
+        process.last_good = now.earlier_by(silent_for.unwrap_or_default());
+        process.is_reported_silent = silent_for.is_some();
+        // A process that has only just been watched is judged at the next tick, when its node is watched too.
+        if let Some(node) = self.nodes.get(&process.node) {
+            self.changes.extend(process.judge(now, Some(node)).map(|health| (owner.into(), health)));
+        }
+    }
+
+    pub fn heartbeat(&mut self, now: Time, node: NodeId) {
+        self.update_node(now, node, |watched| watched.heartbeat_at = Some(now));
+    }
+
+    /// Nothing listens at the node's address. It is given up on at once, until it makes a round trip.
+    pub fn refused(&mut self, now: Time, node: NodeId) {
+        self.watch(now, node.into());
+        self.update_node(now, node, |watched| watched.refused = true);
+    }
+
+    fn update_node(&mut self, now: Time, node: NodeId, change: impl FnOnce(&mut WatchedNode)) {
+        if let Some(watched) = self.nodes.get_mut(&node) {
+            change(watched);
+            self.changes.extend(watched.judge(now, &self.score).map(|health| (node.into(), health)));
+        }
+    }
+
+    /// Judges everyone. `now` is by the running clock, and `real_now` by the clock that counts this node's own pauses.
+    pub fn tick(&mut self, now: Time, real_now: Time, is_idle: impl Fn(OwnerId) -> bool) -> Due {
+        let observe = |(id, node): (&NodeId, &WatchedNode)| Observation {
+            health: node.health,
+            unheard_for: now - node.heard_at(),
+            is_on_another_machine: id.machine() != self.me.machine(),
+            may_answer: node.may_answer(),
+        };
+        self.score.update(real_now, &self.nodes.iter().map(observe).collect::<Vec<_>>());
+
+        self.nodes.retain(|&id, node| {
+            self.changes.extend(node.judge(now, &self.score).map(|health| (id.into(), health)));
+            let is_kept = node.is_late(now) || !is_no_longer_needed(now, node.wanted_at, node.last_good);
+            self.heartbeat_targets_changed |= !is_kept;
+            is_kept
+        });
+        self.remote_processes.retain(|&owner, process| {
+            let health = process.judge(now, self.nodes.get(&process.node));
+            self.changes.extend(health.map(|health| (owner.into(), health)));
+            process.health != Health::Healthy || !is_no_longer_needed(now, process.wanted_at, process.last_good)
+        });
+        let pings = self.local_processes.tick(now, &self.score, is_idle, &mut self.changes);
+        Due { probes: self.take_due_probes(now), pings }
+    }
+
+    fn take_due_probes(&mut self, now: Time) -> Vec<(NodeId, Vec<OwnerId>)> {
+        let mut by_node = Map::<NodeId, Vec<OwnerId>>::default();
+        self.remote_processes.iter().for_each(|(&owner, it)| by_node.entry(it.node).or_default().push(owner));
+        let mut probes = Vec::new();
+        for (&id, node) in &mut self.nodes {
+            let owners = by_node.remove(&id).unwrap_or_default();
+            let processes = owners.iter().map(|owner| &self.remote_processes[owner]);
+            let (oldest, worst) = processes.fold((node.last_good, node.health), |(oldest, worst), process| {
+                (oldest.min(process.last_good), worst.max(process.health))
+            });
+            if node.is_due_a_probe(now, oldest, worst) {
+                node.probed_at = now;
+                probes.push((id, owners));
+            }
+        }
+        probes
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(Party, Health)> {
+        mem::take(&mut self.changes)
+    }
+
+    /// The nodes to send heartbeats to, if they are not the ones last returned.
+    pub fn take_heartbeat_targets(&mut self) -> Option<Vec<NodeId>> {
+        let direct = self.nodes.iter().filter(|(_, node)| node.relay.is_none()).map(|(&id, _)| id);
+        mem::take(&mut self.heartbeat_targets_changed).then(|| direct.collect())
+    }
+}
+
+/// Verdicts.
+impl FailureDetector {
+    fn state(&self, party: Party) -> Option<(Health, Time)> {
+        match party {
+            Party::Node(node) => self.nodes.get(&node).map(|node| (node.health, node.last_good)),
+            Party::Owner(owner) => {
+                let remote = self.remote_processes.get(&owner).map(|process| (process.health, process.last_good));
+                remote.or_else(|| self.local_processes.state(owner))
+            }
+        }
+    }
+
+    /// A party that is not watched counts as healthy.
+    pub fn health(&self, party: Party) -> Health {
+        self.state(party).map_or(Health::Healthy, |(health, _)| health)
+    }
+
+    /// The party's last round trip, which may be up to `PROBE_EVERY` before it failed. It is `now` for a healthy party.
+    pub fn last_known_good(&self, now: Time, party: Party) -> Time {
+        self.state(party).filter(|&(health, _)| health != Health::Healthy).map_or(now, |(_, at)| at)
+    }
+
+    /// How long nothing at all has been heard from the party, not even a heartbeat. This is for steering, not deadlines.
+    pub fn silence(&self, now: Time, party: Party) -> Duration {
+        match party {
+            Party::Node(node) => self.nodes.get(&node).map_or(Duration::ZERO, |node| now - node.heard_at()),
+            Party::Owner(_) => now - self.last_known_good(now, party),
+        }
+    }
+
+    pub fn unhealthy(&self) -> impl Iterator<Item = (Party, Health)> {
+        let nodes = self.nodes.iter().map(|(&id, node)| (id.into(), node.health));
+        let processes = self.remote_processes.iter().map(|(&id, process)| (id.into(), process.health));
+        nodes.chain(processes).filter(|&(_, health)| health != Health::Healthy).chain(self.local_processes.unhealthy())
+    }
+
+    /// Whether the node has missed a heartbeat or two. It need not be suspect yet.
+    pub fn is_late(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.is_late(now))
+    }
+
+    /// Whether what the node says may have been written on the other side of a partition.
+    pub fn was_lately_unhealthy(&self, now: Time, node: NodeId) -> bool {
+        self.nodes.get(&node).and_then(|node| node.unhealthy_at).is_some_and(|at| now - at < WATCH_FOR)
+    }
+
+    pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied()
+    }
+
+    /// The processes that are watched through their nodes' reports.
+    pub fn watched_processes(&self) -> impl Iterator<Item = OwnerId> {
+        self.remote_processes.keys().copied()
+    }
+
+    /// The watched nodes that have made a round trip with us, and have not been given up on since.
+    pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
+    }
+
+    pub fn local_health(&self) -> LocalHealth {
+        self.score.level
+    }
+
+    /// Whether so many nodes are late together that a fallback, such as dialling or another holder, would add to it.
+    pub fn is_congested(&self) -> bool {
+        self.score.is_congested
+    }
+
+    /// Whether most of the watched nodes have been unheard for longer than any harmless pause.
+    pub fn is_cut_off(&self) -> bool {
+        self.score.majority_unheard_for >= HARMLESS_PAUSE
+    }
+
+    /// Whether a read or a route should stay with `party`. A congested node stays with a suspect for as long as suspicion
+    /// can be stretched, because turning from each of its peers to another node would have it dial the whole cluster.
+    pub fn is_worth_waiting_for(&self, now: Time, party: Party) -> bool {
+        match self.health(party) {
+            Health::Suspect => self.is_congested() && now - self.last_known_good(now, party) < SUSPECT_AT_THE_LATEST,
+            health => health == Health::Healthy,
+        }
+    }
+
+    /// Whether `party` would be one more to dial, when this node is isolated.
+    pub fn is_futile_to_try(&self, party: Party) -> bool {
+        self.local_health() >= LocalHealth::Isolated && self.state(party).is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,172 @@
+use super::*;
+use crate::timing::{FORGET_AFTER, TICK};
+
+fn node(number: u32) -> NodeId {
+    NodeId::new(number, 0)
+}
+
+/// Node 0's detector, and what its peers do.
+struct Scene {
+    detector: FailureDetector,
+    now: Time,
+    wanted: Vec<Party>,
+    beating: Vec<NodeId>,
+    replying: Vec<NodeId>,
+    /// A process, and since when its node has not heard from it.
+    frozen: Option<(OwnerId, Time)>,
+    moved: Option<(OwnerId, NodeId)>,
+    probes: usize,
+}
+
+impl Scene {
+    /// Nodes 1 and 2 are healthy, and `wanted` has been watched for a while.
+    fn watching(wanted: impl IntoIterator<Item = Party>) -> Self {
+        let (detector, wanted, peers) = (FailureDetector::new(node(0)), Vec::from_iter(wanted), vec![node(1), node(2)]);
+        let (now, frozen, moved, probes) = Default::default();
+        let mut scene = Self { detector, now, wanted, beating: peers.clone(), replying: peers, frozen, moved, probes };
+        scene.run_for(2 * PROBE_EVERY);
+        scene
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.wanted.iter().for_each(|&party| self.detector.watch(self.now, party));
+            self.now = self.now + TICK;
+            let (now, detector) = (self.now, &mut self.detector);
+            let node_of = |owner: OwnerId| self.moved.filter(|it| it.0 == owner).map_or(owner.home, |it| it.1);
+            detector.locate_processes(now, |_| false, node_of);
+            self.beating.iter().for_each(|&node| detector.heartbeat(now, node));
+            for (node, owners) in detector.tick(now, now, |_| false).probes {
+                self.probes += 1;
+                if self.replying.contains(&node) {
+                    detector.round_trip(now, node.into());
+                    for owner in owners {
+                        let frozen_at = self.frozen.filter(|it| it.0 == owner).map(|it| it.1);
+                        detector.reported(now, owner, frozen_at.map(|at| now - at));
+                    }
+                }
+            }
+        }
+    }
+
+    fn time_until(&mut self, party: impl Into<Party>, health: Health) -> Duration {
+        let (party, began) = (party.into(), self.now);
+        while self.detector.health(party) != health {
+            assert!(self.now - began < 4 * GIVE_UP_AFTER, "{party:?} never became {health:?}");
+            self.run_for(TICK);
+        }
+        self.now - began
+    }
+}
+
+#[test]
+fn a_silent_node_is_suspected_then_given_up_on_and_is_never_dead() {
+    let (mut scene, peer) = (Scene::watching([node(1).into()]), node(1).into());
+    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
+    assert_eq!(scene.time_until(peer, Health::Suspect), SUSPECT_AFTER);
+    assert_eq!(scene.time_until(peer, Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AFTER);
+
+    scene.wanted.clear();
+    scene.run_for(2 * FORGET_AFTER);
+    assert_eq!(scene.detector.health(peer), Health::GivenUp);
+    assert_eq!(scene.now - scene.detector.last_known_good(scene.now, peer), GIVE_UP_AFTER + 2 * FORGET_AFTER);
+    scene.replying.push(node(1));
+    assert!(scene.time_until(peer, Health::Healthy) <= BEAT);
+}
+
+#[test]
+fn heartbeats_do_not_put_off_giving_up_on_a_node_or_its_worker() {
+    let worker = OwnerId::worker(node(1), 1);
+    let mut scene = Scene::watching([node(1).into(), worker.into()]);
+    scene.replying.clear();
+    assert_eq!(scene.time_until(node(1), Health::Suspect), SUSPECT_AT_THE_LATEST);
+    assert_eq!(scene.time_until(node(1), Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AT_THE_LATEST);
+    assert_eq!(scene.detector.health(worker.into()), Health::GivenUp);
+}
+
+#[test]
+fn a_node_whose_heartbeats_are_dropped_stays_healthy_on_probes_alone() {
+    let mut scene = Scene::watching([node(1).into()]);
+    scene.beating.clear();
+    scene.run_for(2 * GIVE_UP_AFTER);
+    assert_eq!(scene.detector.take_changes(), []);
+}
+
+#[test]
+fn a_thousand_processes_on_a_node_cost_one_probe() {
+    let mut scene = Scene::watching((0..1000).map(|nth| OwnerId::worker(node(1), nth).into()));
+    scene.probes = 0;
+    scene.run_for(10 * PROBE_EVERY);
+    assert_eq!((scene.probes, scene.detector.take_changes()), (10, Vec::new()));
+}
+
+#[test]
+fn a_frozen_process_is_timed_from_when_its_node_last_heard_it() {
+    let [frozen, other] = [1, 2].map(|nth| OwnerId::worker(node(1), nth));
+    let mut scene = Scene::watching([frozen.into(), other.into()]);
+    scene.frozen = Some((frozen, scene.now));
+    assert_eq!(scene.time_until(frozen, Health::GivenUp), GIVE_UP_AFTER);
+    assert_eq!(scene.detector.unhealthy().collect::<Vec<_>>(), [(frozen.into(), Health::GivenUp)]);
+    scene.frozen = None;
+    assert!(scene.time_until(frozen, Health::Healthy) <= BEAT);
+}
+
+#[test]
+fn a_worker_on_a_silent_node_is_not_timed_afresh() {
+    let (mut scene, worker) = (Scene::watching([node(1).into()]), OwnerId::worker(node(1), 1));
+    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
+    scene.run_for(GIVE_UP_AFTER);
+    scene.wanted.push(worker.into());
+    assert_eq!(scene.time_until(worker, Health::GivenUp), TICK);
+}
+
+#[test]
+fn a_driver_outlives_a_node_that_refuses_connections_and_is_followed_when_it_moves() {
+    let driver = OwnerId::driver(node(1), 0);
+    let mut scene = Scene::watching([driver.into()]);
+    (scene.beating, scene.replying) = (vec![node(2)], vec![node(2)]);
+    scene.detector.refused(scene.now, node(1));
+    scene.run_for(HARMLESS_PAUSE);
+    assert_eq!(scene.detector.health(node(1).into()), Health::GivenUp);
+    assert_eq!(scene.detector.health(driver.into()), Health::Suspect);
+    scene.moved = Some((driver, node(2)));
+    assert!(scene.time_until(driver, Health::Healthy) <= BEAT + TICK);
+}
+
+#[test]
+fn many_late_nodes_are_suspected_later_and_given_up_on_no_later() {
+    for (nodes, suspect_after) in [(3, SUSPECT_AFTER), (8, 2 * SUSPECT_AFTER)] {
+        let mut scene = Scene::watching([]);
+        scene.wanted.extend((3..3 + nodes).map(|number| Party::Node(node(number))));
+        assert_eq!(scene.time_until(node(3), Health::Suspect), suspect_after);
+        assert_eq!(scene.time_until(node(3), Health::GivenUp), GIVE_UP_AFTER - suspect_after);
+    }
+}
+
+#[test]
+fn many_late_workers_on_a_few_nodes_do_not_stretch_suspicion() {
+    let worker = |nth: u32| OwnerId::worker(node(1 + nth % 2), nth);
+    let mut scene = Scene::watching((0..20).map(|nth| worker(nth).into()));
+    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
+    assert_eq!(scene.time_until(worker(0), Health::Suspect), SUSPECT_AFTER);
+}
+
+#[test]
+fn nodes_that_were_given_up_on_earlier_do_not_stretch_suspicion() {
+    let mut scene = Scene::watching((1..12).map(|number| node(number).into()));
+    scene.run_for(GIVE_UP_AFTER);
+    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
+    assert_eq!(scene.time_until(node(1), Health::Suspect), SUSPECT_AFTER);
+}
+
+#[test]
+fn a_healthy_party_is_dropped_when_nobody_needs_it_and_a_silent_one_when_it_is_forgotten() {
+    let mut scene = Scene::watching([OwnerId::worker(node(1), 1).into(), node(3).into()]);
+    scene.wanted.clear();
+    scene.run_for(GIVE_UP_AFTER);
+    assert_eq!(scene.detector.take_heartbeat_targets(), Some(vec![node(3)]));
+    scene.detector.forget(node(3).into());
+    assert_eq!(scene.detector.take_heartbeat_targets(), Some(Vec::new()));
+    assert_eq!(scene.detector.unhealthy().count(), 0);
+}

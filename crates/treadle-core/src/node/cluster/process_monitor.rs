@@ -1,0 +1,139 @@
+//! A node's watch on its own processes: its workers, and the drivers that are attached to it or last were.
+//!
+//! The node pings a process that has said nothing for a while, over the process's own link. The answer comes from a native
+//! thread that never takes Python's GIL, so a long task is never mistaken for a frozen process. A process that does not
+//! answer is suspect, and later given up on. It is never dead: only its exit shows that. What to do about a silent
+//! process is left to the callers.
+
+use std::time::Duration;
+
+use super::local_health::LocalHealthScore;
+use crate::Map;
+use crate::ids::{OwnerId, Party};
+use crate::member::Health;
+use crate::time::Time;
+use crate::timing::{BEAT, GIVE_UP_AFTER, LATE_AFTER, PROBE_EVERY};
+
+/// When this many processes of one node are late together, the machine is more likely starved than they are frozen.
+const SEVERAL: usize = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct ProcessMonitor {
+    processes: Map<OwnerId, Process>,
+}
+
+#[derive(Debug)]
+struct Process {
+    health: Health,
+    heard_at: Time,
+    /// When the ping that is still unanswered was sent. A link does not lose frames, so one ping is enough.
+    pinged_at: Option<Time>,
+}
+
+impl Process {
+    fn unanswered_for(&self, now: Time) -> Duration {
+        self.pinged_at.map_or(Duration::ZERO, |at| now - at)
+    }
+}
+
+impl ProcessMonitor {
+    pub fn add(&mut self, now: Time, owner: OwnerId) {
+        self.processes.entry(owner).or_insert(Process { health: Health::Healthy, heard_at: now, pinged_at: None });
+    }
+
+    pub fn remove(&mut self, owner: OwnerId) {
+        self.processes.remove(&owner);
+    }
+
+    /// The process's health, and when it was last heard from.
+    pub fn state(&self, owner: OwnerId) -> Option<(Health, Time)> {
+        self.processes.get(&owner).map(|process| (process.health, process.heard_at))
+    }
+
+    pub fn unhealthy(&self) -> impl Iterator<Item = (Party, Health)> {
+        let all = self.processes.iter().map(|(&owner, process)| (owner.into(), process.health));
+        all.filter(|&(_, health)| health != Health::Healthy)
+    }
+
+    /// Returns whether the process has thereby recovered.
+    pub fn heard(&mut self, now: Time, owner: OwnerId) -> bool {
+        let Some(process) = self.processes.get_mut(&owner) else { return false };
+        let has_recovered = process.health != Health::Healthy;
+        *process = Process { health: Health::Healthy, heard_at: now, pinged_at: None };
+        has_recovered
+    }
+
+    /// Judges every process, and returns those to ping. An idle process is pinged less often, so that it can sleep.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        score: &LocalHealthScore,
+        is_idle: impl Fn(OwnerId) -> bool,
+        changes: &mut Vec<(Party, Health)>,
+    ) -> Vec<OwnerId> {
+        let is_late = |it: &&Process| it.health < Health::GivenUp && it.unanswered_for(now) > LATE_AFTER;
+        let suspect_after = score.suspect_after(self.processes.values().filter(is_late).count() >= SEVERAL);
+        let mut pings = Vec::new();
+        for (&owner, process) in &mut self.processes {
+            let silence = now - process.heard_at;
+            if process.pinged_at.is_none() && silence >= BEAT && (silence >= PROBE_EVERY || !is_idle(owner)) {
+                process.pinged_at = Some(now);
+                pings.push(owner);
+            }
+            let health = match process.unanswered_for(now) {
+                _ if silence >= GIVE_UP_AFTER => Health::GivenUp,
+                unanswered if unanswered >= suspect_after => Health::Suspect,
+                _ => Health::Healthy,
+            };
+            if health > process.health {
+                process.health = health;
+                changes.push((owner.into(), health));
+            }
+        }
+        pings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+    use crate::timing::{FORGET_AFTER, SUSPECT_AFTER, TICK};
+
+    /// Runs four workers, of which the first `frozen` answer no ping. Returns when each change in the first came.
+    fn changes_in_the_first(frozen: u32, is_idle: bool) -> Vec<(Duration, Health)> {
+        let worker = |nth| OwnerId::worker(NodeId::from_bits(1), nth);
+        let (mut monitor, mut seen) = (ProcessMonitor::default(), Vec::new());
+        (0..4).for_each(|nth| monitor.add(Time(0), worker(nth)));
+        for now in (0..).map(|tick| Time(0) + TICK * tick).take_while(|&now| now - Time(0) < 2 * FORGET_AFTER) {
+            let mut changes = Vec::new();
+            for owner in monitor.tick(now, &LocalHealthScore::default(), |_| is_idle, &mut changes) {
+                if owner.nth() >= frozen {
+                    monitor.heard(now, owner);
+                }
+            }
+            changes.retain(|&(party, _)| party == worker(0).into());
+            seen.extend(changes.into_iter().map(|(_, health)| (now - Time(0), health)));
+        }
+        seen
+    }
+
+    #[test]
+    fn a_process_that_only_answers_pings_stays_healthy() {
+        assert_eq!(changes_in_the_first(0, false), []);
+        assert_eq!(changes_in_the_first(0, true), []);
+    }
+
+    #[test]
+    fn a_frozen_process_is_suspected_and_given_up_on_but_is_never_dead() {
+        let given_up = (GIVE_UP_AFTER, Health::GivenUp);
+        assert_eq!(changes_in_the_first(1, false), [(BEAT + SUSPECT_AFTER, Health::Suspect), given_up]);
+        assert_eq!(changes_in_the_first(1, true), [(PROBE_EVERY + SUSPECT_AFTER, Health::Suspect), given_up]);
+    }
+
+    #[test]
+    fn several_late_processes_are_suspected_later_and_given_up_on_no_later() {
+        let expected = [(BEAT + 2 * SUSPECT_AFTER, Health::Suspect), (GIVE_UP_AFTER, Health::GivenUp)];
+        assert_eq!(changes_in_the_first(3, false), expected);
+    }
+}

@@ -1,0 +1,56 @@
+//! What becomes of a worker that has stopped answering, and of its tasks.
+//!
+//! A frozen worker is not killed, because it may own objects or be an actor, and may thaw. It gets no more tasks and
+//! gives up its slot. The tasks that it has not been sent go back to the queue. It may have started the others, so they
+//! stay with it, and their owners are told: only an owner knows whether a task may run twice.
+
+use crate::ids::{OwnerId, Version};
+use crate::member::Health;
+use crate::message::NodeToOwner;
+use crate::node::Node;
+
+impl Node {
+    /// The operating system says that a worker was stopped by a signal. One that has yet to attach cannot be pinged,
+    /// and a slow start is no sign of freezing, so this is the only reason to count its silence.
+    pub(crate) fn on_worker_stopped(&mut self, id: OwnerId) {
+        if self.workers.exists(id) {
+            self.liveness.monitor(self.now, id);
+        }
+    }
+
+    /// Does nothing unless `id` is one of this node's workers. An actor keeps its slot, and its calls wait for it.
+    pub(crate) fn on_worker_health(&mut self, id: OwnerId, health: Health) {
+        let Some(worker) = self.workers.all.get_mut(&id).filter(|worker| worker.actor.is_none()) else { return };
+        worker.frozen = health != Health::Healthy;
+        if let Some(job) = self.jobs.get_mut(&worker.job) {
+            job.idle_workers.retain(|&idle| idle != id);
+            if !worker.frozen && !worker.retiring && worker.sent.is_empty() && worker.unsent.is_empty() {
+                worker.idle_since = self.now;
+                job.idle_workers.push(id);
+            }
+        }
+        if worker.frozen {
+            self.move_tasks_off(id, health == Health::GivenUp);
+        }
+        self.update_lent_cpus(id);
+        self.dispatch.stir();
+    }
+
+    fn move_tasks_off(&mut self, id: OwnerId, is_given_up: bool) {
+        for version in self.workers.all[&id].unsent.clone() {
+            self.requeue(id, version);
+        }
+        self.workers.on_last_task.remove(&id);
+        let worker = self.workers.all.get_mut(&id).expect("it is frozen, not gone");
+        let sent: Vec<Version> = worker.sent.iter().copied().collect();
+        // A second attempt may need the resources that the first holds. A frozen process keeps its GPUs' memory, though.
+        let may_run_twice = sent.iter().all(|version| self.tasks[version].batch.template.retries > 0);
+        if let Some(grant) = worker.grant.take_if(|grant| is_given_up || (may_run_twice && grant.gpus.is_empty())) {
+            let job = worker.job;
+            self.give_back(job, Some(grant));
+        }
+        for version in sent {
+            self.tell_owner(version.record.owner, NodeToOwner::WorkerFrozen { version, is_given_up });
+        }
+    }
+}
