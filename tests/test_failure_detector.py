@@ -1,0 +1,164 @@
+"""Silence on real processes: one worker that freezes, and a node whose heartbeats pass while its messages do not."""
+
+import ctypes
+import itertools
+import os
+import signal
+import time
+
+import psutil
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually
+from support.needs import need
+from support.signals import Gate, Log
+from support.tasks import Keeper
+
+if ON_RAY:
+    pytest.skip("treadle_only: Ray does not notice a frozen worker", allow_module_level=True)
+
+from drills.shuffle import Shuffle
+from drills.waiters import PROMISE_S
+from faultkit import Fleet
+from treadle.exceptions import ObjectLostError, WorkerCrashedError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+# The most that a frozen worker may add to a job whose tasks may be retried.
+FROZEN_WORKER_COSTS_S = 6
+# Longer than it takes to give up on a process that is silent.
+LONG_S = 17
+
+
+@pytest.fixture
+def node():
+    """A cluster of one node with one CPU, so that a frozen worker holds all that there is."""
+    with Fleet(resources='{"licence": 1}') as fleet, treadle.init(address=fleet.start()[0].address):
+        yield fleet.members[0]
+
+
+@treadle.remote
+def pid_after(gate=None):
+    if gate:
+        gate.hold()
+    return os.getpid()
+
+
+@pytest.mark.parametrize("options", [{}, {"resources": {"licence": 1}}], ids=["cpu", "custom resource"])
+def test_a_frozen_workers_task_and_those_behind_it_go_to_another_worker(node, tmp_path, options):
+    gate = Gate(tmp_path / "gate")
+    refs = [pid_after.options(**options).remote(gate) for _ in range(20)]
+    frozen = node.freeze_worker(gate.wait_for()[0])
+    gate.open()
+    assert frozen not in treadle.get(refs, timeout=FROZEN_WORKER_COSTS_S)
+    assert psutil.Process(frozen).status() == psutil.STATUS_STOPPED
+
+
+def test_a_worker_that_froze_while_idle_is_passed_over_and_keeps_what_it_owns(node):
+    @treadle.remote
+    def lend():
+        return os.getpid(), treadle.put("kept")
+
+    frozen, ref = treadle.get(lend.remote())
+    node.freeze_worker(frozen)
+    assert frozen not in treadle.get([pid_after.remote() for _ in range(1000)], timeout=FROZEN_WORKER_COSTS_S)
+    time.sleep(LONG_S)
+    node.thaw()
+
+    def read():
+        try:
+            return treadle.get(ref)
+        except ObjectLostError:
+            return None
+
+    assert eventually(read) == "kept"
+    assert psutil.pid_exists(frozen)
+
+
+def test_a_worker_that_freezes_as_it_starts_is_replaced(tmp_path, monkeypatch):
+    frozen = Log(tmp_path / "frozen")
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os\n"
+        "def freeze_the_first():\n"
+        f"    if not os.path.exists({str(frozen.path)!r}):\n"
+        f"        with open({str(frozen.path)!r}, 'w') as file: print(os.getpid(), file=file)\n"
+        f"        os.kill(os.getpid(), {signal.SIGSTOP})\n"
+        "os.register_at_fork(after_in_child=freeze_the_first)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with Fleet() as fleet, treadle.init(address=fleet.start()[0].address):
+        ref = pid_after.options(max_retries=0).remote()
+        [first] = frozen.wait_for(1)
+        assert treadle.get(ref, timeout=FROZEN_WORKER_COSTS_S) != int(first)
+
+
+def test_a_task_that_holds_the_gil_for_long_runs_once(node, tmp_path):
+    @treadle.remote
+    def hold_the_gil(runs):
+        runs.add()
+        ctypes.PyDLL(None).sleep(LONG_S)
+
+    runs = Log(tmp_path / "runs")
+    treadle.get(hold_the_gil.remote(runs))
+    assert len(runs.lines()) == 1
+    assert node.metrics()["peers_suspected_total"] == 0
+
+
+def test_a_task_with_no_retry_survives_a_short_freeze_and_fails_after_a_long_one(node, tmp_path):
+    gates = [Gate(tmp_path / name) for name in ("short", "long")]
+    ref = pid_after.options(max_retries=0).remote(gates[0])
+    frozen = node.freeze_worker(gates[0].wait_for()[0])
+    gates[0].open()
+    time.sleep(10)
+    node.thaw()
+    assert [treadle.get(ref)] == gates[0].arrivals() == [frozen]
+
+    ref = pid_after.options(max_retries=0).remote(gates[1])
+    node.freeze_worker(gates[1].wait_for()[0])
+    with pytest.raises(WorkerCrashedError, match="stopped answering"):
+        treadle.get(ref, timeout=PROMISE_S)
+    assert len(gates[1].arrivals()) == 1
+
+
+def test_a_frozen_actor_keeps_its_state(node):
+    actor = Keeper.remote()
+    treadle.get(actor.add.remote(1))
+    node.freeze_worker(treadle.get(actor.pid.remote()))
+    call = actor.add.remote(2)
+    time.sleep(LONG_S)
+    node.thaw()
+    treadle.get(call)
+    assert treadle.get(actor.all.remote()) == [1, 2]
+
+
+def test_the_main_job_gives_the_right_answer_though_a_worker_stays_frozen():
+    with Fleet() as fleet:
+        home, victim, _ = fleet.start(3)
+        with Shuffle(size=600, seed=1).running(home) as run:
+            run.await_first_task(victim)
+            victim.freeze_worker()
+            run.finish()
+
+
+def test_a_waiter_is_told_in_time_when_tcp_is_dropped_and_heartbeats_pass(tmp_path):
+    @treadle.remote
+    def slow_to_make_again(runs):
+        if runs.add() > 1:
+            time.sleep(10 * PROMISE_S)
+        return bytes(MIB)
+
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        home, *holders = fleet.start(3)
+        with treadle.init(address=home.address):
+            there = NodeAffinitySchedulingStrategy(holders[0].node_id, soft=True)
+            # The second copy must not be on the driver's node either.
+            for nth in itertools.count():
+                ref = slow_to_make_again.options(scheduling_strategy=there).remote(Log(tmp_path / f"runs{nth}"))
+                treadle.wait([ref], fetch_local=False)
+                if holders[1].metrics()["store_memory_bytes"] >= MIB:
+                    break
+            for holder in holders:
+                fleet.network.drop_tcp(holder.host)
+            with pytest.raises(ObjectLostError):
+                treadle.get(ref, timeout=PROMISE_S)
