@@ -17,27 +17,28 @@ if TYPE_CHECKING:
 
 _PACKAGE = os.path.dirname(__file__)
 _REFS_NAMED = 10
+_NOT_FINAL = (
+    "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
+    "Call get() or wait() again with the same ref, or cancel() the task."
+)
 _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "owner_died": (
         exceptions.OwnerDiedError,
         "the process that created it has died. Create refs that must last in a process that does, such as the driver",
     ),
-    "owner_silent": (
-        exceptions.OwnerDiedError,
-        "the process that created it is not answering. If it is only cut off, a later get() can succeed",
-    ),
-    "no_copy": (
-        ObjectLostError,
-        "no copy can be reached, and it cannot be computed again. Bring its nodes back, or make it anew",
-    ),
+    "owner_silent": (exceptions.OwnerDiedError, "the process that created it is not answering"),
+    "no_copy": (ObjectLostError, "every copy was destroyed, and it cannot be computed again. Make it anew"),
     "rerun_too_slow": (
         exceptions.ObjectReconstructionFailedError,
-        "no copy can be reached, and computing it again is taking long. That goes on, so a later get() can succeed",
+        "no copy can be reached, and computing it again is taking long",
     ),
     "unreachable": (
         exceptions.ObjectFetchTimedOutError,
-        "it cannot be reached from here just now. Check the network and its node's disk, and get() it again",
+        "no copy can be reached from here. Check the network, and the nodes that hold it and their disks",
     ),
+    "actor_silent": (exceptions.ActorUnreachableError, "its node is not answering"),
+    "actor_owner_silent": (exceptions.ActorUnreachableError, "the process that created it is not answering"),
+    "node_silent": (exceptions.NodeUnreachableError, "the node that it is tied to is not answering"),
     "freed": (
         exceptions.ObjectFreedError,
         "it was freed when its last known ref went. Pass refs in arguments and results, not in files or messages",
@@ -49,7 +50,26 @@ def encode(task_name: str, error: BaseException) -> bytes:
     """The cause is pickled apart, so that the traceback arrives even where the cause cannot be unpickled."""
     cause = error.cause if isinstance(error, RayTaskError) else error
     host = _native.identity()["address"].rpartition(":")[0]
-    return pickle.dumps((task_name, _format(error), _pickle_cause(cause), os.getpid(), host))
+    return pickle.dumps(
+        (task_name, _format(error), _pickle_cause(cause), os.getpid(), host, interruption_behind(error))
+    )
+
+
+def interruption_behind(error: BaseException) -> bytes | None:
+    """The non-final loss that this error is, wraps or was raised while handling. `raise ... from None` hides it."""
+    pending: list[BaseException | None] = [error]
+    seen = set()
+    while pending:
+        link = pending.pop()
+        if link is None or id(link) in seen:
+            continue
+        seen.add(id(link))
+        if isinstance(link, RayError) and link._interruption is not None:
+            return link._interruption
+        pending.append(link.__cause__ if link.__suppress_context__ else link.__context__)
+        if isinstance(link, BaseExceptionGroup):
+            pending.extend(link.exceptions)
+    return None
 
 
 def _format(error: BaseException) -> str:
@@ -105,14 +125,16 @@ def _rebuild(
 
 
 def _decode(payload: bytes) -> RayTaskError:
-    task_name, remote_traceback, pickles, pid, host = pickle.loads(payload)
+    task_name, remote_traceback, pickles, pid, host, interruption = pickle.loads(payload)
     for pickled in pickles:
         try:
             cause = pickle.loads(pickled)
             break
         except Exception as error:
             cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
-    return RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
+    task_error = RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
+    task_error._interruption = interruption
+    return task_error
 
 
 def failure_error(failure: Failure) -> RayError:
@@ -157,8 +179,7 @@ def failure_error(failure: Failure) -> RayError:
         case "end_of_stream":
             return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
         case "lost":
-            kind, explanation = _LOSSES[failure.loss]
-            return kind(f"Object {failure.object_id} is lost: {explanation}.", failure.object_id)
+            return _loss(failure)
 
 
 def _actor_died(failure: Failure) -> RayError:
@@ -166,16 +187,33 @@ def _actor_died(failure: Failure) -> RayError:
     detail = "" if cause is None else f"\n{cause}"
     error = exceptions.ActorDiedError(f"Actor {failure.actor_id} died: {failure.reason}.{detail}", failure.actor_id)
     error.cause = cause
+    error._interruption = None if cause is None else cause._interruption
+    return error
+
+
+def _loss(failure: Failure, preamble: str = "") -> ObjectLostError:
+    kind, explanation = _LOSSES[failure.loss]
+    if failure.interruption is None:
+        message = f"Object {failure.object_id} is lost: {explanation}."
+    elif failure.actor_id is not None:
+        message = f"Actor {failure.actor_id} is unavailable: {explanation}. {_NOT_FINAL}"
+    elif failure.node_id is not None:
+        message = f"The task for {failure.object_id} cannot start: {explanation} ({failure.node_id}). {_NOT_FINAL}"
+    else:
+        message = f"Object {failure.object_id} is lost for now: {explanation}. {_NOT_FINAL}"
+    error = kind(preamble + message)
+    error.object_ref_hex, error._interruption = failure.object_id, failure.interruption
+    if isinstance(error, exceptions.RayActorError):
+        error.actor_id = failure.actor_id
     return error
 
 
 def lost_error(refs: list[ObjectRef[Any]], failure: Failure) -> ObjectLostError:
-    kind, explanation = _LOSSES[failure.loss]
     named = ", ".join(ref.hex() for ref in refs[:_REFS_NAMED]) + (", ..." if len(refs) > _REFS_NAMED else "")
-    error = kind(
+    error = _loss(
+        failure,
         f"wait() cannot return enough refs, because {len(refs)} of them depend on what is lost: {named}. "
-        f"All are in this error's `object_refs`. Object {failure.object_id} is lost: {explanation}.",
-        failure.object_id,
+        "All are in this error's `object_refs`. ",
     )
     error.object_refs = refs
     return error

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 from typing import Any, Generic, NoReturn, TypeVar
 
 from treadle import _native
@@ -13,7 +12,10 @@ T_co = TypeVar("T_co", covariant=True)
 
 
 class ObjectRefGenerator(Generic[T_co]):
-    """Gives a ref for each item as the task yields it, to `for` or `async for`. An exception comes as the last ref."""
+    """Gives a ref for each item as the task yields it, to `for` or `async for`. An exception comes as the last ref.
+
+    While the task is held up by a non-final loss, `next` raises that error. Nothing is skipped, so call it again.
+    """
 
     def __init__(self, stream: _native.Stream) -> None:
         self._stream = stream
@@ -32,7 +34,7 @@ class ObjectRefGenerator(Generic[T_co]):
     async def __anext__(self) -> ObjectRef[T_co]:
         from treadle._awaiting import readiness
 
-        if not _native.is_ready(self._ref_to_wait_on()):
+        while not self._wait(timeout=0):
             await readiness(self._ref_to_wait_on())
         return self._take(StopAsyncIteration)
 
@@ -59,9 +61,12 @@ class ObjectRefGenerator(Generic[T_co]):
 
     def _wait(self, timeout: float | None) -> bool:
         # A lost item is handed out like any other, and raises when it is read.
-        with contextlib.suppress(ObjectLostError):
+        try:
             return bool(_native.wait([self._ref_to_wait_on()], 1, timeout)[0])
-        return True
+        except ObjectLostError:
+            if self._stream.is_decided(self._ref_to_wait_on()):
+                return True
+            raise
 
     def _at_end(self) -> bool:
         failure = _native.failure_of(self._ref_to_wait_on())

@@ -52,8 +52,10 @@ class Hooks(Protocol):
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
         """The exception that `wait` raises when these listed refs are lost. `failure` is the first one's."""
 
-    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool] | None:
-        """A task raised `error`. Returns `Failure.payload` and whether to retry, or `None` to end the actor.
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None] | None:
+        """A task raised `error`. Returns `Failure.payload`, whether to retry and the `Failure.interruption` behind it.
+
+        Returns `None` to end the actor.
 
         Also called when the arguments cannot be decoded, or the results cannot be encoded or are the wrong number
         (a `ValueError`). Not called for the interruption of a cancelled task. What it raises comes out of `serve`,
@@ -159,7 +161,23 @@ class Failure:
     @property
     def loss(
         self,
-    ) -> Literal["owner_died", "owner_silent", "no_copy", "rerun_too_slow", "unreachable", "freed"] | None: ...
+    ) -> (
+        Literal[
+            "owner_died",
+            "owner_silent",
+            "no_copy",
+            "rerun_too_slow",
+            "unreachable",
+            "freed",
+            "actor_silent",  # actor_id
+            "actor_owner_silent",  # actor_id
+            "node_silent",  # node_id
+        ]
+        | None
+    ): ...
+    @property
+    def interruption(self) -> bytes | None:
+        """Only for a loss that is not final. A task that fails because of the loss hands this to its owner."""
 
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
     """Returns once the value is saved, or raises why it could not be. `TypeError` if `value` is itself a ref."""
@@ -203,6 +221,9 @@ class Stream:
     @property
     def completed(self) -> ObjectRef[None]:
         """The task's own ref: ready when the task has ended. Cancel this one."""
+
+    def is_decided(self, item: ObjectRef[Any]) -> bool:
+        """Whether this item has been yielded, or the task has ended without it."""
 
     def next_ref(self) -> ObjectRef[Any]:
         """The next item, at once and perhaps pending. Past the last item it fails as "end_of_stream".

@@ -96,8 +96,11 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     return ActorHost(cls) if details.max_concurrency == 1 else ThreadedHost(cls, details.max_concurrency)
 
 
-def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool] | None:
-    """The error as its readers will get it, and whether to retry; or `None` to end the actor for good."""
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None] | None:
+    """The error as its readers will get it, whether to retry, and the non-final loss that caused it, if one did.
+
+    Returns `None` to end the actor for good.
+    """
     if isinstance(error, _current.ActorExit):
         return None
     if isinstance(error, BaseExceptionGroup) and error.subgroup(_current.ActorExit):
@@ -105,7 +108,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool] | None:
     if isinstance(error, SystemExit):
         return None if task.kind != "function" and error.code == 0 else _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    return _failures.encode(task.name, error), retry
+    return _failures.encode(task.name, error), retry, _failures.interruption_behind(error)
 
 
 def _crash(request: SystemExit) -> NoReturn:

@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 class RayError(Exception):
     """The base of every error that Treadle defines."""
 
+    # The non-final loss that caused this error, if one did. A task that fails with it is run again, and spends no retry.
+    _interruption: bytes | None = None
+
 
 TreadleError = RayError
 
@@ -136,7 +139,7 @@ class ActorDiedError(RayActorError):
 
 
 class ActorUnavailableError(RayActorError):
-    """The actor cannot be reached, and may come back. The call may or may not have run."""
+    """The call was interrupted, and may or may not have run. The actor may take later calls."""
 
 
 class ActorUnschedulableError(RayError):
@@ -154,6 +157,7 @@ class ObjectLostError(RayError):
     """No copy of the object `object_ref_hex` can be reached.
 
     When `wait` raises it, `object_refs` has every listed ref that is lost, so that the caller can wait for the rest.
+    Check `is_final` to see whether asking again can help.
     """
 
     object_refs: Sequence[ObjectRef[Any]] = ()
@@ -162,17 +166,34 @@ class ObjectLostError(RayError):
         super().__init__(message)
         self.object_ref_hex = object_ref_hex
 
+    @property
+    def is_final(self) -> bool:
+        """False if the cause is a partition, a pause, a stalled disk or a slow rerun: the same ref may yet give its value.
+
+        A task that lets a non-final error escape is run again when the fault has passed, and spends no retry. With
+        `max_retries=0` it cannot be, so the error becomes its outcome, and is final for that task's ref.
+        """
+        return self._interruption is None or isinstance(self, RayTaskError)
+
 
 class OwnerDiedError(ObjectLostError):
-    """The process that created the ref has died, or has gone silent."""
+    """The process that created the ref has died, or, if the error is not final, is not answering."""
 
 
 class ObjectReconstructionFailedError(ObjectLostError):
-    """Every copy is lost, and computing the object again did not succeed in time."""
+    """No copy can be reached, and the object is still being computed again."""
 
 
 class ObjectFetchTimedOutError(ObjectLostError):
-    """A copy exists, but cannot be reached from here."""
+    """A copy may still exist, but cannot be reached from here."""
+
+
+class ActorUnreachableError(ActorUnavailableError, ObjectLostError):
+    """The actor's node or its creator is not answering. The call stays queued, in order, until it does."""
+
+
+class NodeUnreachableError(TaskUnschedulableError, ActorUnschedulableError, ObjectLostError):
+    """The task or actor is tied to a node that is not answering. It stays queued until the node does."""
 
 
 class ObjectFreedError(ObjectLostError):

@@ -31,7 +31,7 @@ pub enum Failure {
         reason: String,
         cause: Option<Blob>,
     },
-    /// The call may or may not have run. The actor may come back.
+    /// The call may or may not have run, and will not be sent again. The actor may take later calls.
     ActorUnavailable {
         actor: RecordId,
         reason: String,
@@ -42,7 +42,7 @@ pub enum Failure {
     },
     /// The stream ended before this item.
     EndOfStream,
-    /// `object` is this object, or an input that its task needed.
+    /// `object` is this object, or an input or an actor that its task needed.
     Lost {
         object: ObjectId,
         cause: Loss,
@@ -55,25 +55,51 @@ impl Failure {
         matches!(self, Self::Lost { .. })
     }
 
-    /// The object is still being made again, so this loss may pass.
-    pub(crate) fn is_slow_rerun(&self) -> bool {
-        matches!(self, Self::Lost { cause: Loss::RerunTooSlow, .. })
+    /// Whether this is a loss that may pass. Such a failure is never recorded as an outcome, and a later read may succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Lost { cause, .. } if !cause.is_final())
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Loss {
     OwnerDied,
-    /// The owner may yet come back.
+    /// The owner does not answer, and may yet come back.
     OwnerSilent,
-    /// No copy can be reached, and the object cannot be computed again.
+    /// Every copy has been destroyed, and the object cannot be computed again.
     NoCopy,
-    /// No copy can be reached, and computing it again is taking too long. A later read may succeed.
+    /// No copy can be reached, and computing the object again is taking too long.
     RerunTooSlow,
-    /// Its owner can reach a node that has a copy, but the reader cannot, or that node's disk has stalled.
+    /// A copy may still exist, but its node is silent, its disk has stalled, or the reader is partitioned from it.
     Unreachable,
     /// Its owner knew of no holder, and let it go.
     Freed,
+    /// The object is an actor whose node does not answer.
+    ActorSilent,
+    /// The object is an actor whose owner does not answer, so that its lease cannot be renewed.
+    ActorOwnerSilent,
+    /// The object's task may run only on this node, which does not answer.
+    NodeSilent(NodeId),
+}
+
+impl Loss {
+    /// Whether waiting cannot help.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::OwnerDied | Self::NoCopy | Self::Freed)
+    }
+
+    pub(crate) fn is_owners_silence(self) -> bool {
+        matches!(self, Self::OwnerSilent | Self::ActorOwnerSilent)
+    }
+}
+
+/// A transient loss that was raised to a task's code, and that the code did not handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interruption {
+    pub object: ObjectId,
+    pub cause: Loss,
+    /// Differs each time that a loss is raised, and stays the same when that exception is passed on.
+    pub occurrence: u64,
 }
 
 pub(crate) fn lost(object: ObjectId, cause: Loss) -> Arc<Failure> {

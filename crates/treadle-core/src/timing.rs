@@ -69,6 +69,13 @@ pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
 /// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
 
+/// How long a task is parked after an attempt that met a transient loss.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The pause doubles each time that the task's own code is interrupted by such a loss, up to this limit.
+pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
+/// How often an owner looks for tasks that have been blocked for [`FORGET_AFTER`] and that nobody wants any more.
+pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
+
 // Repair and draining.
 
 // Drivers, and silences that last.

@@ -1,9 +1,11 @@
 //! What owners say to each other: who holds what, and where objects and actors are.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Children, Finding, Lead, Printed, RequestId, Runs, Whereabouts};
-use crate::failure::Loss;
+use crate::failure::{Failure, Loss};
 use crate::ids::{ObjectId, RecordId, Span, Ticket, Version};
 use crate::outcome::Outcome;
 use crate::owner::NamedActor;
@@ -38,6 +40,11 @@ pub enum OwnerToOwner {
     Lost {
         record: RecordId,
         cause: Loss,
+    },
+    /// This pending record is blocked by a transient loss, or, with `None`, no longer is.
+    Blocked {
+        record: RecordId,
+        loss: Option<Arc<Failure>>,
     },
     Cancel {
         record: RecordId,

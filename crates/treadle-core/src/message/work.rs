@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Picks, Pieces};
-use crate::failure::Failure;
+use crate::failure::{Failure, Interruption};
 use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Version};
 use crate::piece::IdHash;
 use crate::seal::Seal;
@@ -101,7 +101,7 @@ impl Ended {
     pub(crate) fn inline_bytes(&self) -> usize {
         match &self.fate {
             Fate::Made(Product { body: Body::Inline(segment), .. }) => segment.data.len(),
-            Fate::Failed { failure: Failure::Raised(error), .. } => error.len(),
+            Fate::Failed { failure: Failure::Raised(error), .. } | Fate::Interrupted { error, .. } => error.len(),
             _ => 0,
         }
     }
@@ -113,6 +113,12 @@ pub enum Fate {
     Failed {
         failure: Failure,
         retryable: bool,
+    },
+    /// The task raised `error` because of a transient loss. That is its outcome only if it cannot be run again.
+    Interrupted {
+        error: Blob,
+        retryable: bool,
+        by: Box<Interruption>,
     },
     /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
     InputMissing(Miss),
@@ -157,8 +163,8 @@ pub enum Whereabouts {
         node: NodeId,
         epoch: Attempt,
     },
-    /// Its node is silent, and it is not to be restarted. Calls fail, but it may come back.
-    Unavailable,
+    /// Calls are blocked by this transient loss: the actor's node is silent, or its constructor is blocked.
+    Unavailable(Arc<Failure>),
     Dead(Arc<Failure>),
 }
 

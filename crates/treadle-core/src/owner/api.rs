@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Misses;
-use crate::failure::Failure;
+use crate::failure::{Failure, Interruption};
 use crate::frame::Frame;
 use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
 use crate::member::{Listing, Member};
@@ -97,7 +97,7 @@ impl FromIterator<Hints> for Hints {
 pub enum Status {
     Pending,
     Saved,
-    /// Ready, unless the failure is a loss.
+    /// Ready, unless the failure is a loss. After a transient loss the status can change again.
     Failed(Arc<Failure>),
 }
 
@@ -172,6 +172,12 @@ pub enum Ending {
     Raised {
         error: Blob,
         retryable: bool,
+    },
+    /// It raised `error` because of a transient loss. If it may be retried at all, it runs again at no cost.
+    Blocked {
+        error: Blob,
+        retryable: bool,
+        by: Interruption,
     },
     /// It stopped because of `Effect::Interrupt`.
     Cancelled,

@@ -121,6 +121,7 @@ impl Owner {
             Gone(object) => self.on_gone(object),
             Located { record, outcome } => self.on_located(record, outcome),
             Lost { record, cause } => self.on_lost(record, cause),
+            Blocked { record, loss } => self.on_borrowed_record_blocked(record, loss),
             Cancel { record, force, children } => _ = self.stop(record, force, children),
 
             FollowActor(actor) => self.on_follow_actor(from, actor),

@@ -59,6 +59,7 @@ impl Owner {
             || self.drop_one_records_copies()
             || self.examine_one_record()
             || self.sweep_one_record()
+            || self.check_one_parked_task()
     }
 
     /// Whether what came after the worklists in this poll has refilled them, or has not finished.
@@ -87,12 +88,15 @@ impl Owner {
         self.tend_grace();
         self.tend_holds();
         self.tend_loans();
-        self.cuts.tick(self.now);
+        if self.cuts.tick(self.now) {
+            self.recovery.sweep_soon();
+        }
         self.detours.tick(self.now);
         self.tend_recovery();
         self.tend_repairs();
         self.tend_gets();
-        self.tend_streams();
+        self.tend_blocked_records();
+        self.parked.tick();
         self.trim_records();
         self.drops.tick();
         self.tend_shapes();

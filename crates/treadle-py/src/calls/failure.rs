@@ -1,10 +1,11 @@
 //! Why an object has no value, laid out for Python to make an exception from.
 
 use pyo3::prelude::*;
-use treadle_core::failure::{self, Loss};
+use treadle_core::failure::{self, Interruption, Loss};
 use treadle_core::ids::ObjectId;
+use treadle_core::wire;
 
-use crate::hooks;
+use crate::{clock, hooks};
 
 #[pyclass(frozen, get_all, module = "treadle._native")]
 #[derive(Debug, Default)]
@@ -18,6 +19,7 @@ pub struct Failure {
     actor_id: Option<String>,
     seconds: Option<f64>,
     loss: Option<&'static str>,
+    interruption: Option<Vec<u8>>,
 }
 
 impl Failure {
@@ -44,7 +46,16 @@ impl Failure {
             }
             NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
             EndOfStream => of("end_of_stream"),
-            Lost { object, cause } => Self { object_id: object.to_string(), loss: Some(name_of(cause)), ..of("lost") },
+            Lost { object, cause } => Self {
+                object_id: object.to_string(),
+                loss: Some(name_of(cause)),
+                actor_id: matches!(cause, Loss::ActorSilent | Loss::ActorOwnerSilent)
+                    .then(|| object.record.to_string()),
+                node_id: if let Loss::NodeSilent(node) = cause { Some(node.to_string()) } else { None },
+                interruption: (!cause.is_final())
+                    .then(|| wire::to_bytes(&Interruption { object, cause, occurrence: clock::now().0 })),
+                ..of("lost")
+            },
         }
     }
 
@@ -61,5 +72,8 @@ fn name_of(loss: Loss) -> &'static str {
         Loss::RerunTooSlow => "rerun_too_slow",
         Loss::Unreachable => "unreachable",
         Loss::Freed => "freed",
+        Loss::ActorSilent => "actor_silent",
+        Loss::ActorOwnerSilent => "actor_owner_silent",
+        Loss::NodeSilent(_) => "node_silent",
     }
 }

@@ -34,6 +34,11 @@ impl Stream {
         session.flush_later();
         Ok(ObjectRef::adopt(&session, item))
     }
+
+    fn is_decided(&self, item: &ObjectRef) -> PyResult<bool> {
+        let (item, session) = item.locate()?;
+        Ok(session.with(|owner| owner.is_item_decided(item.record))?)
+    }
 }
 
 impl Drop for Stream {

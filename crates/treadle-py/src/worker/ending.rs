@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use treadle_core::ids::RecordId;
 use treadle_core::owner::{Ending, Output};
 use treadle_core::task::{Kind, Returns, Template};
+use treadle_core::wire;
 
 use super::output::drain_output;
 use super::running;
@@ -22,6 +23,8 @@ use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::{clock, hooks, lock};
 
+/// The exception, whether it is one to retry, and the transient loss that caused it, if one did.
+type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -59,8 +62,11 @@ pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
     let ending = if task.get().cancellation.is_asked() && interrupted() {
         Ending::Cancelled
     } else {
-        match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<(Vec<u8>, bool)>>()? {
-            Some((error, retryable)) => Ending::Raised { error: error.into(), retryable },
+        match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
+            Some((error, retryable, interruption)) => match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
+                Some(by) => Ending::Blocked { error: error.into(), retryable, by },
+                None => Ending::Raised { error: error.into(), retryable },
+            },
             None => Ending::ActorExited,
         }
     };

@@ -18,7 +18,8 @@ impl Ledger {
     pub(super) fn check_excused(&self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Failure) {
         // A failure may be a task's outcome, recorded long ago, unless the object is known to have been saved.
         let asked = if self.was_ever_saved(object) { asked } else { Time(0) };
-        let case = Case { ledger: self, reader, asked, ancestry: self.ancestry(object) };
+        let ancestry = if failure.is_transient() { self.waited_for_by(object) } else { self.ancestry(object) };
+        let case = Case { ledger: self, reader, asked, ancestry };
         let kind = match failure {
             Failure::Lost { cause, .. } => format!("{cause:?}"),
             other => format!("{other:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
@@ -69,6 +70,10 @@ impl Case<'_> {
             Loss::OwnerDied => self.died_with_cause(owner),
             Loss::OwnerSilent => self.died_with_cause(owner) || self.someone_was_silenced(),
             Loss::NoCopy | Loss::RerunTooSlow | Loss::Unreachable => self.data_was_at_risk(),
+            Loss::ActorSilent | Loss::ActorOwnerSilent => {
+                self.someone_was_silenced() || self.died_with_cause(owner) || ledger.was_struck(object.record)
+            }
+            Loss::NodeSilent(_) => self.tasks().any(|(id, task)| id == object.record && self.lost_its_node(task)),
             Loss::Freed => ledger.may_have_been_freed(self.reader, object),
         }
     }

@@ -136,6 +136,22 @@ impl Ledger {
         found
     }
 
+    /// The object's ancestry, with that of each call that must run before one of those because calls keep their order.
+    pub(super) fn waited_for_by(&self, object: ObjectId) -> Vec<ObjectId> {
+        let (mut found, mut next) = (self.ancestry(object), 0);
+        while let Some(id) = found.get(next).map(|object| object.record.task()) {
+            next += 1;
+            let Some(actor) = self.tasks.get(&id).and_then(|task| task.actor) else { continue };
+            for (&other, task) in &self.tasks {
+                let is_earlier = task.actor == Some(actor) && other.owner == id.owner && other.serial < id.serial;
+                if is_earlier && !found.contains(&other.object(0)) {
+                    found.extend(self.ancestry(other.object(0)));
+                }
+            }
+        }
+        found
+    }
+
     fn task_mut(&mut self, id: RecordId) -> &mut Task {
         self.tasks.get_mut(&id).expect("the task was submitted")
     }

@@ -70,7 +70,8 @@ impl Node {
             return;
         };
         let most = (self.me.resources.cpu.div_ceil(UNIT).max(1) * RUNS_A_CPU).min(MOST_RUNS);
-        let (name, failed) = (job.history.name(name), matches!(ended.fate, Fate::Failed { .. }));
+        let (name, failed) =
+            (job.history.name(name), matches!(ended.fate, Fate::Failed { .. } | Fate::Interrupted { .. }));
         let run = Run { name, ended_at, micros: took.as_micros() as u64, worker: worker.number, failed };
         job.history.add(most as usize, run);
     }

@@ -82,6 +82,7 @@ impl Node {
             Fate::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
             Fate::Failed { failure: Failure::WorkerCrashed { reason }, .. } => format!("lost its worker: {reason}"),
             Fate::Failed { failure: Failure::TimedOut(limit), .. } => format!("ran for more than its {limit:?}"),
+            Fate::Interrupted { by, .. } => format!("could not reach {}", by.object),
             Fate::ActorGone { may_have_run: true } => "was running when its actor ended".to_owned(),
             _ => return,
         };

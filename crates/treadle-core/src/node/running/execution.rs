@@ -95,7 +95,9 @@ impl Node {
         }
         match (&ended.fate, template.kind) {
             (Fate::Unstarted | Fate::NoWorker, _) => return self.requeue(id, version),
-            (Fate::Made(_), _) | (Fate::Failed { .. }, Kind::Method) | (_, Kind::Function) => {}
+            (Fate::Made(_), _)
+            | (Fate::Failed { .. } | Fate::Interrupted { .. }, Kind::Method)
+            | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.dismiss_actor(id, None),
             (Fate::ActorGone { .. }, Kind::Method) => self.on_exit_actor(id),
             // Later calls may have run by now, so this one cannot be tried again in its turn.

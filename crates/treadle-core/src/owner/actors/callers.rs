@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
+use std::sync::Arc;
 
 use super::lives::died;
+use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, RecordId};
 use crate::message::{OwnerToOwner, Whereabouts};
 use crate::owner::Owner;
@@ -14,8 +16,19 @@ use crate::{Map, Set};
 pub(crate) struct Callers {
     all: Map<RecordId, Caller>,
     stirred: Set<RecordId>,
+    /// Only for the actors that have blocked calls.
+    obstacles: Map<RecordId, Obstacle>,
     /// Shared, so that a caller that is dropped and made again does not go back to a round that has been voided.
     round: u32,
+}
+
+/// The transient loss that blocks calls to one actor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Obstacle {
+    /// The actor is out of reach, which blocks every call, sent or not.
+    Actor(Arc<Failure>),
+    /// This call is blocked, and later ones must not pass it.
+    Call(u64, Arc<Failure>),
 }
 
 #[derive(Debug)]
@@ -67,6 +80,27 @@ impl Callers {
     pub fn calls_to_living(&self, actor: RecordId) -> impl Iterator<Item = u64> {
         let caller = self.all.get(&actor).filter(|caller| caller.host().is_some());
         caller.into_iter().flat_map(|caller| caller.sent.iter().chain(&caller.queue)).copied()
+    }
+
+    /// The transient loss that blocks this call, apart from any of its own inputs. `is_ready` if it could be sent.
+    pub fn loss_for(&self, actor: RecordId, serial: u64, is_ready: bool) -> Option<Arc<Failure>> {
+        match self.obstacles.get(&actor)? {
+            Obstacle::Actor(loss) => Some(loss.clone()),
+            Obstacle::Call(first, loss) => (is_ready && serial > *first).then(|| loss.clone()),
+        }
+    }
+
+    /// Returns the calls to review: all of them if this is a change, and otherwise none.
+    pub(super) fn set_obstacle(&mut self, actor: RecordId, obstacle: Option<Obstacle>) -> Vec<u64> {
+        if self.obstacles.get(&actor) == obstacle.as_ref() {
+            return Vec::new();
+        }
+        match obstacle {
+            Some(obstacle) => self.obstacles.insert(actor, obstacle),
+            None => self.obstacles.remove(&actor),
+        };
+        let Caller { sent, limbo, aside, queue, .. } = &self.all[&actor];
+        sent.iter().chain(limbo.iter().map(|(serial, _)| serial)).chain(aside).chain(queue).copied().collect()
     }
 
     pub fn forget(&mut self, actor: RecordId) {
@@ -123,7 +157,7 @@ impl Caller {
 }
 
 impl Owner {
-    fn follow_actor(&mut self, actor: RecordId) -> &mut Caller {
+    pub(super) fn follow_actor(&mut self, actor: RecordId) -> &mut Caller {
         if !self.callers.all.contains_key(&actor) {
             self.tell_owner(actor.owner, OwnerToOwner::FollowActor(actor));
         }
@@ -157,6 +191,7 @@ impl Owner {
         caller.unfinished -= 1;
         if caller.unfinished == 0 {
             caller.interrupted_at = None;
+            self.callers.obstacles.remove(&actor);
             self.release(actor.span(0..1));
         }
     }

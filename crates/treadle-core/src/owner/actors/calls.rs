@@ -2,15 +2,18 @@
 //!
 //! A call that may have run is never sent again, unless its options allow it. While the actor is not where we thought,
 //! nothing more is sent until every call that is out has come back or been written off, so order survives a restart.
+//!
+//! Silence fails no call. While the actor's node or owner does not answer, its calls are blocked, whether or not they
+//! have been sent, and they go on in order when it does.
 
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::callers::Caller;
+use super::callers::{Caller, Obstacle};
 use super::lives::died;
 use crate::BUDGET;
-use crate::failure::Failure;
+use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, NodeId, RecordId};
 use crate::member::Health;
 use crate::message::{Call, Whereabouts};
@@ -27,6 +30,8 @@ enum Outlook {
     /// It has ended or cannot be reached, and its owner has yet to say what follows.
     AwaitNews,
     AwaitStart,
+    /// It is out of reach because of this transient loss.
+    Blocked(Arc<Failure>),
     Fail(Arc<Failure>),
 }
 
@@ -39,15 +44,26 @@ impl Owner {
         match (&caller.whereabouts, self.health(actor.owner)) {
             (Whereabouts::Dead(failure), _) => Outlook::Fail(failure.clone()),
             (_, Health::Dead) => Outlook::Fail(died(actor, "the process that created it died")),
-            (_, Health::GivenUp) => Outlook::Fail(unavailable(actor, "the process that created it does not answer")),
-            (Whereabouts::Unavailable, _) => Outlook::Fail(unavailable(actor, "its node does not answer")),
+            (_, Health::GivenUp) => Outlook::Blocked(lost(actor.object(0), Loss::ActorOwnerSilent)),
+            (Whereabouts::Unavailable(loss), _) => Outlook::Blocked(loss.clone()),
             (Whereabouts::Starting, _) => Outlook::AwaitStart,
             (&Whereabouts::At { node, .. }, _) if self.health(node) >= Health::GivenUp => {
                 let waited = caller.interrupted_at.is_some_and(|at| self.now - at >= STRAGGLERS_TAKE);
-                if waited { Outlook::Fail(unavailable(actor, "its node does not answer")) } else { Outlook::AwaitNews }
+                if waited { Outlook::Blocked(lost(actor.object(0), Loss::ActorSilent)) } else { Outlook::AwaitNews }
             }
             (&Whereabouts::At { epoch, .. }, _) if caller.ended_epoch >= Some(epoch) => Outlook::AwaitNews,
             (&Whereabouts::At { node, epoch }, _) => Outlook::Send(node, epoch),
+        }
+    }
+
+    /// Whether a call to this actor, to which we hold a handle, would have to wait for it.
+    pub(crate) fn is_actor_out_of_reach(&mut self, actor: RecordId) -> bool {
+        let whereabouts = self.follow_actor(actor).whereabouts.clone();
+        match whereabouts {
+            _ if self.health(actor.owner) == Health::Dead => false,
+            Whereabouts::Starting | Whereabouts::Unavailable(_) => true,
+            Whereabouts::At { node, .. } => self.is_silent(node),
+            Whereabouts::Dead(_) => false,
         }
     }
 
@@ -61,8 +77,21 @@ impl Owner {
                 self.empty_limbo(actor, &outlook);
                 self.work_off_queue(actor, &outlook);
             }
+            let obstacle = self.obstacle(actor, outlook);
+            self.tasks.to_review.extend(self.callers.set_obstacle(actor, obstacle));
             self.release(actor.span(0..1));
         }
+    }
+
+    fn obstacle(&self, actor: RecordId, outlook: Outlook) -> Option<Obstacle> {
+        let caller = self.callers.with_unfinished_calls(actor)?;
+        if let Outlook::Blocked(loss) = outlook {
+            return Some(Obstacle::Actor(loss));
+        }
+        let first = self.own_record(*caller.queue.front()?);
+        let loss = self.blocked.loss(first)?;
+        let holds_others_up = self.task(first)?.stage == Stage::Waiting && !self.lets_others_pass(first);
+        holds_others_up.then(|| Obstacle::Call(first.serial, loss.clone()))
     }
 
     /// Returns whether nothing is out to an instance that is no longer the one to call.
@@ -76,7 +105,7 @@ impl Owner {
         let is_undisturbed = match *outlook {
             Outlook::Send(_, epoch) => caller.out == 0 || caller.sent_to == Some(epoch),
             Outlook::AwaitStart => caller.out == 0,
-            Outlook::AwaitNews | Outlook::Fail(_) => false,
+            Outlook::AwaitNews | Outlook::Blocked(_) | Outlook::Fail(_) => false,
         };
         if is_undisturbed {
             caller.interrupted_at = None;
@@ -86,8 +115,11 @@ impl Owner {
         let Some(node) = caller.sent.front().and_then(|&serial| Some(flights.of(serial).last()?.node)) else {
             return true;
         };
-        let awaiting_news = matches!(outlook, Outlook::AwaitNews);
-        if (!waited || awaiting_news) && self.health(node) < Health::GivenUp {
+        let may_yet_answer = match outlook {
+            Outlook::AwaitNews | Outlook::Blocked(_) => self.health(node) < Health::Dead,
+            _ => !waited && self.health(node) < Health::GivenUp,
+        };
+        if may_yet_answer {
             return false;
         }
         for serial in mem::take(&mut self.callers.get_mut(actor).sent) {
@@ -100,7 +132,7 @@ impl Owner {
     }
 
     fn empty_limbo(&mut self, actor: RecordId, outlook: &Outlook) {
-        if matches!(outlook, Outlook::AwaitNews) {
+        if matches!(outlook, Outlook::AwaitNews | Outlook::Blocked(_)) {
             return;
         }
         let mut limbo = mem::take(&mut self.callers.get_mut(actor).limbo);
@@ -150,10 +182,9 @@ impl Owner {
     /// Not for a put that is being stored: to its caller that is made already, and it may be only a large argument.
     fn lets_others_pass(&self, id: RecordId) -> bool {
         let is_unmade = |input: RecordId| self.status(input) == Status::Pending && !self.puts.is_on_its_way(input);
-        self.task(id).is_some_and(|task| {
-            task.template.may_be_passed
-                && task.stage == Stage::Waiting
-                && self.inputs(task).any(|input| is_unmade(input.record))
-        })
+        let Some(task) = self.task(id).filter(|task| task.stage == Stage::Waiting) else { return false };
+        let has_had_its_turn = self.parked.get(id.serial).is_some_and(|parking| parking.has_run());
+        let lacks_input = || self.blocked.loss(id).is_some() || self.inputs(task).any(|input| is_unmade(input.record));
+        has_had_its_turn || (task.template.may_be_passed && lacks_input())
     }
 }

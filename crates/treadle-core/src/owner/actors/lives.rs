@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::failure::Failure;
+use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, NodeId, OwnerId, RecordId, Version};
 use crate::member::Health;
 use crate::message::{Fate, OwnerToNode, OwnerToOwner, Product, Whereabouts};
@@ -59,6 +59,10 @@ impl Actors {
 
 pub(super) fn died(actor: RecordId, reason: &str) -> Arc<Failure> {
     Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
+}
+
+fn on_silent_node(actor: RecordId) -> Whereabouts {
+    Whereabouts::Unavailable(lost(actor.object(0), Loss::ActorSilent))
 }
 
 impl Owner {
@@ -139,6 +143,7 @@ impl Owner {
         } else {
             self.discard(version, Fate::Made(product));
         }
+        self.forget_parking(id);
         let task = self.task_mut(id);
         task.stage = Stage::Living;
         if task.retries_left == 0 {
@@ -224,7 +229,7 @@ impl Owner {
     pub(crate) fn tend_actors(&mut self) {
         let is_settled = |actor: &Actor| match actor.whereabouts {
             Whereabouts::At { node, .. } => self.health(node) < Health::GivenUp,
-            Whereabouts::Starting | Whereabouts::Unavailable => false,
+            Whereabouts::Starting | Whereabouts::Unavailable(_) => false,
             Whereabouts::Dead(_) => true,
         };
         let unsettled = self.actors.all.iter().filter(|(_, actor)| !is_settled(actor));
@@ -244,11 +249,29 @@ impl Owner {
             self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
         match self.health(node) {
             Health::Healthy | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
-            Health::GivenUp if self.task_mut(id).retries_left == 0 => self.publish(id, Whereabouts::Unavailable),
+            // If this process has no node, the silence says nothing about the actor's, and no restart could be sent.
+            Health::GivenUp if self.task_mut(id).retries_left == 0 || self.has_no_node() => {
+                self.publish(id, on_silent_node(id));
+            }
             // Callers that heard nothing would give up on it before it could be restarted.
             Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
-            Health::GivenUp => self.restart_or_end(id, format!("node {node} does not answer")),
-            Health::Dead => self.restart_or_end(id, format!("node {node} died")),
+            Health::GivenUp => self.leave_node(id, node, "does not answer"),
+            Health::Dead => self.leave_node(id, node, "died"),
+        }
+    }
+
+    /// The actor's node is lost to it. Nothing else would show that a restart has reset its state, so the user is warned.
+    fn leave_node(&mut self, id: RecordId, node: NodeId, what_happened: &str) {
+        self.restart_or_end(id, format!("node {node} {what_happened}"));
+        if let Some(task) = self.task(id).filter(|_| self.actors.is_alive(id)) {
+            let class = task.template.name.trim_end_matches(".__init__");
+            let address = self.view.listings.get(&node).map(|it| format!(" at {}", it.member.address()));
+            self.warn(format!(
+                "Actor {class} ({id}) is being restarted, because node {node}{} {what_happened}. Its state is reset: \
+                 the constructor runs again. To have an actor wait for a paused or cut-off node instead, leave \
+                 max_restarts at 0.",
+                address.unwrap_or_default()
+            ));
         }
     }
 
@@ -256,6 +279,11 @@ impl Owner {
     fn tend_constructor(&mut self, id: RecordId) {
         let is_cut_off =
             !self.has_no_node() && self.flights.of(id.serial).iter().any(|it| self.health(it.node) == Health::GivenUp);
-        self.publish(id, if is_cut_off { Whereabouts::Unavailable } else { Whereabouts::Starting });
+        let whereabouts = match self.blocked.loss(id) {
+            Some(loss) => Whereabouts::Unavailable(loss.clone()),
+            None if is_cut_off => on_silent_node(id),
+            None => Whereabouts::Starting,
+        };
+        self.publish(id, whereabouts);
     }
 }

@@ -70,6 +70,7 @@ impl Owner {
         call: Option<Call>,
     ) {
         self.introduce(id, node);
+        self.set_blocked_by(id, None);
         let record = &mut self.records[&id];
         // A rerun is there to replace copies, so its result is stored however small it is.
         let is_rerun = !record.is_pending() && !self.actors.is_alive(id);

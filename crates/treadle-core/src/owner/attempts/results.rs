@@ -62,6 +62,11 @@ impl Owner {
                 self.rerun_with_more_time(id, limit);
             }
             (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
+            (Fate::Interrupted { error, retryable, by }, _) => {
+                if !self.park_interrupted_task(id, *by) {
+                    self.retry_or_fail(id, Failure::Raised(error), retryable);
+                }
+            }
             (Fate::InputMissing(miss), _) => self.on_input_missing(id, node, miss),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),

@@ -64,12 +64,12 @@ impl Owner {
         if self.is_gone(object) {
             return self.fail(id, lost(object, Loss::Freed));
         }
-        if is_hopeless {
-            return self.fail(id, lost(object, Loss::Unreachable));
+        if is_hopeless || actor.is_some() {
+            self.park(id, None, is_hopeless.then(|| lost(object, Loss::Unreachable)));
         }
         self.doubt(object);
         self.recovery.missed_inputs.insert(id, object);
-        if !self.owns(object.record) || !self.recovery.is_troubled(object.record) {
+        if !is_hopeless && (!self.owns(object.record) || !self.recovery.is_troubled(object.record)) {
             self.shun(id, node, SHUN_FOR);
         }
         self.tables.reconsider(table);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::failure::{Failure, Loss, lost};
+use crate::failure::Failure;
 use crate::ids::{ObjectId, RecordId, Version};
 use crate::message::Fate;
 use crate::owner::Owner;
@@ -29,6 +29,8 @@ impl Owner {
             self.create(id, 1);
             if ended {
                 self.resolve_unyielded(id, arrived);
+            } else {
+                self.set_blocked_by(id, self.blocked.loss(task).cloned());
             }
         }
         id.object(0)
@@ -63,15 +65,17 @@ impl Owner {
         self.take_fate(version, fate);
     }
 
-    /// A reader cannot be told that an item is out of reach without being handed it. So with no node, streams end.
-    pub(crate) fn tend_streams(&mut self) {
-        if !self.has_no_node() {
-            return;
-        }
-        let read = self.streams.iter().filter(|(_, stream)| !stream.ended && stream.taken > stream.arrived);
-        for task in read.map(|(serial, _)| self.own_record(*serial)).collect::<Vec<_>>() {
-            self.fail(task, lost(task.object(0), Loss::Unreachable));
-        }
+    /// The items of a stream that have been taken and have yet to arrive. For any other task there are none.
+    pub(crate) fn awaited_items(&self, task: RecordId) -> Vec<RecordId> {
+        let items = self.streams.get(&task.serial).into_iter().flat_map(|stream| stream.arrived + 1..=stream.taken);
+        let is_awaited = |id: &RecordId| self.records.get(id).is_some_and(|record| record.is_pending());
+        items.map(|item| RecordId { item, ..task }).filter(is_awaited).collect()
+    }
+
+    /// Whether an item that was taken from one of our streams is known to exist, or not to. Only then may its ref be
+    /// handed out, since a transient loss does not say whether there will be such an item.
+    pub fn is_item_decided(&self, item: RecordId) -> bool {
+        self.records.get(&item).is_some_and(|record| !record.is_pending())
     }
 
     pub(crate) fn end_stream(&mut self, task: RecordId) {

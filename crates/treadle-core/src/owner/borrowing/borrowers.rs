@@ -54,6 +54,9 @@ impl Owner {
             if let Some(cause) = self.recovery.loss(span.record) {
                 self.tell_owner(from, OwnerToOwner::Lost { record: span.record, cause });
             }
+            if let loss @ Some(_) = self.blocked.add_borrower(span.record, from) {
+                self.tell_owner(from, OwnerToOwner::Blocked { record: span.record, loss });
+            }
         }
     }
 

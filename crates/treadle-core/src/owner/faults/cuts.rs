@@ -1,8 +1,10 @@
 //! Cuts between a reader's node and a holder, which the object's owner may not see. The account of misses is kept with
 //! the pair, so a task that has had no turn is told with those that had, if no node that could run it can reach its input.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use crate::failure::{Failure, Loss, lost};
 use crate::ids::{NodeId, ObjectId, OwnerId, Party, RecordId, Span};
 use crate::member::Health;
 use crate::message::Miss;
@@ -53,7 +55,12 @@ impl Cuts {
         self.all.contains_key(&(reader, keeper))
     }
 
-    pub fn tick(&mut self, now: Time) {
+    /// Returns whether a cut that stood no longer does.
+    pub fn tick(&mut self, now: Time) -> bool {
+        let mut has_lapsed = false;
+        for cut in self.all.values_mut().filter(|cut| cut.has_lasted && !cut.stands(now)) {
+            (cut.has_lasted, has_lapsed) = (false, true);
+        }
         self.all.retain(|_, cut| now - cut.met_at <= LONGEST_GAP);
         self.ahead.retain(|_, at| now - *at <= LONGEST_GAP);
         if self.all.is_empty() {
@@ -62,6 +69,7 @@ impl Cuts {
         if self.ahead.is_empty() {
             self.tried_through = Set::default();
         }
+        has_lapsed
     }
 }
 
@@ -78,9 +86,10 @@ impl Owner {
         }
     }
 
-    /// For a task whose inputs are all readable, as far as their owners know.
-    pub(crate) fn input_beyond_cuts(&mut self, id: RecordId) -> Option<ObjectId> {
-        if self.cuts.all.is_empty() || !self.records[&id].is_pending() {
+    /// For a task whose inputs are all readable, as far as their owners know. One that has been parked is let through,
+    /// since only a try can show that a cut has healed.
+    pub(crate) fn input_beyond_cuts(&self, id: RecordId) -> Option<ObjectId> {
+        if self.cuts.all.is_empty() || self.parked.was_ever_parked(id.serial) {
             return None;
         }
         let task = self.task(id)?;
@@ -91,11 +100,15 @@ impl Owner {
             let cut_off = !keepers.is_empty() && nodes.iter().all(|&node| keepers.iter().all(|&it| stands(node, it)));
             cut_off && !nodes.is_empty() && !self.has_suspect_keeper(*input)
         };
-        let input = self.inputs(task).find(is_beyond)?;
+        self.inputs(task).find(is_beyond)
+    }
+
+    /// The loss of an input that seems to lie beyond cuts, unless its owner must first say where it is now.
+    pub(crate) fn confirm_beyond_cuts(&mut self, input: ObjectId) -> Option<Arc<Failure>> {
         if !self.owns(input.record) && self.cuts.asked_after.insert(input.record) {
             self.doubt(input);
         }
-        matches!(self.readability_as_input(input), Readability::Readable).then_some(input)
+        matches!(self.readability_as_input(input), Readability::Readable).then(|| lost(input, Loss::Unreachable))
     }
 
     /// Those that could run it just now.

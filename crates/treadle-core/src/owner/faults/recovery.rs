@@ -111,8 +111,8 @@ impl Owner {
         };
         self.recovery.unscanned = position;
         let id = self.records.id_at(position).expect("it is in range");
-        if self.owns(id) && self.is_out_of_reach_while_pending(id) && self.records[&id].is_pending() {
-            self.fire_waiters(id);
+        if self.owns(id) && self.has_no_node() && self.records[&id].is_pending() {
+            self.fire_local_watchers(id);
         } else if self.owns(id) {
             self.examine(id);
         } else if self.required_owner(id).is_some_and(|owner| self.health(owner) >= Health::GivenUp) {
@@ -141,7 +141,11 @@ impl Owner {
         let loss = if has_task {
             self.recovery.is_overdue(self.now, id).then_some(Loss::RerunTooSlow)
         } else {
-            (health >= Health::GivenUp).then_some(Loss::NoCopy)
+            match health {
+                Health::Dead => Some(Loss::NoCopy),
+                Health::GivenUp => Some(Loss::Unreachable),
+                Health::Suspect | Health::Healthy => None,
+            }
         };
         if has_task && !running {
             self.recovery.reruns += 1;
@@ -179,6 +183,7 @@ impl Owner {
 
     fn end_trouble(&mut self, id: RecordId) {
         if let Some(mut trouble) = self.recovery.troubles.remove(&id) {
+            self.recovery.sweep_due |= trouble.loss.is_some();
             trouble.concerned.extend(self.borrowers.of(id));
             for borrower in trouble.concerned {
                 self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
@@ -216,6 +221,7 @@ impl Owner {
     pub(crate) fn on_located(&mut self, id: RecordId, outcome: Outcome) {
         if let Some(record) = self.records.get_mut(&id) {
             record.state = outcome.into();
+            self.recovery.sweep_due |= self.recovery.loss(id).is_some();
             self.recovery.forget(id);
             self.fire_watchers(id);
         }
@@ -239,7 +245,9 @@ impl Owner {
                 && !self.has_suspect_keeper(input)
                 && !self.flights.has_any(id.serial)
             {
-                self.fail(id, lost(input, Loss::RerunTooSlow));
+                self.park(id, None, Some(lost(input, Loss::RerunTooSlow)));
+                self.recovery.missed_inputs.insert(id, input);
+                self.review(id);
             }
         }
     }

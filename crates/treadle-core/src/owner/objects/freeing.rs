@@ -20,7 +20,7 @@ impl Owner {
             Some(record) if !record.refs.is_empty() => _ = self.lifetimes.thinned.insert(id),
             Some(_) if self.actors.is_alive(id) => self.end_unwanted_actor(id),
             // A task runs whether or not anyone wants its result.
-            Some(record) if record.task.as_ref().is_some_and(|task| task.is_active()) => {}
+            Some(record) if record.task.as_ref().is_some_and(|task| task.is_active()) => self.drop_if_long_blocked(id),
             Some(_) => self.free(id),
         }
         true
@@ -50,6 +50,7 @@ impl Owner {
     pub(crate) fn remove_record(&mut self, id: RecordId) {
         self.fire_watchers(id);
         self.callers.forget(id);
+        self.blocked.unblock(id);
         self.records.remove(&id);
     }
 

@@ -1,5 +1,6 @@
 //! Which nodes can take each shape of task, and what becomes of the tasks that none can.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,6 +101,7 @@ impl Owner {
             self.shapes.stirred |= shape.stirred;
             if shape.queued() == 0 || shape.seats.values().any(|seat| seat.slots > 0) {
                 (shape.stuck_since, shape.warned) = (None, false);
+                self.set_awaits_silent_node(index, false);
             } else {
                 let waited = self.now - *shape.stuck_since.get_or_insert(self.now);
                 self.warn_or_fail(index, waited);
@@ -117,12 +119,13 @@ impl Owner {
             Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
                 Some(Standing::Dead) => unschedulable(node, "is dead"),
                 Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),
-                Some(_) if self.health(node) >= Health::GivenUp => unschedulable(node, "does not answer"),
-                Some(Standing::Silent) if waited >= NEWS_TAKES => unschedulable(node, "does not answer"),
+                Some(_) if self.health(node) == Health::Dead => unschedulable(node, "is dead"),
                 Some(_) if !shape.is_feasible() && self.view.has_roster => {
                     unschedulable(node, &format!("lacks {demand}"))
                 }
                 None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
+                Some(_) if self.health(node) == Health::GivenUp => return self.set_awaits_silent_node(index, true),
+                Some(Standing::Silent) if waited >= NEWS_TAKES => return self.set_awaits_silent_node(index, true),
                 _ => return,
             },
             _ if shape.warned || shape.is_feasible() || waited < NEWS_TAKES / 2 => return,
@@ -136,6 +139,22 @@ impl Owner {
         };
         let queued = self.shapes.all[index].take_all();
         self.shapes.doomed.push((queued, Arc::new(failure)));
+    }
+
+    fn set_awaits_silent_node(&mut self, index: usize, awaits: bool) {
+        let shape = &mut self.shapes.all[index];
+        if mem::replace(&mut shape.awaits_silent_node, awaits) != awaits {
+            self.tasks.to_review.extend(shape.queued_tasks());
+        }
+    }
+
+    /// Whether the node does not answer, and has not been proved dead.
+    pub(crate) fn is_silent(&self, node: NodeId) -> bool {
+        match self.health(node) {
+            Health::Healthy => self.view.standing(node) == Some(Standing::Silent),
+            Health::Suspect | Health::GivenUp => self.view.standing(node).is_some(),
+            Health::Dead => false,
+        }
     }
 
     pub(crate) fn fail_one_doomed_task(&mut self) -> bool {

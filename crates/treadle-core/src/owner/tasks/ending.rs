@@ -48,6 +48,8 @@ impl Owner {
     /// Lets go of all that the task needed. Its attempts must have been landed or abandoned.
     fn deactivate(&mut self, id: RecordId) {
         self.release_needs(id);
+        self.forget_parking(id);
+        self.set_blocked_by(id, None);
         let task = self.task_mut(id);
         task.stage = Stage::Lineage;
         let (weight, actor) = (task.weight(), task.target.actor());

@@ -4,6 +4,9 @@
 use std::mem;
 use std::sync::Arc;
 
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
 use super::tables::Tables;
 use crate::failure::Failure;
 use crate::ids::{RecordId, TableId};
@@ -15,6 +18,8 @@ use crate::owner::waiting::readiness::Readability;
 pub(crate) enum Gate<'a> {
     Open,
     Closed,
+    /// This record has a transient loss, and none has failed for good.
+    Blocked(RecordId, &'a Arc<Failure>),
     Failed(RecordId, &'a Arc<Failure>),
 }
 
@@ -22,19 +27,27 @@ pub(crate) enum Gate<'a> {
 pub(crate) struct Progress {
     /// The records before this one were readable when last seen.
     readable: usize,
-    /// Whether a watcher is known to be on the record at `readable`.
-    pub watching: bool,
     /// Whether the table's tasks have been told that all are readable.
     released: bool,
-    /// The first record found to have failed, and how.
+    /// The first record found to have failed for good, and how.
     failure: Option<(RecordId, Arc<Failure>)>,
+}
+
+/// What a table knows of its unreadable records. Unlike its [`Progress`], this is kept when the table is reconsidered.
+#[derive(Debug, Default)]
+pub(crate) struct Unreadable {
+    /// The saved record that the table last watched, until that watcher fires. Every pending record is always watched.
+    watched: Option<RecordId>,
+    transient_losses: IndexMap<RecordId, Arc<Failure>, FxBuildHasher>,
 }
 
 impl Tables {
     pub fn gate(&self, id: TableId) -> Gate<'_> {
-        match &self.all[&id].progress {
-            Progress { failure: Some((record, failure)), .. } => Gate::Failed(*record, failure),
-            Progress { released: true, .. } => Gate::Open,
+        let table = &self.all[&id];
+        match (&table.progress, table.unreadable.transient_losses.first()) {
+            (Progress { failure: Some((record, failure)), .. }, _) => Gate::Failed(*record, failure),
+            (_, Some((record, loss))) => Gate::Blocked(*record, loss),
+            (Progress { released: true, .. }, None) => Gate::Open,
             _ => Gate::Closed,
         }
     }
@@ -55,22 +68,41 @@ impl Owner {
         if !self.tables.is_in_use(id) {
             return;
         }
-        if let Readability::Failed(failure) = self.readability_as_input(record.object(0)) {
-            self.fail_table(id, record, failure);
+        self.note_input(id, record);
+        if self.records[&record].is_pending() {
+            return self.watch(record, Watcher::Table(id));
         }
+        self.tables.table(id).unreadable.watched.take_if(|watched| *watched == record);
         if self.tables.first_unreadable(id) == Some(record) {
-            self.tables.table(id).progress.watching = false;
             self.tables.examine_soon(id);
         }
     }
 
-    fn fail_table(&mut self, id: TableId, record: RecordId, failure: Arc<Failure>) {
+    /// Looks at one of the table's records, and has the table's tasks reviewed if what they would be told has changed.
+    /// Returns whether the record is readable.
+    fn note_input(&mut self, id: TableId, record: RecordId) -> bool {
+        let readability = self.readability_as_input(record.object(0));
+        let is_readable = matches!(readability, Readability::Readable);
         let table = self.tables.table(id);
-        // A rerun outlasts a slow rerun of its input, but no other failure, so any other takes that one's place.
-        if table.progress.failure.as_ref().is_none_or(|(_, known)| known.is_slow_rerun() && !failure.is_slow_rerun()) {
-            table.progress.failure = Some((record, failure));
+        let losses = &mut table.unreadable.transient_losses;
+        let is_news = match readability {
+            Readability::Failed(loss) if loss.is_transient() => {
+                let (position, before) = losses.insert_full(record, loss.clone());
+                position == 0 && before != Some(loss)
+            }
+            Readability::Failed(failure) => {
+                let is_first = table.progress.failure.is_none();
+                table.progress.failure.get_or_insert((record, failure));
+                is_first
+            }
+            _ => losses.swap_remove_full(&record).is_some_and(|(position, _, loss)| {
+                position == 0 && losses.first().is_none_or(|(_, next)| *next != loss)
+            }),
+        };
+        if is_news {
             self.tasks.review_all(&table.tasks);
         }
+        is_readable
     }
 
     pub(crate) fn examine_one_table(&mut self) -> bool {
@@ -83,13 +115,18 @@ impl Owner {
         if table.users == 0 || table.progress.released {
             return;
         }
-        let (records, from, watching) = (table.records.clone(), table.progress.readable, table.progress.watching);
+        let (records, from) = (table.records.clone(), table.progress.readable);
+        let has_no_losses = table.unreadable.transient_losses.is_empty();
         let mut first_unreadable = None;
         for (position, &record) in records.iter().enumerate().skip(from) {
-            match self.readability_as_input(record.object(0)) {
-                Readability::Readable => continue,
-                Readability::Failed(failure) => self.fail_table(id, record, failure),
-                Readability::Pending | Readability::Doubted => {}
+            let is_unremarkable = has_no_losses
+                && match self.readability_as_input(record.object(0)) {
+                    Readability::Readable => continue,
+                    Readability::Pending | Readability::Doubted => true,
+                    Readability::Failed(_) => false,
+                };
+            if !is_unremarkable && self.note_input(id, record) {
+                continue;
             }
             first_unreadable.get_or_insert(position);
             // From the start, every record is looked at for failures. Later, watchers report those.
@@ -99,11 +136,12 @@ impl Owner {
         }
         let table = self.tables.table(id);
         table.progress.readable = first_unreadable.unwrap_or(records.len());
-        match first_unreadable {
-            Some(position) if position == from && watching => {}
-            Some(position) => {
-                table.progress.watching = true;
-                self.watch(records[position], Watcher::Table(id));
+        match first_unreadable.map(|position| records[position]) {
+            Some(record) if self.records[&record].is_pending() => {}
+            Some(record) => {
+                if table.unreadable.watched.replace(record) != Some(record) {
+                    self.watch(record, Watcher::Table(id));
+                }
             }
             None => {
                 (table.progress.released, table.progress.failure) = (true, None);

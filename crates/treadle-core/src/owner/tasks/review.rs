@@ -7,52 +7,79 @@ use super::task::{Stage, Task};
 use crate::failure::{Failure, Loss, lost};
 use crate::ids::{ObjectId, RecordId};
 use crate::message::OwnerToNode;
-use crate::owner::Owner;
-use crate::task::Kind;
+use crate::owner::{Owner, Target};
+use crate::task::{Kind, Strategy};
 
 impl Owner {
     pub(crate) fn review_one_task(&mut self) -> bool {
         self.tasks.to_review.pop_front().map(|serial| self.review(self.own_record(serial))).is_some()
     }
 
-    /// Moves a task on if its inputs allow, or fails it if they never will.
+    /// Moves a task on if its inputs allow, blocks it if they are out of reach, or fails it if they are gone for good.
     pub(crate) fn review(&mut self, id: RecordId) {
         let Some(task) = self.task(id) else { return };
         let is_out = self.flights.has_any(id.serial);
         match task.stage {
             Stage::Waiting => {}
             Stage::Queued if !is_out => {}
-            Stage::Placed => return self.reclaim_if_hopeless(id),
+            Stage::Placed => return self.review_placed(id),
             _ => return,
         }
         let Some(gate) = self.gate(task) else {
             self.tabulate(id);
             return self.review(id);
         };
-        match gate {
-            _ if task.cancelled => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
-            Gate::Open => {
-                let is_queued = task.stage == Stage::Queued;
-                match self.input_beyond_cuts(id) {
-                    Some(input) if !is_out => self.fail(id, lost(input, Loss::Unreachable)),
-                    _ if is_queued => {}
-                    _ => self.enqueue(id),
-                }
+        let parking = self.parked.get(id.serial);
+        let (may_start, loss) = match gate {
+            _ if task.cancelled => return self.fail(id, Arc::new(Failure::Cancelled { task: id })),
+            Gate::Failed(record, failure) => return self.fail(id, self.failure_of_input(task, record, failure)),
+            Gate::Blocked(record, loss) => (false, Some(self.failure_of_input(task, record, loss))),
+            _ if parking.is_some() => (false, parking.and_then(|parking| parking.loss.clone())),
+            Gate::Closed => (false, None),
+            Gate::Open => match self.input_beyond_cuts(id) {
+                Some(input) => (false, self.confirm_beyond_cuts(input)),
+                None => (true, None),
+            },
+        };
+        let task = self.task_mut(id);
+        if !may_start {
+            task.stage = Stage::Waiting;
+        } else if task.stage != Stage::Queued {
+            self.enqueue(id);
+        }
+        // An attempt that is still out may have its inputs already.
+        let loss = loss.or_else(|| self.loss_of_target(id)).filter(|_| !is_out);
+        self.set_blocked_by(id, loss);
+    }
+
+    /// The transient loss of the actor or the node that a task must run on, if it has one.
+    fn loss_of_target(&self, id: RecordId) -> Option<Arc<Failure>> {
+        let task = self.task(id)?;
+        match (&task.target, task.template.strategy) {
+            (&Target::Actor(actor), _) => self.callers.loss_for(actor, id.serial, task.stage == Stage::Queued),
+            (_, Strategy::OnNode { node, soft: false }) if task.stage == Stage::Queued => {
+                let awaits_node = self.shapes.of(&task.template).is_some_and(|shape| shape.awaits_silent_node);
+                awaits_node.then(|| lost(id.object(0), Loss::NodeSilent(node)))
             }
-            Gate::Closed => {}
-            Gate::Failed(_, failure) if failure.is_slow_rerun() && !self.records[&id].is_pending() => {}
-            Gate::Failed(record, failure) => self.fail(id, self.failure_of_input(task, record, failure)),
+            _ => None,
         }
     }
 
-    /// A task that waits on a node for a slot may not have looked for its inputs yet. An actor's call needs no slot.
-    fn reclaim_if_hopeless(&mut self, id: RecordId) {
+    /// A call stays with its actor, and is blocked while that is out of reach. Any other task is taken back if it cannot
+    /// get its inputs, since it may be waiting for a slot on its node and not have looked for them yet.
+    fn review_placed(&mut self, id: RecordId) {
         let task = self.task_mut(id);
-        let Some(table) = task.table().filter(|_| task.template.kind != Kind::Method) else { return };
+        if task.template.kind == Kind::Method {
+            return match (task.cancelled, self.loss_of_target(id)) {
+                (true, Some(_)) => self.fail(id, Arc::new(Failure::Cancelled { task: id })),
+                (_, loss) => self.set_blocked_by(id, loss),
+            };
+        }
+        let Some(table) = task.table() else { return };
         let is_hopeless = match self.tables.gate(table) {
             Gate::Open => self.input_beyond_cuts(id).is_some(),
             Gate::Closed => false,
-            Gate::Failed(..) => true,
+            Gate::Blocked(..) | Gate::Failed(..) => true,
         };
         if is_hopeless {
             self.send_runs();

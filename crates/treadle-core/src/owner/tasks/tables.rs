@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use super::gates::{Gate, Progress};
+use super::gates::{Gate, Progress, Unreadable};
 use crate::ids::{NodeId, ObjectId, RecordId, TableId};
 use crate::message::{OwnerToNode, Picks, Sources};
 use crate::owner::Owner;
@@ -34,6 +34,7 @@ pub(crate) struct Table {
     /// Its unfinished tasks, and some that have finished.
     pub tasks: Vec<u64>,
     pub progress: Progress,
+    pub unreadable: Unreadable,
     pub examination_due: bool,
     /// As last sent, and the nodes that have that, and those that have an older one.
     encoded: Option<Recurring>,
@@ -141,14 +142,13 @@ impl Owner {
                 self.watch(record, Watcher::Table(id));
             }
         }
-        self.tables.table(id).progress.watching = self.records[&records[0]].is_pending();
     }
 
     pub(crate) fn stop_using_table(&mut self, id: TableId) {
         let table = self.tables.table(id);
         table.users -= 1;
         if table.users == 0 {
-            (table.tasks, table.encoded) = Default::default();
+            (table.tasks, table.encoded, table.unreadable) = Default::default();
             table.stale_on.extend(mem::take(&mut table.current_on));
             let (records, nodes) = (table.records.clone(), mem::take(&mut table.stale_on));
             // A run that names the table may not have been posted yet.
@@ -161,7 +161,7 @@ impl Owner {
 
     pub(super) fn join_table(&mut self, id: TableId, serial: u64) {
         self.use_table(id);
-        // A loss may have passed since the table last looked.
+        // A freed input may have been made again since the table last looked.
         if matches!(self.tables.gate(id), Gate::Failed(_, failure) if failure.is_loss()) {
             self.tables.reconsider(id);
         }

@@ -47,16 +47,10 @@ impl Owner {
 
     pub(crate) fn readability(&self, object: ObjectId) -> Readability {
         match self.readability_as_input(object) {
-            Readability::Pending if self.is_out_of_reach_while_pending(object.record) => {
-                Readability::Failed(lost(object, Loss::Unreachable))
-            }
+            // With no node, nothing that is pending can come.
+            Readability::Pending if self.has_no_node() => Readability::Failed(lost(object, Loss::Unreachable)),
             readability => readability,
         }
-    }
-
-    /// With no node, nothing that is pending can come. But a stream's item may never exist, so it is its stream that fails.
-    pub(crate) fn is_out_of_reach_while_pending(&self, id: RecordId) -> bool {
-        self.has_no_node() && id.item == 0
     }
 
     /// A task that has not started can wait out our having no node, as nobody can wait for the task meanwhile.
@@ -73,7 +67,9 @@ impl Owner {
             (Health::Dead, ..) => failed(Loss::OwnerDied),
             (Health::GivenUp, ..) => failed(Loss::OwnerSilent),
             (_, Some(cause), _) => failed(cause),
-            (.., State::Pending | State::Watched) => Readability::Pending,
+            (.., State::Pending | State::Watched) => {
+                self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
+            }
             _ if self.recovery.is_troubled(id) => Readability::Doubted,
             (.., State::Freed) => failed(Loss::Freed),
             _ => Readability::Readable,
@@ -110,7 +106,9 @@ impl Owner {
     /// Records the outcome of one of our own pending records. It never changes again.
     pub(crate) fn resolve(&mut self, id: RecordId, state: State) {
         debug_assert!(self.records[&id].is_pending(), "an outcome is recorded once");
+        debug_assert!(!matches!(&state, State::Failed(failure) if failure.is_transient()), "{state:?} is no outcome");
         self.set_state(id, state);
+        self.set_blocked_by(id, None);
         self.fire_watchers(id);
         let record = &self.records[&id];
         match (&record.task, &record.state) {
@@ -145,13 +143,12 @@ impl Owner {
         }
     }
 
-    /// Wakes this process's own waiters, for a record that is still pending.
-    pub(crate) fn fire_waiters(&mut self, id: RecordId) {
+    /// Wakes this process's own waiters and tasks. Subscribers go on waiting, since the record has no outcome for them.
+    pub(crate) fn fire_local_watchers(&mut self, id: RecordId) {
         let watchers = &mut self.records[&id].watchers;
-        let is_waiter = |watcher: &Watcher| matches!(watcher, Watcher::Ticket(..) | Watcher::Feed { .. });
-        let waiters: SmallVec<_>;
-        (waiters, *watchers) = mem::take(watchers).into_iter().partition(is_waiter);
-        self.readiness.fired.extend((!waiters.is_empty()).then_some((id, waiters)));
+        let local: SmallVec<_>;
+        (local, *watchers) = mem::take(watchers).into_iter().partition(|it| !matches!(it, Watcher::Subscriber(_)));
+        self.readiness.fired.extend((!local.is_empty()).then_some((id, local)));
     }
 
     pub(crate) fn fire_one(&mut self) -> bool {

@@ -10,7 +10,7 @@ use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
 use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Product};
 use crate::owner::waiting::tickets::Question;
 use crate::owner::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
-use crate::task::{Function, Kind};
+use crate::task::{Function, Kind, Template};
 use crate::time::Time;
 use crate::timing::GIVE_UP_ON_DISK_AFTER;
 use crate::wire::Blobs;
@@ -42,13 +42,24 @@ pub(crate) struct Running {
     pub children: Vec<RecordId>,
     /// Its owner has no more use for this attempt.
     pub abandoned: bool,
+    may_be_retried: bool,
     items: u32,
     unreadable: Option<ObjectId>,
 }
 
 impl Running {
-    fn new(kind: Kind, attempt: Attempt, started_at: Time, depth: u16) -> Self {
-        Self { kind, attempt, started_at, depth, children: Vec::new(), abandoned: false, items: 0, unreadable: None }
+    fn new(template: &Template, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+        Self {
+            kind: template.kind,
+            attempt,
+            started_at,
+            depth,
+            children: Vec::new(),
+            abandoned: false,
+            may_be_retried: template.retries > 0,
+            items: 0,
+            unreadable: None,
+        }
     }
 
     /// It was not run, because an input failed its checksum and no better copy came.
@@ -123,7 +134,7 @@ impl Owner {
         })?;
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
             execution;
-        running.insert(task, Running::new(batch.template.kind, attempt, now, depth));
+        running.insert(task, Running::new(&batch.template, attempt, now, depth));
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -170,12 +181,18 @@ impl Owner {
         let exited = matches!(ending, Ending::ActorExited);
         let fate = match ending {
             Ending::Returned(output) => Fate::Made(self.product(version, output)),
-            Ending::Raised { error, retryable } => Fate::Failed { failure: Failure::Raised(error), retryable },
+            Ending::Blocked { error, retryable, by } if running.may_be_retried => {
+                Fate::Interrupted { error, retryable, by: Box::new(by) }
+            }
+            Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
+                Fate::Failed { failure: Failure::Raised(error), retryable }
+            }
             Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
             Ending::Unreadable => running.fate_if_unreadable(took),
         };
-        if running.abandoned {
+        // The next attempt will submit its own children.
+        if running.abandoned || matches!(fate, Fate::Interrupted { .. }) {
             self.stop_if_unwanted(&running.children);
         }
         let borrower = self.has_unconfirmed_holds().then_some(self.id);
