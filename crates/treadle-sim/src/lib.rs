@@ -23,8 +23,8 @@ mod world;
 use std::panic::{self, AssertUnwindSafe};
 
 pub use crowd::{Growth, Shuffled, grow, shuffle};
-pub use ledger::Tally;
-pub use plan::Weather;
+pub use ledger::{Exception, ExceptionCounts, Tally};
+pub use plan::{Fault, Weather};
 use trace::Trace;
 use world::World;
 
@@ -33,6 +33,8 @@ use world::World;
 pub struct Run {
     pub seed: u64,
     pub weather: Weather,
+    /// The kinds of fault that had struck by the end.
+    pub faults: Vec<Fault>,
     /// What was checked, or the first thing that went wrong.
     pub verdict: Result<Tally, String>,
     /// Everything that happened, a line each. Empty unless it was asked for.
@@ -48,5 +50,5 @@ pub fn run(seed: u64, traced: bool) -> Run {
     if verdict.is_err() {
         world.note_every_state();
     }
-    Run { seed, weather: Weather::of(seed), verdict, trace: world.into_trace() }
+    Run { seed, weather: Weather::of(seed), faults: world.faults_so_far(), verdict, trace: world.into_trace() }
 }

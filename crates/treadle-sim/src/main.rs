@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use treadle_sim::{Run, Tally, Weather};
+use treadle_sim::{Fault, Run, Tally, Weather};
 
 /// Runs Treadle's state machines under a seeded, faulty network and clock, and checks every promise.
 #[derive(Parser)]
@@ -79,21 +79,35 @@ fn replay_first_failure(runs: impl IndexedParallelIterator<Item = Run>) -> bool 
 fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let (began, count) = (Instant::now(), runs.len());
     let mut total = Tally::default();
-    let mut failures: BTreeMap<String, Vec<(u64, String)>> = BTreeMap::new();
+    let mut failures: BTreeMap<String, Vec<(u64, Vec<Fault>, String)>> = BTreeMap::new();
+    // For the runs that met only one kind of fault: how many failed, and how many there were.
+    let mut by_fault: BTreeMap<Fault, (usize, usize)> = BTreeMap::new();
     for run in runs.collect::<Vec<_>>() {
+        if let [only] = run.faults[..] {
+            let (failed, all) = by_fault.entry(only).or_default();
+            (*failed, *all) = (*failed + usize::from(run.verdict.is_err()), *all + 1);
+        }
         match run.verdict {
             Ok(tally) => total += tally,
-            Err(why) => failures.entry(headline(&why).to_owned()).or_default().push((run.seed, why)),
+            Err(why) => failures.entry(headline(&why).to_owned()).or_default().push((run.seed, run.faults, why)),
         }
     }
-    for (headline, alike) in &failures {
+    for (headline, alike) in &mut failures {
+        alike.sort_by_key(|(_, faults, _)| faults.len());
         println!("{} x {headline}", alike.len());
-        for (seed, why) in alike.iter().take(8) {
-            println!("    seed {seed} ({:?}){:.240}", Weather::of(*seed), &why[headline.len()..]);
+        for (seed, faults, why) in alike.iter().take(8) {
+            println!("    seed {seed} ({:?}, {faults:?}){:.240}", Weather::of(*seed), &why[headline.len()..]);
         }
     }
     let failed: usize = failures.values().map(Vec::len).sum();
-    println!("{failed} of {count} seeds failed in {:.1?}; the rest checked {total:?}", began.elapsed());
+    let by_fault = by_fault.iter().map(|(fault, (failed, all))| format!("{fault:?} {failed}/{all}"));
+    println!("Failed, of the seeds that met one kind of fault: {}", by_fault.collect::<Vec<_>>().join(", "));
+    let Tally { steps, tasks_started, values_read, failures_read, faults, exceptions } = total;
+    println!("{failed} of {count} seeds failed in {:.1?}", began.elapsed());
+    println!(
+        "The rest: {steps} steps, {tasks_started} tasks, {values_read} values, {failures_read} errors, {faults} faults"
+    );
+    exceptions.iter().for_each(|(exception, uses)| println!("{uses:>9} errors excused by {exception:?}"));
     failures.is_empty()
 }
 

@@ -10,6 +10,11 @@ use crate::chance::Chance;
 const DYING_LENDERS_FROM: u64 = 1_000_000_000;
 /// From here on, every seed has enough nodes for a small grid, and sends through its crossings as a large cluster does.
 const CROSSINGS_FROM: u64 = 2_000_000_000;
+/// From here on, every seed has the faults of real networks and operations: packet loss, partial partitions, remote
+/// drivers whose links drop, machines of several nodes, frozen workers, I/O errors and rolling restarts.
+const FIELD_FAULTS_FROM: u64 = 3_000_000_000;
+/// From here on, every seed has one silence of over an hour, in a small cluster so that it is cheap to run.
+const LONG_SILENCES_FROM: u64 = 4_000_000_000;
 
 /// How much goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -31,12 +36,16 @@ impl Weather {
         use Weather::*;
         if (DYING_LENDERS_FROM..CROSSINGS_FROM).contains(&seed) {
             return Storm;
+        } else if seed >= LONG_SILENCES_FROM {
+            return Single;
+        } else if seed >= FIELD_FAULTS_FROM {
+            return [Single, Single, Single, Spaced, Storm][(seed % 5) as usize];
         }
         [Calm, Gentle, Single, Single, Spaced, Storm, Storm][(seed % 7) as usize]
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     ResetLinks,
     ShortPause,
@@ -58,6 +67,32 @@ pub enum Fault {
     CutPair,
     /// Every worker that is keeping a borrowed ref alive for somebody else.
     KillLenders,
+    /// One site drops every packet over 1,500 bytes, so heartbeats pass and a link stalls at its first large frame.
+    DropLargePackets,
+    /// One site drops 30% of its packets, so its links crawl and some heartbeats are lost.
+    DropRandomPackets,
+    /// One site drops TCP and passes UDP.
+    DropTcp,
+    /// A remote driver's link is closed although the driver lives, and it may be unable to call for a while.
+    DropDriverLink,
+    /// Every node of one machine is cut off from the other machines.
+    CutOffMachine,
+    /// One worker is stopped, while its node runs on.
+    FreezeWorker,
+    /// One disk gives errors for a while, and then has all its files as before.
+    IoErrors,
+    PauseDriver,
+    /// A driver is paused, and two nodes die meanwhile, far enough apart for a repair.
+    KillTwoWhileDriverIsPaused,
+    /// Each node in turn is killed and started again, soon after the one before has said that it is ready.
+    RollingRestart,
+    /// Several nodes are drained one after another, and others join in their place.
+    RollingDrain,
+    CutOffNodeForAnHour,
+    CutOffMinorityForAnHour,
+    PauseDriverForAnHour,
+    /// A machine is powered off and never comes back.
+    PowerOffForGood,
 }
 
 impl Fault {
@@ -76,6 +111,25 @@ impl Fault {
         Self::FillDisk,
         Self::StallDisk,
     ];
+    const FIELD: [Fault; 15] = [
+        Self::DropLargePackets,
+        Self::DropRandomPackets,
+        Self::DropTcp,
+        Self::DropDriverLink,
+        Self::CutOffMachine,
+        Self::FreezeWorker,
+        Self::IoErrors,
+        Self::PauseDriver,
+        Self::KillTwoWhileDriverIsPaused,
+        Self::RollingRestart,
+        Self::RollingDrain,
+        Self::PowerOff,
+        Self::CutOff,
+        Self::CutPair,
+        Self::Partition,
+    ];
+    const LONG_SILENCES: [Fault; 4] =
+        [Self::CutOffNodeForAnHour, Self::CutOffMinorityForAnHour, Self::PauseDriverForAnHour, Self::PowerOffForGood];
 }
 
 /// Which parts of the programming model the programs use.
@@ -113,6 +167,10 @@ pub struct Plan {
     /// Whether some wires are far slower than the rest throughout, so that others routinely overtake them.
     pub laggards: bool,
     pub drivers: u32,
+    /// One driver in this many is on a site that has no node.
+    pub remote_one_in: u32,
+    /// Whether remote drivers can reach the cluster only through a TCP forwarder, which picks any node that answers.
+    pub forwarded: bool,
     /// For each of a driver's threads.
     pub steps: u32,
     pub features: Features,
@@ -126,8 +184,30 @@ impl Plan {
         match seed {
             ..DYING_LENDERS_FROM => plan,
             DYING_LENDERS_FROM..CROSSINGS_FROM => plan.with_dying_lenders(chance),
-            CROSSINGS_FROM.. => plan.with_crossings(chance),
+            CROSSINGS_FROM..FIELD_FAULTS_FROM => plan.with_crossings(chance),
+            FIELD_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_field_faults(chance),
+            LONG_SILENCES_FROM.. => plan.with_a_long_silence(chance),
         }
+    }
+
+    fn with_field_faults(mut self, chance: &mut Chance) -> Self {
+        if self.weather == Weather::Single {
+            self.faults = vec![chance.of(Fault::FIELD)];
+        } else {
+            // About half of the ordinary faults stay, so that the two kinds meet.
+            let kinds = [chance.of(Fault::FIELD), chance.of(Fault::FIELD)];
+            self.faults.iter_mut().step_by(2).for_each(|fault| *fault = chance.of(kinds));
+        }
+        let (nodes, machines) = chance.of([(2, 2), (3, 3), (3, 3), (4, 4), (5, 5), (5, 5), (4, 2), (6, 3), (15, 3)]);
+        let remote_one_in = if self.faults.contains(&Fault::DropDriverLink) { 1 } else { 2 };
+        // A disk matters only to a store that spills.
+        let store_bytes = if self.faults.contains(&Fault::IoErrors) { 200 << 10 } else { self.store_bytes };
+        Self { nodes, machines, loopback: false, remote_one_in, forwarded: chance.one_in(4), store_bytes, ..self }
+    }
+
+    fn with_a_long_silence(self, chance: &mut Chance) -> Self {
+        let (nodes, faults) = (chance.of([3, 3, 5]), vec![chance.of(Fault::LONG_SILENCES)]);
+        Self { nodes, machines: nodes, most_cpus: 1, loopback: false, remote_one_in: 2, steps: 8, faults, ..self }
     }
 
     fn with_crossings(mut self, chance: &mut Chance) -> Self {
@@ -162,6 +242,8 @@ impl Plan {
             slowest_hop_micros: chance.of([100, 2_000, 30_000]),
             laggards: chance.one_in(2),
             drivers: chance.of([1, 1, 2]),
+            remote_one_in: 4,
+            forwarded: false,
             steps: chance.of([4, 8, 16, 32]),
             features: Features::draw(chance),
             faults: draw_faults(weather, chance),

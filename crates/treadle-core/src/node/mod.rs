@@ -258,6 +258,13 @@ impl Node {
         }
     }
 
+    /// Every piece in the store, with its index and where its bytes are. The simulator checks its ledger against this.
+    pub fn stored_pieces(&self) -> impl Iterator<Item = (Version, u32, Extent)> {
+        self.store.iter().flat_map(|(version, part)| {
+            part.contents.iter().map(move |(index, range)| (version, index, part.extent(range)))
+        })
+    }
+
     fn new_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id

@@ -202,6 +202,11 @@ impl Owner {
         }
     }
 
+    /// What this process has recorded, whatever it believes of anyone's health. The simulator's ledger reads this.
+    pub fn recorded_outcome(&self, record: RecordId) -> Option<crate::outcome::Outcome> {
+        self.records.get(&record)?.outcome()
+    }
+
     /// Whether this process decides where the record's copies are, whether it is lost, and when it is freed.
     fn owns(&self, record: RecordId) -> bool {
         record.owner == self.id

@@ -63,6 +63,11 @@ impl Ledger {
         !self.is_unharmed() && (instances.is_empty() || instances.iter().any(struck))
     }
 
+    pub(super) fn an_instance_ended_by(&self, id: RecordId, time: Time) -> bool {
+        let mut instances = self.actors.get(&id).into_iter().flat_map(|actor| &actor.instances);
+        instances.any(|&worker| self.lives[&worker.into()].ended.is_some_and(|(at, _)| at <= time))
+    }
+
     pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
         self.actors.values().any(|actor| actor.instances.contains(&worker))
     }

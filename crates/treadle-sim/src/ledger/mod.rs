@@ -1,29 +1,50 @@
 //! What really happened, which no party can see. Programs report all that they do and are told, and the ledger holds
 //! it against the promises.
+//!
+//! - `tasks`, `objects` and `actors` record what programs did, and check that all readers get the right bytes.
+//! - `reach`, `replicas`, `heirs` and `silences` record what the faults really did.
+//! - `errors` and `losses` accept an error only under one of the `exceptions`.
+//! - `deadlines` checks that every waiter is answered in time.
 
 mod actors;
 mod deadlines;
-mod excuses;
-mod harms;
+mod errors;
+mod exceptions;
+mod heirs;
+mod lax;
+mod losses;
 mod objects;
+mod reach;
+mod replicas;
+mod silences;
 mod tasks;
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
+use std::time::Duration;
 
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId, Version};
 use treadle_core::time::Time;
 use treadle_core::{Map, Set};
 
 use self::actors::Actor;
 pub use self::deadlines::Waiter;
-pub use self::harms::{HEALING_TIME, Harm, HarmKind, REPAIR_TIME};
-use self::objects::Made;
+use self::errors::ErrorSeen;
+pub use self::exceptions::{Exception, ExceptionCounts};
+use self::heirs::ReturnedRef;
+pub use self::lax::{Harm, HarmKind};
+use self::objects::{Made, Put};
+use self::reach::Period;
+pub use self::reach::{HEALING_TIME, Outage};
+pub use self::replicas::{Inventory, Replica};
+use self::replicas::{PieceHistory, RecordHistory};
 pub use self::tasks::Cancel;
 use self::tasks::Task;
 use crate::world::Site;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
+    pub strict: bool,
     pub now: Time,
     pub tally: Tally,
     /// Set when programs are to drop every ref that they keep.
@@ -34,15 +55,34 @@ pub struct Ledger {
     pub to_confirm: Vec<ObjectId>,
     /// Refs that a process has held until just now. Their owners must not have freed them.
     pub just_released: Vec<ObjectId>,
+    /// The objects for which a reader has been given an error that is not final. The run may not end on one.
+    pub to_read_again: Set<ObjectId>,
+    /// Set while nodes are restarted one by one, each only after the last has said that it is ready.
+    pub is_restarting_in_turn: bool,
+    /// When a task last did something, or will wake from a sleep.
+    last_task_activity: Time,
     lives: Map<Party, Life>,
+    nodes: Vec<NodeId>,
     tasks: Map<RecordId, Task>,
-    /// Whether each put asked for a second copy.
-    puts: Map<ObjectId, bool>,
+    puts: Map<ObjectId, Put>,
     /// Under a put's own id, or the id of the first object of a task's record.
     made: Map<ObjectId, Made>,
+    /// Refs that a rerun, or a dead owner's value, has handed to a program. This excuses nothing, but names a failure.
     revived: Set<RecordId>,
     actors: Map<RecordId, Actor>,
     harms: Vec<Harm>,
+    records: Map<RecordId, RecordHistory>,
+    pieces: Map<(Version, u32), PieceHistory>,
+    returned: Map<ObjectId, Vec<ReturnedRef>>,
+    borrowers: Map<RecordId, Set<OwnerId>>,
+    errors_to_judge: Vec<ErrorSeen>,
+    outages: Vec<(Period, Outage)>,
+    /// When a fault ended a worker, and on which node.
+    crashes: Vec<(Time, NodeId)>,
+    /// When each driver that is in a long silence will have been silent for an hour.
+    jobs_end_at: Map<OwnerId, Time>,
+    /// Every moment at which anything in the history changed. Between two of them, every question has one answer.
+    changes: BTreeSet<Time>,
     last_fault: Time,
     calm_from: Time,
 }
@@ -50,6 +90,11 @@ pub struct Ledger {
 #[derive(Debug)]
 struct Life {
     site: Site,
+    born: Time,
+    joined: Option<Time>,
+    draining_since: Option<Time>,
+    /// For a driver, each node that it has moved to.
+    attachments: Vec<(Time, NodeId)>,
     driver: Option<OwnerId>,
     paused_until: Time,
     link_was_reset: bool,
@@ -73,6 +118,7 @@ pub struct Tally {
     pub values_read: u64,
     pub failures_read: u64,
     pub faults: u64,
+    pub exceptions: ExceptionCounts,
 }
 
 impl AddAssign for Tally {
@@ -82,13 +128,72 @@ impl AddAssign for Tally {
         self.values_read += other.values_read;
         self.failures_read += other.failures_read;
         self.faults += other.faults;
+        self.exceptions += other.exceptions;
     }
 }
 
 impl Ledger {
     pub fn born(&mut self, party: Party, site: Site) {
-        let life = Life { site, driver: None, paused_until: Time(0), link_was_reset: false, ended: None };
+        let life = Life {
+            site,
+            born: self.now,
+            joined: None,
+            draining_since: None,
+            attachments: Vec::new(),
+            driver: None,
+            paused_until: Time(0),
+            link_was_reset: false,
+            ended: None,
+        };
         assert!(self.lives.insert(party, life).is_none(), "an id was used twice: {party:?}");
+        if let Party::Node(node) = party {
+            self.nodes.push(node);
+            self.changes.insert(self.now);
+        }
+    }
+
+    pub fn joined(&mut self, node: NodeId) {
+        let now = self.now;
+        self.life_mut(node.into()).joined.get_or_insert(now);
+        self.changes.insert(now + HEALING_TIME);
+    }
+
+    pub fn draining(&mut self, node: NodeId) {
+        let now = self.now;
+        self.life_mut(node.into()).draining_since.get_or_insert(now);
+        self.changes.insert(now);
+    }
+
+    pub fn attached(&mut self, driver: OwnerId, node: NodeId) {
+        let now = self.now;
+        self.life_mut(driver.into()).attachments.push((now, node));
+        self.changes.insert(now);
+    }
+
+    /// A fault has ended a worker on this node, or kept one from starting.
+    pub fn worker_crashed(&mut self, node: NodeId) {
+        self.crashes.push((self.now, node));
+    }
+
+    /// Any fault, harmful or not, which lasts until this time.
+    pub fn disturbed(&mut self, until: Time) {
+        self.tally.faults += 1;
+        self.last_fault = self.now;
+        self.calm_from = self.calm_from.max(until);
+    }
+
+    pub fn calm_for(&self) -> Duration {
+        self.now - self.calm_from
+    }
+
+    /// How long it is until every fault that has struck has ended.
+    pub fn faults_last_for(&self) -> Duration {
+        self.calm_from - self.now
+    }
+
+    pub fn task_active_until(&mut self, time: Time) {
+        self.last_task_activity = self.last_task_activity.max(time);
+        self.active_until(time);
     }
 
     pub fn works_for(&mut self, owner: OwnerId, driver: OwnerId) {
@@ -103,11 +208,15 @@ impl Ledger {
 
     pub fn ended(&mut self, party: Party, end: End) {
         self.life_mut(party).ended = Some((self.now, end));
+        self.changes.insert(self.now);
     }
 
     pub fn process_ended(&mut self, owner: OwnerId, end: End) {
         let end = if end == End::Requested && self.hosts_an_actor(owner) { End::Sacrificed } else { end };
         self.ended(owner.into(), end);
+        if end == End::Fault && !owner.is_driver() {
+            self.worker_crashed(owner.home);
+        }
     }
 
     pub fn active_until(&mut self, time: Time) {
@@ -122,12 +231,6 @@ impl Ledger {
         self.life_mut(driver.into()).link_was_reset = true;
     }
 
-    /// A driver that is alive has been told that its job was ended.
-    pub fn disowned(&mut self, driver: OwnerId) {
-        assert!(self.may_be_taken_for_dead(driver), "a living driver was taken for dead: {driver:?}");
-        self.ended(driver.into(), End::Fault);
-    }
-
     pub fn is_alive(&self, party: Party) -> bool {
         self.lives[&party].ended.is_none()
     }
@@ -138,20 +241,7 @@ impl Ledger {
 
     /// Living and dead.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.lives.keys().filter_map(|party| if let Party::Node(node) = party { Some(*node) } else { None })
-    }
-
-    /// Nothing is promised to what is left of a job once its driver has gone.
-    fn is_orphan(&self, owner: OwnerId) -> bool {
-        self.lives[&owner.into()]
-            .driver
-            .is_some_and(|driver| !self.is_alive(driver.into()) || self.may_be_taken_for_dead(driver))
-    }
-
-    /// A link that closes and is followed by silence is just what a driver's death looks like.
-    fn may_be_taken_for_dead(&self, driver: OwnerId) -> bool {
-        self.lives[&driver.into()].link_was_reset
-            && self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Silence | HarmKind::Freeze))
+        self.nodes.iter().copied()
     }
 
     fn life_mut(&mut self, party: Party) -> &mut Life {

@@ -7,6 +7,7 @@ use treadle_core::ids::{ObjectId, OwnerId};
 use treadle_core::time::Time;
 
 use super::Ledger;
+use super::errors::ErrorSeen;
 use crate::python::Value;
 
 #[derive(Debug, Default)]
@@ -19,6 +20,12 @@ pub(super) struct Made {
     told_at: Option<Time>,
 }
 
+#[derive(Debug)]
+pub(super) struct Put {
+    pub at: Time,
+    pub second_copy: bool,
+}
+
 /// What some reader has been told, and so all must be.
 #[derive(Debug, PartialEq, Eq)]
 enum Verdict {
@@ -29,11 +36,15 @@ enum Verdict {
 
 impl Ledger {
     pub fn put(&mut self, object: ObjectId, value: &Value, second_copy: bool) {
-        assert!(self.puts.insert(object, second_copy).is_none(), "an id was used twice: {object:?}");
+        assert!(
+            self.puts.insert(object, Put { at: self.now, second_copy }).is_none(),
+            "an id was used twice: {object:?}"
+        );
         self.made(object, value);
     }
 
     pub fn made(&mut self, object: ObjectId, value: &Value) {
+        self.records.entry(object.record).or_default();
         let made = self.made.entry(self.origin(object)).or_default();
         made.has_refs |= !value.refs.is_empty();
         if !made.stamps.contains(&value.stamp) {
@@ -43,6 +54,7 @@ impl Ledger {
 
     pub fn saw_saved(&mut self, object: ObjectId) {
         self.to_confirm.push(object);
+        self.records.entry(object.record).or_default().saved_at.get_or_insert(self.now);
         let made = self.made.entry(self.origin(object)).or_default();
         assert!(!made.stamps.is_empty(), "an object was ready before it was made: {object:?}");
         made.told_at.get_or_insert(self.now);
@@ -53,6 +65,7 @@ impl Ledger {
     pub fn saw_value(&mut self, object: ObjectId, value: &Value) {
         self.tally.values_read += 1;
         self.saw_saved(object);
+        value.refs.iter().for_each(|held| self.read_returned_ref(object, value.stamp, held.object()));
         let origin = self.origin(object);
         let made = self.made.entry(origin).or_default();
         let genuine = made.stamps.contains(&value.stamp) && value.index == object.index - origin.index;
@@ -66,11 +79,18 @@ impl Ledger {
     /// `asked` is when the reader began to wait.
     pub fn saw_failure(&mut self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
         self.tally.failures_read += 1;
-        if self.is_orphan(reader) {
+        if self.strict {
+            self.errors_to_judge.push(ErrorSeen { reader, object, failure: failure.clone() });
+        }
+        if self.job_has_ended(reader) {
             return;
         }
-        self.check_excused(reader, asked, object, failure);
-        self.check_told_in_time(reader, asked, failure);
+        if self.strict {
+            self.check_not_overdue(reader, &super::Waiter { since: asked, objects: vec![object], needs_all: true });
+        } else {
+            self.check_excused(reader, asked, object, failure);
+            self.check_told_in_time(reader, asked, failure);
+        }
         if !failure.is_loss() {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use treadle_core::Set;
-use treadle_core::ids::{Attempt, ObjectId, OwnerId, RecordId};
+use treadle_core::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::task::{Kind, Template};
 use treadle_core::time::Time;
 use treadle_core::timing::HOLD_GRACE;
 
 use super::{End, Ledger};
+use crate::python::{Call, CallEnd};
 
 #[derive(Debug)]
 pub(super) struct Task {
@@ -19,11 +20,27 @@ pub(super) struct Task {
     pub parent: Option<RecordId>,
     /// How many tasks were submitted before it, by anyone.
     pub rank: usize,
+    pub submitted_at: Time,
+    pub attempts: Vec<Dispatch>,
+    /// Whether a worker has been given it, with its inputs.
+    pub was_taken_up: bool,
+    /// Whether every attempt gives the same bytes. This and the next are known once it has been taken up.
+    pub is_pure: bool,
+    /// Whether what it raises may be retried.
+    pub is_flaky: bool,
     pub starts: u32,
     pub raises: u32,
     /// For a stream that has run to its end or raised, how many items it yielded first.
     pub items: Option<u32>,
     pub cancel: Option<Cancel>,
+}
+
+/// An attempt that an owner has sent to a node.
+#[derive(Debug)]
+pub(super) struct Dispatch {
+    pub attempt: Attempt,
+    pub node: NodeId,
+    pub sent_at: Time,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,13 +59,41 @@ impl Ledger {
         parent: Option<RecordId>,
     ) {
         let rank = self.tasks.len();
-        let task = Task { template, inputs, actor, parent, rank, starts: 0, raises: 0, items: None, cancel: None };
+        let task = Task {
+            template,
+            inputs,
+            actor,
+            parent,
+            rank,
+            submitted_at: self.now,
+            attempts: Vec::new(),
+            was_taken_up: false,
+            is_pure: false,
+            is_flaky: false,
+            starts: 0,
+            raises: 0,
+            items: None,
+            cancel: None,
+        };
         assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
+        self.records.entry(id).or_default();
+    }
+
+    /// A packet may be sent more than once, so the same attempt may be reported again.
+    pub fn dispatched(&mut self, id: RecordId, attempt: Attempt, node: NodeId) {
+        let sent_at = self.now;
+        let attempts = &mut self.task_mut(id).attempts;
+        if !attempts.iter().any(|earlier| earlier.attempt == attempt && earlier.node == node) {
+            attempts.push(Dispatch { attempt, node, sent_at });
+        }
     }
 
     /// Returns the objects that the task should have been given.
-    pub fn taken_up(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId) -> Vec<ObjectId> {
-        let Some(task) = self.tasks.get(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
+    pub fn taken_up(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
+        let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
+        task.was_taken_up = true;
+        task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
+        task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
         match task.template.kind {
             Kind::Function => {}

@@ -12,14 +12,14 @@ mod value;
 use std::fmt::Arguments;
 
 use treadle_core::Set;
-use treadle_core::ids::{RecordId, Ticket};
+use treadle_core::ids::{ObjectId, RecordId, Ticket};
 use treadle_core::owner::{Owner, Permit};
 use treadle_core::time::Time;
 
 pub use self::actors::STAGE;
 use self::script::{Role, Script};
 use self::task::Instance;
-pub use self::value::Value;
+pub use self::value::{Call, CallEnd, Value};
 use crate::chance::Chance;
 use crate::ledger::{Ledger, Waiter};
 use crate::plan::Features;
@@ -127,8 +127,9 @@ impl Interpreter {
         self.told_to_exit = true;
     }
 
-    pub fn reread_everything(&mut self) {
-        self.threads.iter_mut().for_each(Script::reread_everything);
+    /// Has each thread get those of its refs that are wanted.
+    pub fn reread(&mut self, wanted: impl Fn(ObjectId) -> bool) {
+        self.threads.iter_mut().for_each(|thread| thread.reread(&wanted));
     }
 
     pub fn has_left(&self) -> bool {

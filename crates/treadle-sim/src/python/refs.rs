@@ -31,7 +31,10 @@ impl Refs {
         if !refs.is_empty() {
             cx.note(format_args!("acquires {refs:?}"));
             cx.owner.acquire(&spans_of(refs), hints);
-            refs.iter().for_each(|&held| self.adopt(held));
+            for &held in refs {
+                cx.ledger.borrowed(cx.owner.id(), held.object());
+                self.adopt(held);
+            }
         }
     }
 

@@ -144,8 +144,8 @@ impl Script {
         }
     }
 
-    pub fn reread_everything(&mut self) {
-        self.to_reread = self.refs.all().into_iter().filter_map(Ref::unless_actor).collect();
+    pub fn reread(&mut self, wanted: impl Fn(ObjectId) -> bool) {
+        self.to_reread = self.refs.all().into_iter().filter_map(Ref::unless_actor).filter(|&it| wanted(it)).collect();
     }
 
     pub fn is_idle(&self) -> bool {

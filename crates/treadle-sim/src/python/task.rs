@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use treadle_core::ids::{ObjectId, RecordId};
-use treadle_core::owner::{Assignment, Ending, Output, Target};
+use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
 use treadle_core::segment::Segment;
 use treadle_core::task::{Kind, Returns, Template};
 use treadle_core::time::Time;
@@ -60,7 +60,7 @@ impl Script {
         };
         let job = cx.owner.job().expect("a worker knows its job before its first task").id;
         cx.ledger.works_for(cx.owner.id(), job.driver);
-        let inputs = cx.ledger.taken_up(id, attempt, cx.owner.id());
+        let inputs = cx.ledger.taken_up(id, attempt, cx.owner.id(), &call);
         let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs.iter().copied()));
         assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
@@ -90,7 +90,7 @@ impl Script {
         let noise = if running.call.deterministic { 0 } else { cx.chance.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         let until = cx.now + running.call.sleep;
-        cx.ledger.active_until(until);
+        cx.ledger.task_active_until(until);
         self.asleep_until = Some(until);
     }
 
@@ -130,7 +130,7 @@ impl Script {
         }
         self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
         cx.note(format_args!("finishes {id:?}: {ending:?}"));
-        cx.ledger.active_until(cx.now);
+        cx.ledger.task_active_until(cx.now);
         cx.owner.finish(cx.local, id, ending, took);
         self.let_go(cx);
     }
@@ -178,6 +178,10 @@ impl Script {
             }
             let value = Value { stamp, index, refs, hints: Default::default() };
             cx.ledger.made(record.object(index), &value);
+            for object in value.refs.iter().filter_map(|held| held.unless_actor()) {
+                let was_saved = cx.owner.status(object.record) == Status::Saved;
+                cx.ledger.returned(cx.owner.id(), record.object(index), stamp, object, was_saved);
+            }
             let padding = if marker { 0 } else { running.call.result_bytes / count as usize };
             data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
             ends.push(data.len() as u64);

@@ -21,6 +21,11 @@ impl Budget {
         Self { for_work: WORK_A_NODE * u64::from(nodes), for_waiting: u64::MAX, is_waiting: false }
     }
 
+    /// Pays for the heartbeats and probes of a fault that lasts far longer than any work.
+    pub fn allow_for_silence(&mut self, seconds: u64, parties: usize) {
+        self.for_work += WAITING_A_PARTY_A_SECOND * seconds * parties as u64;
+    }
+
     /// Neither account ever pays for the other.
     pub fn begin_second(&mut self, is_waiting: bool, parties: usize) {
         self.is_waiting = is_waiting;

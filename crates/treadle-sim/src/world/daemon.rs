@@ -13,6 +13,8 @@ use treadle_core::time::Time;
 use treadle_core::timing::BEAT;
 
 use super::disk::{Disk, spoil_a_copy};
+use super::geography::Drops;
+use super::links::RANDOM_LOSS_PERCENT;
 use super::{Happening, Site, World};
 use crate::agenda::Alarm;
 use crate::ledger::End;
@@ -153,6 +155,7 @@ impl World {
         }
         let local = now + self.geography.uptime(daemon.site);
         let batch = Self::draw_batch(&mut self.chance, daemon.inbox.len());
+        let unspoiled = daemon.copies_to_spoil;
         for mut event in daemon.inbox.drain(..batch) {
             if daemon.copies_to_spoil > 0 && spoil_a_copy(&mut event, &mut self.chance) {
                 daemon.copies_to_spoil -= 1;
@@ -163,6 +166,9 @@ impl World {
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
         let rest = if daemon.inbox.is_empty() { rest } else { Duration::ZERO } + self.reaction_time();
+        if self.daemons[&id].copies_to_spoil < unspoiled {
+            self.observe();
+        }
         self.wake_node(id, now + rest);
         effects.into_iter().for_each(|effect| self.obey_node(id, effect));
     }
@@ -188,10 +194,17 @@ impl World {
                 self.agenda.after(self.chance.micros(20..20_000), Happening::DoIo(id, job_id, job));
             }
             Effect::Delete(file) => daemon.disk.delete(file),
-            Effect::Joined => daemon.joined = true,
+            Effect::Joined => {
+                daemon.joined = true;
+                self.ledger.joined(id);
+            }
             Effect::Left => {
                 let drained = daemon.draining_since.is_some_and(|since| self.agenda.now() - since < DRAIN_PATIENCE);
-                let end = if drained && !daemon.told_to_leave { End::Requested } else { End::Sacrificed };
+                let end = match drained {
+                    _ if daemon.told_to_leave && self.ledger.strict => End::Fault,
+                    true if !daemon.told_to_leave => End::Requested,
+                    _ => End::Sacrificed,
+                };
                 self.end_node(id, end);
             }
         }
@@ -205,9 +218,13 @@ impl World {
             return;
         }
         let answers = |peer: &NodeId| {
-            let heard =
-                |peer: &Daemon| !peer.alarm.is_paused(now) && self.geography.connects(now, daemon.site, peer.site);
-            self.daemons.get(peer).is_some_and(heard)
+            let mut passes = |from, to| {
+                let is_lossy = self.geography.drops(Drops::RandomPackets, now, from, to);
+                let is_dropped = is_lossy && self.chance.within(0..100) < RANDOM_LOSS_PERCENT;
+                !is_dropped && !self.geography.drops(Drops::Everything, now, from, to)
+            };
+            let running = self.daemons.get(peer).filter(|peer| !peer.alarm.is_paused(now));
+            running.is_some_and(|peer| passes(daemon.site, peer.site) && passes(peer.site, daemon.site))
         };
         let answered: Vec<NodeId> = daemon.watched.iter().copied().filter(answers).collect();
         if !answered.is_empty() {
@@ -228,12 +245,19 @@ impl World {
 
     /// Its workers die with it. Its drivers do not.
     pub(super) fn end_node(&mut self, id: NodeId, end: End) {
+        self.observe();
+        self.remove_node(id, end);
+        self.observe();
+    }
+
+    /// For nodes that end together, between which nothing may be observed.
+    pub(super) fn remove_node(&mut self, id: NodeId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
         self.daemons.remove(&id);
         self.ledger.ended(id.into(), end);
         let at_home = |owner: &OwnerId| owner.home == id && !owner.is_driver();
         for worker in self.processes.keys().copied().filter(at_home).collect::<Vec<_>>() {
-            self.end_process(worker, end);
+            self.remove_process(worker, end);
         }
         self.hang_up(Party::Node(id));
     }

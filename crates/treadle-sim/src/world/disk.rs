@@ -16,6 +16,8 @@ pub struct Disk {
     files: BTreeMap<FileId, Bytes>,
     pub full_until: Time,
     pub stalled_until: Time,
+    /// Until then every read and write gives an error, as when the process has no free descriptor.
+    pub failing_until: Time,
 }
 
 impl Disk {
@@ -30,6 +32,13 @@ impl Disk {
 
     pub fn perform(&mut self, now: Time, job: IoJob) -> Vec<IoResult> {
         match job {
+            IoJob::Load(extents) if now < self.failing_until => {
+                let read = |extent: &Extent| {
+                    if matches!(extent, Extent::Disk { .. }) { Err(IoError::Transient) } else { self.read(extent) }
+                };
+                extents.iter().map(read).collect()
+            }
+            _ if now < self.failing_until && Self::is_touched_by(&job) => vec![Err(IoError::Transient)],
             IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
             IoJob::Spill { file, extents } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
@@ -44,7 +53,7 @@ impl Disk {
         Ok(extents.iter().map(|extent| self.read(extent)).collect::<Result<Vec<_>, _>>()?.concat().into())
     }
 
-    fn read(&self, extent: &Extent) -> IoResult {
+    pub fn read(&self, extent: &Extent) -> IoResult {
         match extent {
             Extent::Memory(bytes) => Ok(bytes.clone()),
             Extent::Disk { file, range } => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treadle_core::member::Standing;
+use treadle_core::member::{Listing, Standing};
 use treadle_core::owner::Census;
 use treadle_core::time::Time;
 use treadle_core::timing::FORGET_AFTER;
@@ -10,6 +10,7 @@ use treadle_core::timing::FORGET_AFTER;
 use super::daemon::Daemon;
 use super::{Happening, World};
 use crate::ledger::HEALING_TIME;
+use crate::plan::Fault;
 
 const FORMING_LIMIT: Duration = Duration::from_secs(10);
 /// Long enough for a chain of dead holders' grace periods.
@@ -23,6 +24,8 @@ pub enum Phase {
     Working,
     /// Until the drivers have read everything that they still hold.
     Rereading,
+    /// Until the drivers have read again what gave them an error that was not final.
+    ReadingAgain,
     /// Every ref has been dropped. Until nothing is kept for any of them.
     Releasing {
         since: Time,
@@ -36,11 +39,17 @@ pub enum Phase {
 
 impl World {
     pub(super) fn inspect(&mut self) {
+        let has_waiters = self.processes.values().any(|process| process.python.waiters().next().is_some());
+        let is_busy = has_waiters || self.now() - self.ledger.last_activity < CLEARING_LIMIT || self.operations > 0;
+        if is_busy && !self.struck.is_empty() {
+            self.observe();
+        }
         for (&id, process) in &self.processes {
             process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));
         }
         if let Some(next) = self.next_phase() {
             self.check_nobody_healthy_was_given_up_on();
+            self.check_no_intact_replica_was_condemned();
             self.note(format_args!("PHASE {next:?}"));
             self.phase = next;
             self.begin_phase();
@@ -63,14 +72,21 @@ impl World {
                 assert!(now - Time(0) < FORMING_LIMIT, "the cluster did not form");
                 self.daemons.values().all(|daemon| self.knows_everyone(daemon)).then_some(Phase::Working)
             }
+            Phase::Working if self.operations > 0 => None,
             Phase::Working if idle && !self.plan.faults.is_empty() => {
                 self.schedule_fault();
                 None
             }
             Phase::Working => (idle && self.ledger.calm_for() > HEALING_TIME).then_some(Phase::Rereading),
+            // An error that is not final must give way to the value, so the drivers read again until it has.
+            Phase::Rereading | Phase::ReadingAgain if idle && !self.ledger.to_read_again.is_empty() => {
+                Some(Phase::ReadingAgain)
+            }
             // Some drivers end with all their refs in hand.
-            Phase::Rereading if idle && self.chance.one_in(4) => Some(Phase::Leaving { since: now }),
-            Phase::Rereading => idle.then_some(Phase::Releasing { since: now }),
+            Phase::Rereading | Phase::ReadingAgain if idle && self.chance.one_in(4) => {
+                Some(Phase::Leaving { since: now })
+            }
+            Phase::Rereading | Phase::ReadingAgain => idle.then_some(Phase::Releasing { since: now }),
             Phase::Releasing { since } => self.is_clear(since).then_some(Phase::Leaving { since: now }),
             Phase::Leaving { since } => self.is_clear(since).then_some(Phase::Over),
             Phase::Over => None,
@@ -81,10 +97,12 @@ impl World {
         if self.phase == Phase::Working {
             return (0..self.plan.drivers).for_each(|nth| self.start_driver(nth));
         }
+        let unread = std::mem::take(&mut self.ledger.to_read_again);
         for id in self.processes.keys().copied().collect::<Vec<_>>() {
             let python = &mut self.processes.get_mut(&id).expect("it was just listed").python;
             match self.phase {
-                Phase::Rereading if id.is_driver() => python.reread_everything(),
+                Phase::Rereading if id.is_driver() => python.reread(|_| true),
+                Phase::ReadingAgain if id.is_driver() => python.reread(|object| unread.contains(&object)),
                 Phase::Leaving { .. } if id.is_driver() => python.exit(),
                 _ => {}
             }
@@ -99,10 +117,23 @@ impl World {
         }
     }
 
-    fn knows_everyone(&self, daemon: &Daemon) -> bool {
+    fn check_no_intact_replica_was_condemned(&self) {
+        for (id, daemon) in self.daemons.iter().filter(|_| !self.struck.contains(&Fault::FlipByte)) {
+            assert!(daemon.node.report().counters.corrupt_copies == 0, "an intact replica was condemned: by {id:?}");
+        }
+    }
+
+    pub(super) fn knows_everyone(&self, daemon: &Daemon) -> bool {
         let roster = daemon.node.roster();
         let alive = |id| roster.iter().any(|listing| listing.member.id == id && listing.standing == Standing::Alive);
         daemon.joined && self.daemons.iter().all(|(&id, other)| other.is_draining() || alive(id))
+    }
+
+    /// Checked only where a run has to wait out the hour anyway.
+    fn lists_a_vanished_node(&self, daemon: &Daemon) -> bool {
+        let has_vanished =
+            |listing: &Listing| listing.standing != Standing::Dead && !self.daemons.contains_key(&listing.member.id);
+        self.struck.contains(&Fault::PowerOffForGood) && daemon.node.roster().iter().any(has_vanished)
     }
 
     fn is_clear(&self, since: Time) -> bool {
@@ -154,6 +185,9 @@ impl World {
             Some((what, _)) => Some(format!("a node leaked {what}: {id:?}")),
             None if daemon.is_draining() && jobs_are_over => Some(format!("a draining node never left: {id:?}")),
             None if !self.knows_everyone(daemon) => Some(format!("a roster did not heal: {id:?}")),
+            None if jobs_are_over && self.lists_a_vanished_node(daemon) => {
+                Some(format!("a vanished node stayed on a roster: {id:?}"))
+            }
             None => None,
         }
     }

@@ -8,13 +8,18 @@ use treadle_core::owner::Census;
 use treadle_core::time::Time;
 
 use super::daemon::Daemon;
+use super::geography::Drops;
+use super::operations::Operation;
 use super::{Happening, Site, Sites, World};
-use crate::ledger::{End, Harm, HarmKind, REPAIR_TIME};
+use crate::ledger::{End, Harm, HarmKind, Outage};
 use crate::plan::{Fault, Weather};
 
 const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
 /// Two pauses with less than this between them may be heard as one.
-const BREATHER: Duration = Duration::from_secs(3);
+pub const BREATHER: Duration = Duration::from_secs(3);
+/// Failures this far apart, and a breather more, leave time for a repair in between.
+pub const REPAIR_TIME: Duration = Duration::from_secs(30);
+const OVER_AN_HOUR: Duration = Duration::from_secs(3700);
 
 impl World {
     /// Called when a program takes a step, so that faults land in the middle of exchanges.
@@ -40,14 +45,25 @@ impl World {
             self.daemons.keys().copied().chain(hosts.filter(|it| self.daemons.contains_key(it))).collect();
         let node = self.chance.pick(&nodes).expect("the last node is never ended");
         self.note(format_args!("FAULT {fault:?} near {node:?}"));
+        self.struck.push(fault);
+        self.observe();
         let lasts = self.inflict(fault, node);
+        self.observe();
+        if lasts >= OVER_AN_HOUR {
+            self.budget.allow_for_silence(lasts.as_secs(), self.daemons.len() + self.processes.len());
+        }
+        self.fault_ends_after(lasts);
+    }
+
+    /// Lets the next fault strike when the weather allows.
+    pub(super) fn fault_ends_after(&mut self, lasts: Duration) {
         self.ledger.disturbed(self.now() + lasts);
         let gap = match self.plan.weather {
             Weather::Storm => Duration::ZERO,
             Weather::Spaced => lasts + REPAIR_TIME + BREATHER,
             _ => lasts + BREATHER,
         };
-        self.next_fault_from = Some(self.now() + gap);
+        self.next_fault_from = (self.operations == 0).then_some(self.now() + gap);
     }
 
     /// Returns how long the fault lasts.
@@ -81,9 +97,41 @@ impl World {
                 return self.cut(site.into(), other.into(), true);
             }
             Fault::KillLenders => self.kill_lenders(),
-            Fault::FlipByte | Fault::FillDisk | Fault::StallDisk => return self.damage_disk(fault, node),
+            Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors => {
+                return self.damage_disk(fault, node);
+            }
             Fault::KillNode if others_remain => return self.kill_node(node),
-            Fault::PowerOff => return self.power_off(self.geography.machine(site)),
+            Fault::PowerOff => return self.power_off(self.geography.machine(site), true),
+            Fault::PowerOffForGood => return self.power_off(self.geography.machine(site), false),
+            Fault::DropLargePackets => return self.drop_packets(Drops::LargePackets, site),
+            Fault::DropRandomPackets => return self.drop_packets(Drops::RandomPackets, site),
+            Fault::DropTcp => return self.drop_packets(Drops::Tcp, site),
+            Fault::DropDriverLink => return self.drop_driver_link(),
+            Fault::CutOffMachine => {
+                let sites = self.sites_on(self.geography.machine(site));
+                return self.cut(sites, !sites, false);
+            }
+            Fault::FreezeWorker | Fault::PauseDriver => {
+                let lasts = HARMLESS_PAUSE + self.chance.millis(5_000..110_000);
+                return self.pause_process(fault == Fault::PauseDriver, lasts);
+            }
+            Fault::PauseDriverForAnHour => return self.pause_process(true, OVER_AN_HOUR),
+            Fault::CutOffNodeForAnHour => return self.cut_for(OVER_AN_HOUR, site.into(), !Sites::from(site), false),
+            Fault::CutOffMinorityForAnHour => {
+                let others = self.daemons.values().map(|daemon| daemon.site).filter(|&other| other != site);
+                let minority: Sites = others.take((self.daemons.len() - 1) / 2 - 1).chain([site]).collect();
+                return self.cut_for(OVER_AN_HOUR, minority, !minority, false);
+            }
+            Fault::KillTwoWhileDriverIsPaused => {
+                self.pause_process(true, REPAIR_TIME * 3);
+                self.begin_operation(Operation::KillSpaced { left: 2 });
+                return REPAIR_TIME * 3;
+            }
+            Fault::RollingRestart => {
+                let left = self.daemons.keys().copied().take(5).collect();
+                self.begin_operation(Operation::Restart { left, awaited: None, ready_since: None });
+            }
+            Fault::RollingDrain => self.begin_operation(Operation::Drain { left: 4, awaited: None }),
             Fault::Drain if others_remain => self.drain(node),
             Fault::KillNode | Fault::Drain | Fault::Join => {
                 let site = self.geography.add_site();
@@ -96,7 +144,7 @@ impl World {
         Duration::ZERO
     }
 
-    fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
+    pub(super) fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
         let now = self.now();
         // A node that has only just joined has not been given copies yet.
         let settled_in = |daemon: &Daemon| daemon.started_at == Time(0) || now - daemon.started_at >= REPAIR_TIME;
@@ -118,11 +166,12 @@ impl World {
         }
     }
 
-    fn drain(&mut self, node: NodeId) {
+    pub(super) fn drain(&mut self, node: NodeId) {
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
         daemon.draining_since.get_or_insert(self.agenda.now());
         let site = daemon.site;
         self.record_harm(HarmKind::Drain, site.into(), Duration::ZERO, false);
+        self.ledger.draining(node);
         self.tell(node, Event::Drain);
     }
 
@@ -146,7 +195,7 @@ impl World {
         }
     }
 
-    fn kill_node(&mut self, node: NodeId) -> Duration {
+    pub(super) fn kill_node(&mut self, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
         self.record_harm(HarmKind::Death, site.into(), Duration::ZERO, false);
         if self.chance.one_in(5) {
@@ -165,22 +214,23 @@ impl World {
     }
 
     /// Everything on one machine dies, and nobody is told until it is back.
-    fn power_off(&mut self, machine: u32) -> Duration {
-        let sites: Sites = self.geography.sites().filter(|&site| self.geography.machine(site) == machine).collect();
+    fn power_off(&mut self, machine: u32, comes_back: bool) -> Duration {
+        let sites = self.sites_on(machine);
         if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.is_draining() || !daemon.joined) {
             return Duration::ZERO;
         }
         let down_for = self.chance.millis(5_000..120_000);
         self.record_harm(HarmKind::Death, sites, down_for, false);
-        self.geography.cut(sites, !sites, self.now() + down_for);
-        self.geography.cut(!sites, sites, self.now() + down_for);
+        let back_at = if comes_back { self.now() + down_for } else { Time(u64::MAX) };
+        self.geography.cut(Drops::Everything, sites, !sites, back_at);
+        self.geography.cut(Drops::Everything, !sites, sites, back_at);
         for party in self.parties_at(sites) {
             match party {
                 Party::Node(node) => {
-                    self.agenda.after(down_for, Happening::StartNode(self.site_of(party)));
-                    self.end_node(node, End::Fault);
+                    self.agenda.at(back_at, Happening::StartNode(self.site_of(party)));
+                    self.remove_node(node, End::Fault);
                 }
-                Party::Owner(owner) if owner.is_driver() => self.end_process(owner, End::Fault),
+                Party::Owner(owner) if owner.is_driver() => self.remove_process(owner, End::Fault),
                 Party::Owner(_) => {}
             }
         }
@@ -197,15 +247,59 @@ impl World {
         };
         if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
             self.record_harm(kind, self.site_of(parties[0]).into(), lasts, false);
+            self.ledger.outage(Outage::Pause(parties.clone()), lasts);
         }
         self.pause(parties, self.now() + lasts);
         lasts
+    }
+
+    /// Pauses one driver, or one worker. A worker that is running a task is preferred.
+    fn pause_process(&mut self, driver: bool, lasts: Duration) -> Duration {
+        let all = || self.processes.iter().filter(|(id, _)| id.is_driver() == driver);
+        let busy: Vec<OwnerId> = all().filter(|(_, it)| driver || !it.python.is_idle()).map(|(&id, _)| id).collect();
+        let victims = if busy.is_empty() { all().map(|(&id, _)| id).collect() } else { busy };
+        let Some(victim) = self.chance.pick(&victims) else { return Duration::ZERO };
+        self.record_harm(HarmKind::Silence, self.site_of(victim.into()).into(), lasts, false);
+        self.ledger.outage(Outage::Pause(vec![victim.into()]), lasts);
+        self.pause(vec![victim.into()], self.now() + lasts);
+        lasts
+    }
+
+    fn drop_packets(&mut self, drops: Drops, site: Site) -> Duration {
+        let (lasts, site) = (self.chance.millis(10_000..160_000), Sites::from(site));
+        self.note(format_args!("{site:?} drops {drops:?} for {lasts:?}"));
+        self.geography.cut(drops, site, !site, self.now() + lasts);
+        self.geography.cut(drops, !site, site, self.now() + lasts);
+        self.record_harm(HarmKind::Silence, site, lasts, false);
+        let outage = if drops == Drops::Tcp { Outage::Partition(site, !site) } else { Outage::PacketLoss(site) };
+        self.ledger.outage(outage, lasts);
+        lasts
+    }
+
+    /// Both ends see the link close, as they do when a forwarder drops it or a firewall resets it.
+    fn drop_driver_link(&mut self) -> Duration {
+        let is_remote = |id: &OwnerId| id.is_driver() && self.geography.tenant(self.site_of((*id).into())).is_none();
+        let remote: Vec<OwnerId> = self.processes.keys().copied().filter(is_remote).collect();
+        let Some(driver) = self.chance.pick(&remote) else { return Duration::ZERO };
+        let lasts = if self.chance.one_in(4) { Duration::ZERO } else { self.chance.millis(4_000..120_000) };
+        self.note(format_args!("{driver:?} loses its link, and cannot call for {lasts:?}"));
+        let process = self.processes.get_mut(&driver).expect("it was just picked");
+        process.offline_until = process.offline_until.max(self.agenda.now() + lasts);
+        self.record_harm(HarmKind::Silence, self.site_of(driver.into()).into(), lasts, false);
+        self.ledger.outage(Outage::DriverOffline(driver), lasts);
+        self.links.wires_from(driver.into()).into_iter().for_each(|wire| self.break_link(wire, true));
+        lasts
+    }
+
+    fn sites_on(&self, machine: u32) -> Sites {
+        self.geography.sites().filter(|&site| self.geography.machine(site) == machine).collect()
     }
 
     fn pause_everyone(&mut self) -> Duration {
         let (everywhere, lasts) = (!Sites::default(), self.chance.millis(500..20_000).min(HARMLESS_PAUSE));
         if self.plan.weather == Weather::Storm {
             self.record_harm(HarmKind::Silence, everywhere, lasts, true);
+            self.ledger.outage(Outage::Pause(self.parties_at(everywhere)), lasts);
         }
         self.pause(self.parties_at(everywhere), self.now() + lasts);
         lasts
@@ -231,11 +325,16 @@ impl World {
     /// Cuts in either direction or both.
     fn cut(&mut self, one: Sites, other: Sites, widespread: bool) -> Duration {
         let lasts = self.chance.millis(1_000..120_000);
+        self.cut_for(lasts, one, other, widespread)
+    }
+
+    fn cut_for(&mut self, lasts: Duration, one: Sites, other: Sites, widespread: bool) -> Duration {
+        self.ledger.outage(Outage::Partition(one, other), lasts);
         let (outward, inward) = self.chance.of([(true, true), (true, true), (true, false), (false, true)]);
         self.note(format_args!("cut for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
         for (wanted, from, to) in [(outward, one, other), (inward, other, one)] {
             if wanted {
-                self.geography.cut(from, to, self.now() + lasts);
+                self.geography.cut(Drops::Everything, from, to, self.now() + lasts);
             }
         }
         self.record_harm(HarmKind::Silence, if widespread { !Sites::default() } else { one }, lasts, widespread);
@@ -249,10 +348,17 @@ impl World {
         let kind = match fault {
             Fault::FillDisk => {
                 disk.full_until = now + lasts;
+                self.ledger.outage(Outage::DiskFull(node), lasts);
                 HarmKind::UselessDisk
             }
             Fault::StallDisk => {
                 disk.stalled_until = now + lasts;
+                self.ledger.outage(Outage::DiskFailing(node), lasts);
+                HarmKind::UselessDisk
+            }
+            Fault::IoErrors => {
+                disk.failing_until = now + lasts;
+                self.ledger.outage(Outage::DiskFailing(node), lasts);
                 HarmKind::UselessDisk
             }
             _ => {

@@ -41,8 +41,19 @@ impl Not for Sites {
     }
 }
 
+/// Which packets a fault drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drops {
+    Everything,
+    /// Connections stall, and heartbeats pass.
+    Tcp,
+    LargePackets,
+    RandomPackets,
+}
+
 #[derive(Debug)]
 struct Cut {
+    drops: Drops,
     from: Sites,
     to: Sites,
     until: Time,
@@ -88,12 +99,23 @@ impl Geography {
         self.tenants[usize::from(site.0)] = Some(node);
     }
 
-    pub fn cut(&mut self, from: Sites, to: Sites, until: Time) {
-        self.cuts.push(Cut { from, to, until });
+    pub fn cut(&mut self, drops: Drops, from: Sites, to: Sites, until: Time) {
+        self.cuts.push(Cut { drops, from, to, until });
+    }
+
+    /// When packets from one site to another will cease to be dropped in this way, if they are being dropped now.
+    pub fn dropping_until(&self, drops: Drops, now: Time, from: Site, to: Site) -> Option<Time> {
+        let applies =
+            |cut: &&Cut| cut.drops == drops && now < cut.until && cut.from.contains(from) && cut.to.contains(to);
+        self.cuts.iter().filter(applies).map(|cut| cut.until).max().filter(|_| from != to)
+    }
+
+    pub fn drops(&self, drops: Drops, now: Time, from: Site, to: Site) -> bool {
+        self.dropping_until(drops, now, from, to).is_some()
     }
 
     pub fn carries(&self, now: Time, from: Site, to: Site) -> bool {
-        from == to || !self.cuts.iter().any(|cut| now < cut.until && cut.from.contains(from) && cut.to.contains(to))
+        !self.drops(Drops::Everything, now, from, to) && !self.drops(Drops::Tcp, now, from, to)
     }
 
     pub fn connects(&self, now: Time, one: Site, other: Site) -> bool {

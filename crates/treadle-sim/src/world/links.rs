@@ -11,10 +11,17 @@ use treadle_core::node::Event;
 use treadle_core::time::Time;
 use treadle_core::wire;
 
+use super::geography::Drops;
 use super::{Happening, Phase, Site, World};
 
 /// A link that can deliver nothing for this long breaks.
 const LINK_TIMEOUT: Duration = Duration::from_secs(20);
+/// The most bytes of a frame that fit in a packet of 1,500.
+const SMALL_PACKET_BYTES: usize = 1400;
+/// The share of packets that a site drops at random, in percent.
+pub const RANDOM_LOSS_PERCENT: u32 = 30;
+/// TCP's least retransmission timeout, which doubles with each loss in a row.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One direction of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +55,8 @@ pub struct Links {
     /// What waits for each wire that is being dialled.
     dialling: BTreeMap<Wire, Vec<Frame>>,
     lags: BTreeMap<Wire, Duration>,
+    /// For each wire that is losing packets at random, when the last packet of its first frame will have got through.
+    crawling: BTreeMap<Wire, Time>,
 }
 
 impl Links {
@@ -57,6 +66,8 @@ impl Links {
     }
 
     pub fn disconnect(&mut self, wire: Wire) -> bool {
+        self.crawling.remove(&wire);
+        self.crawling.remove(&wire.reversed());
         self.open.remove(&wire.reversed());
         self.open.remove(&wire).is_some()
     }
@@ -107,7 +118,13 @@ impl World {
 
     pub(super) fn arrive(&mut self, wire: Wire) {
         let now = self.now();
-        let clear = self.geography.carries(now, self.site_of(wire.from), self.site_of(wire.to));
+        let (from, to) = (self.site_of(wire.from), self.site_of(wire.to));
+        let too_large =
+            self.geography.drops(Drops::LargePackets, now, from, to) && self.packets_in_first_frame(wire) > 1;
+        let clear = self.geography.carries(now, from, to) && !too_large;
+        if clear && self.is_crawling(wire) {
+            return;
+        }
         let Some(queue) = self.links.open.get_mut(&wire) else { return };
         // An entry on the agenda may be left over from an earlier link between the same two parties.
         let Some(&(due, _)) = queue.front().filter(|(due, _)| *due <= now) else { return };
@@ -125,6 +142,39 @@ impl World {
             (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, wire.from, frame),
             (Cargo::Hangup, _) => self.break_link(wire, true),
         }
+    }
+
+    fn packets_in_first_frame(&self, wire: Wire) -> usize {
+        let Some((_, Cargo::Frame(frame))) = self.links.open.get(&wire).and_then(VecDeque::front) else { return 0 };
+        let encoded = wire::encode(frame);
+        let attached: usize = encoded.attachments.iter().flatten().map(Bytes::len).sum();
+        (encoded.head.len() + attached).div_ceil(SMALL_PACKET_BYTES)
+    }
+
+    /// Whether random loss is holding up the first frame on a wire. If so, its arrival is on the agenda.
+    ///
+    /// With so much loss TCP's window stays at about two packets, and most losses cost a timeout.
+    fn is_crawling(&mut self, wire: Wire) -> bool {
+        let now = self.now();
+        if let Some(&through_at) = self.links.crawling.get(&wire) {
+            return now < through_at || self.links.crawling.remove(&wire).is_none();
+        }
+        let (from, to) = (self.site_of(wire.from), self.site_of(wire.to));
+        let Some(heals_at) = self.geography.dropping_until(Drops::RandomPackets, now, from, to) else { return false };
+        let mut delay = Duration::ZERO;
+        for _ in 0..self.packets_in_first_frame(wire).div_ceil(2) {
+            let mut timeout = RETRANSMISSION_TIMEOUT;
+            while self.chance.within(0..100) < RANDOM_LOSS_PERCENT && timeout < LINK_TIMEOUT {
+                delay += timeout;
+                timeout *= 2;
+            }
+        }
+        if delay > Duration::ZERO {
+            let through_at = (now + delay).min(heals_at + RETRANSMISSION_TIMEOUT);
+            self.links.crawling.insert(wire, through_at);
+            self.agenda.at(through_at, Happening::Arrive(wire));
+        }
+        delay > Duration::ZERO
     }
 
     pub(super) fn break_link(&mut self, wire: Wire, closed: bool) {

@@ -6,7 +6,9 @@ mod disk;
 mod ending;
 mod faults;
 mod geography;
+mod inspection;
 mod links;
+mod operations;
 mod process;
 
 use std::collections::BTreeMap;
@@ -23,11 +25,12 @@ use self::ending::Phase;
 use self::geography::Geography;
 pub use self::geography::{Site, Sites};
 use self::links::{Links, Wire};
+use self::operations::Operation;
 use self::process::Process;
 use crate::agenda::Agenda;
 use crate::chance::Chance;
 use crate::ledger::{Ledger, Tally};
-use crate::plan::Plan;
+use crate::plan::{Fault, Plan};
 use crate::trace::Trace;
 
 #[derive(Debug)]
@@ -45,6 +48,8 @@ enum Happening {
     StartNode(Site),
     JoinAgain(NodeId),
     Strike,
+    /// The next step of a fault that takes several.
+    Continue(Operation),
     /// Looks for waiters that are overdue, and for the end of the present phase.
     Inspect,
 }
@@ -65,12 +70,18 @@ pub struct World {
     /// When the next fault may strike; never, while one is on the agenda.
     next_fault_from: Option<Time>,
     next_fork_fails: bool,
+    /// The faults that have struck, in order.
+    struck: Vec<Fault>,
+    /// How many faults of several steps are under way.
+    operations: u32,
 }
 
 impl World {
     pub fn new(seed: u64, trace: Trace) -> Self {
         let mut chance = Chance::new(seed);
         let plan = Plan::draw(seed, &mut chance);
+        let mut ledger = Ledger::default();
+        ledger.strict = std::env::var_os("TREADLE_SIM_STRICT").is_some() || seed >= 3_000_000_000;
         Self {
             geography: Geography::new(plan.machines, &mut chance),
             budget: Budget::new(plan.nodes),
@@ -78,13 +89,15 @@ impl World {
             chance,
             agenda: Agenda::new(),
             trace,
-            ledger: Ledger::default(),
+            ledger,
             phase: Phase::Forming,
             links: Links::default(),
             daemons: BTreeMap::new(),
             processes: BTreeMap::new(),
             next_fault_from: Some(Time(0)),
             next_fork_fails: false,
+            struck: Vec::new(),
+            operations: 0,
         }
     }
 
@@ -112,6 +125,11 @@ impl World {
         self.processes.iter().for_each(|(id, it)| self.trace.note(now, format_args!("{id:?} STATE {:?}", it.owner)));
     }
 
+    /// Each kind of fault that has struck, once.
+    pub fn faults_so_far(&self) -> Vec<Fault> {
+        self.struck.iter().copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
     pub fn into_trace(self) -> String {
         self.trace.into_text()
     }
@@ -130,6 +148,7 @@ impl World {
             Happening::StartNode(site) => self.start_node(site),
             Happening::JoinAgain(node) => self.join_again(node),
             Happening::Strike => self.strike(),
+            Happening::Continue(operation) => self.continue_operation(operation),
             Happening::Inspect => self.inspect(),
         }
     }

@@ -31,6 +31,8 @@ pub struct Process {
     pub alarm: Alarm,
     inbox: VecDeque<Frame>,
     moves: u32,
+    /// A driver can make no new link before this time.
+    pub offline_until: Time,
 }
 
 impl World {
@@ -38,7 +40,7 @@ impl World {
         let members: Vec<_> = self.daemons.values().map(|daemon| daemon.member.clone()).collect();
         let member = self.chance.pick(&members).expect("the cluster has formed");
         let id = OwnerId::driver(member.id, nth);
-        let remote = !self.plan.loopback && self.chance.one_in(4);
+        let remote = !self.plan.loopback && self.chance.one_in(self.plan.remote_one_in);
         let site = if remote { self.geography.add_site() } else { self.daemons[&member.id].site };
         let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
         let owner = Owner::driver(job, member, self.chance.bits(), self.now() + self.geography.uptime(site));
@@ -56,6 +58,7 @@ impl World {
     pub(super) fn fork(&mut self, worker: OwnerId) {
         let Some(daemon) = self.daemons.get(&worker.home) else { return };
         if std::mem::take(&mut self.next_fork_fails) {
+            self.ledger.worker_crashed(worker.home);
             self.kill_on_request(worker);
         } else if self.ledger.is_alive(worker.into()) {
             let (site, local) = (daemon.site, self.now() + self.geography.uptime(daemon.site));
@@ -74,6 +77,7 @@ impl World {
             alarm: Alarm::default(),
             inbox: VecDeque::new(),
             moves: 0,
+            offline_until: Time(0),
         };
         self.processes.insert(id, process);
         self.links.connect(Wire::main(id, id.home));
@@ -125,6 +129,10 @@ impl World {
         let next = [next_poll, python.next_due(), busy.then_some(now)].into_iter().flatten().min();
         let exits = python.has_left() && next_poll.is_none_or(|time| time > now);
         effects.into_iter().for_each(|effect| self.obey_owner(id, effect));
+        if self.ledger.has_errors_to_judge() {
+            self.observe();
+            self.ledger.judge_errors();
+        }
         if exits {
             self.end_process(id, End::Requested);
         } else if let Some(next) = next {
@@ -151,7 +159,7 @@ impl World {
             if let Some(Status::Failed(failure)) = lender.map(|it| it.owner.status(object.record))
                 && matches!(*failure, Failure::Lost { object: lost, cause: Loss::Freed } if lost.record == object.record)
             {
-                assert!(self.ledger.may_have_been_freed(holder, object), "freed early: {object:?}, held by {holder:?}");
+                self.ledger.check_may_have_been_freed(holder, object);
             }
         }
     }
@@ -164,6 +172,7 @@ impl World {
         match effect {
             Effect::Send(frame) => {
                 let node = owner.node().id;
+                self.observe_dispatches(&frame);
                 self.send(id.into(), node.into(), frame);
             }
             Effect::Wake(ticket) => python.wake(ticket),
@@ -175,15 +184,22 @@ impl World {
         }
     }
 
-    fn reattach(&mut self, id: OwnerId, candidates: Vec<Arc<Member>>) {
+    fn reattach(&mut self, id: OwnerId, mut candidates: Vec<Arc<Member>>) {
         let (now, site) = (self.now(), self.processes[&id].site);
+        if self.plan.forwarded && self.geography.tenant(site).is_none() {
+            candidates = self.daemons.values().filter(|it| it.joined).map(|it| it.member.clone()).collect();
+            let first = self.chance.index(candidates.len()).unwrap_or(0);
+            candidates.rotate_left(first);
+        }
         // A driver dials addresses, and takes whichever node answers.
         let answerer = |member: Arc<Member>| {
             let daemon = self.daemons.get(&self.geography.tenant(self.site_of(member.id.into()))?)?;
             let answers = !daemon.alarm.is_paused(now) && self.geography.connects(now, site, daemon.site);
             answers.then(|| daemon.member.clone())
         };
-        let Some(member) = candidates.into_iter().find_map(answerer) else { return };
+        let is_online = now >= self.processes[&id].offline_until;
+        let Some(member) = candidates.into_iter().find_map(answerer).filter(|_| is_online) else { return };
+        self.ledger.attached(id, member.id);
         let process = self.processes.get_mut(&id).expect("it is taking its turn");
         let new = member.id;
         process.inbox.clear();
@@ -214,6 +230,13 @@ impl World {
     }
 
     pub(super) fn end_process(&mut self, id: OwnerId, end: End) {
+        if end != End::Requested {
+            self.observe();
+        }
+        self.remove_process(id, end);
+    }
+
+    pub(super) fn remove_process(&mut self, id: OwnerId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
         self.processes.remove(&id).expect("only what lives can end");
         self.ledger.process_ended(id, end);

@@ -5,13 +5,11 @@ use std::time::Duration;
 use treadle_core::ids::{OwnerId, Party};
 use treadle_core::time::Time;
 
-use super::{End, Ledger, Life};
+use crate::ledger::{End, HEALING_TIME, Ledger, Life};
 use crate::world::{Site, Sites};
 
-/// After a cut heals, all that was saved can be read again within this.
-pub const HEALING_TIME: Duration = Duration::from_secs(5);
 /// Failures this far apart count as single ones.
-pub const REPAIR_TIME: Duration = Duration::from_secs(30);
+const REPAIR_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HarmKind {
@@ -41,7 +39,7 @@ pub struct Harm {
 
 impl Harm {
     /// Whether it can explain an error for a reader who asked at this time.
-    pub(super) fn lingers_at(&self, asked: Time) -> bool {
+    pub(crate) fn lingers_at(&self, asked: Time) -> bool {
         matches!(self.kind, HarmKind::Death | HarmKind::Rot) || asked <= self.until + HEALING_TIME
     }
 
@@ -64,11 +62,9 @@ impl Ledger {
         self.harms.push(harm);
     }
 
-    /// Any fault, harmful or not.
-    pub fn disturbed(&mut self, until: Time) {
-        self.tally.faults += 1;
-        self.last_fault = self.now;
-        self.calm_from = self.calm_from.max(until);
+    pub(crate) fn may_be_taken_for_dead(&self, driver: OwnerId) -> bool {
+        self.lives[&driver.into()].link_was_reset
+            && self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Silence | HarmKind::Freeze))
     }
 
     pub fn is_unharmed(&self) -> bool {
@@ -77,10 +73,6 @@ impl Ledger {
 
     pub fn is_being_harmed(&self, site: Site) -> bool {
         self.harms.iter().any(|harm| harm.sites.contains(site) && self.now < harm.until)
-    }
-
-    pub fn calm_for(&self) -> Duration {
-        self.now - self.calm_from
     }
 
     /// Whether a driver may have ended with no node there to see it, or with that node's own end hard on its heels.
@@ -96,23 +88,23 @@ impl Ledger {
     }
 
     /// One useless disk is no cause while two other nodes can take the copies.
-    pub(super) fn room_may_have_run_out(&self) -> bool {
+    pub(crate) fn room_may_have_run_out(&self) -> bool {
         let takes_room = |harm: &&Harm| !matches!(harm.kind, HarmKind::Crash | HarmKind::Rot);
         let several = self.harms.iter().filter(takes_room).count() > 1;
         self.harms.iter().any(|harm| harm.kind == HarmKind::UselessDisk && (several || harm.beyond_promise))
     }
 
     /// How many attempts at one task the faults can have cost.
-    pub(super) fn setbacks(&self) -> u32 {
+    pub(crate) fn setbacks(&self) -> u32 {
         let cost = |harm: &Harm| if harm.beyond_promise { u32::MAX } else { 1 };
         self.harms.iter().map(cost).fold(0, u32::saturating_add)
     }
 
-    pub(super) fn one_copy_at_risk(&self, asked: Time) -> bool {
+    pub(crate) fn one_copy_at_risk(&self, asked: Time) -> bool {
         self.harms.iter().any(|harm| harm.threatens_copies() && harm.lingers_at(asked))
     }
 
-    pub(super) fn both_copies_at_risk(&self, asked: Time) -> bool {
+    pub(crate) fn both_copies_at_risk(&self, asked: Time) -> bool {
         let threats = || self.harms.iter().filter(|harm| harm.threatens_copies());
         let compounded = |harm: &Harm| {
             // A drain may keep a copy that has rotted unseen, or have nowhere to put a second.
@@ -125,7 +117,7 @@ impl Ledger {
     }
 
     /// Whether this process has been unable to hear, or to be heard.
-    pub(super) fn was_silenced(&self, owner: OwnerId, since: Time) -> bool {
+    pub(crate) fn was_silenced(&self, owner: OwnerId, since: Time) -> bool {
         let site = self.site_of(owner.into());
         let silences = |harm: &Harm| match harm.kind {
             HarmKind::Silence | HarmKind::Freeze if harm.beyond_promise => true,

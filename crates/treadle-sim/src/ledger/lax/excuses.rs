@@ -6,16 +6,11 @@ use treadle_core::task::Strategy;
 use treadle_core::time::Time;
 use treadle_core::wire;
 
-use super::tasks::Task;
-use super::{End, Ledger};
+use crate::ledger::tasks::Task;
+use crate::ledger::{End, Ledger};
 
 impl Ledger {
-    pub fn may_have_been_freed(&self, holder: OwnerId, object: ObjectId) -> bool {
-        let abandoned = self.actors.get(&object.record).is_some_and(|actor| actor.abandoned);
-        abandoned || self.was_revived(object) || self.is_orphan(holder)
-    }
-
-    pub(super) fn check_excused(&self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Failure) {
+    pub(crate) fn check_excused(&self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Failure) {
         // A failure may be a task's outcome, recorded long ago, unless the object is known to have been saved.
         let asked = if self.was_ever_saved(object) { asked } else { Time(0) };
         let ancestry = if failure.is_transient() { self.waited_for_by(object) } else { self.ancestry(object) };
@@ -96,7 +91,7 @@ impl Case<'_> {
 
     fn has_second_copy(&self, object: ObjectId) -> bool {
         let of_task = || self.ledger.tasks.get(&object.record.task()).is_none_or(|task| task.template.second_copy);
-        self.ledger.puts.get(&object).copied().unwrap_or_else(of_task)
+        self.ledger.puts.get(&object).map_or_else(of_task, |put| put.second_copy)
     }
 
     /// A worker that owns live futures is never reaped, so being reaped is no cause.

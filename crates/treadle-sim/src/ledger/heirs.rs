@@ -1,0 +1,58 @@
+//! Which callers have acknowledged the record of a ref that a task returned, so that it must outlive its owner.
+
+use treadle_core::ids::{ObjectId, OwnerId};
+use treadle_core::time::Time;
+
+use super::Ledger;
+use super::reach::{HEALING_TIME, Period};
+
+/// One ref inside one attempt's result.
+#[derive(Debug)]
+pub(super) struct ReturnedRef {
+    result: ObjectId,
+    stamp: u64,
+    worker: OwnerId,
+    /// Whether the ref's object was saved before the task returned, so that its record went with the result.
+    was_saved: bool,
+    /// When a reader first got this result with the ref inside, which shows that the caller had acknowledged it.
+    read_at: Option<Time>,
+}
+
+impl Ledger {
+    pub fn returned(&mut self, worker: OwnerId, result: ObjectId, stamp: u64, object: ObjectId, was_saved: bool) {
+        let returned = ReturnedRef { result, stamp, worker, was_saved, read_at: None };
+        self.returned.entry(object).or_default().push(returned);
+    }
+
+    pub(super) fn read_returned_ref(&mut self, result: ObjectId, stamp: u64, object: ObjectId) {
+        let all = self.returned.get_mut(&object).into_iter().flatten();
+        // Attempts that are deterministic have the same stamp, but each returns only refs that the others do too.
+        for returned in all.filter(|returned| returned.result == result && returned.stamp == stamp) {
+            returned.read_at.get_or_insert(self.now);
+        }
+    }
+
+    /// The callers, living or dead, to which the object's creator returned it.
+    pub(super) fn callers_given(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
+        self.returned.get(&object).into_iter().flatten().map(|returned| returned.result.record.owner)
+    }
+
+    /// The living callers that had certainly acknowledged the record before its owner died.
+    pub(super) fn heirs(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
+        let creator = object.record.owner;
+        let died = self.lives[&creator.into()].ended.map_or(self.now, |(time, _)| time);
+        let is_acknowledged = move |returned: &&ReturnedRef| {
+            let caller = returned.result.record.owner;
+            // A record that was saved after the result needs a message of its own, and a clear way for it.
+            let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
+            let followed = |read_at| {
+                read_at <= last.from
+                    && self.was_saved(object.record, last.from)
+                    && !self.moments(last).any(|time| self.obstructed(creator.into(), caller.into(), time))
+            };
+            returned.worker == creator && returned.read_at.is_some_and(|at| returned.was_saved || followed(at))
+        };
+        let acknowledged = self.returned.get(&object).into_iter().flatten().filter(is_acknowledged);
+        acknowledged.map(|returned| returned.result.record.owner).filter(|&caller| self.is_alive(caller.into()))
+    }
+}

@@ -1,0 +1,152 @@
+//! Whether a lost error is allowed, judged by what really happened to the object and not by the cause that it names.
+
+use std::time::Duration;
+
+use treadle_core::Set;
+use treadle_core::ids::{ObjectId, OwnerId, Party, RecordId};
+use treadle_core::task::{Kind, Returns, Strategy};
+use treadle_core::time::Time;
+use treadle_core::timing::PROMISED_LIMIT;
+
+use super::exceptions::Exception;
+use super::reach::Period;
+use super::replicas::Replica;
+use super::{End, Ledger};
+
+/// The world looks at owners once a second, so it may see a failure this much after it was recorded.
+const SEEN_LATE_BY: Duration = Duration::from_secs(1);
+
+/// Who was trying to read an object.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Reader {
+    Process(OwnerId),
+    /// A task reads through its owner, and through the node to which it was last sent.
+    Task(RecordId),
+}
+
+impl Ledger {
+    /// The exception that allows `reader` to be told, at the end of `period`, that `object` is lost.
+    pub(super) fn excuse_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<Exception> {
+        self.search_for_loss(reader, object, period, &mut Set::default())
+    }
+
+    fn search_for_loss(
+        &self,
+        reader: Reader,
+        object: ObjectId,
+        period: Period,
+        visited: &mut Set<(RecordId, u64)>,
+    ) -> Option<Exception> {
+        let is_actor = self.tasks.get(&object.record).is_some_and(|task| task.template.kind == Kind::Actor);
+        let needs_inputs = is_actor || !self.was_saved(object.record, period.from);
+        let own = || self.excuse_final_loss(object).or_else(|| self.excuse_passing_loss(reader, object, period));
+        own().or_else(|| needs_inputs.then(|| self.search_inputs(object.record.task(), period, visited))?)
+    }
+
+    /// The exception under which a task could not run because one of its inputs was lost.
+    pub(super) fn excuse_lost_input(&self, task: RecordId) -> Option<Exception> {
+        self.search_inputs(task, Period::leading_to(self.now), &mut Set::default())
+    }
+
+    fn search_inputs(&self, id: RecordId, period: Period, visited: &mut Set<(RecordId, u64)>) -> Option<Exception> {
+        let task = self.tasks.get(&id).filter(|_| visited.insert((id, period.until.0)))?;
+        let inputs = || task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0)));
+        let mut search = |period| inputs().find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited));
+        // Only a task that may not be retried can keep as its outcome an error that was not final.
+        let kept = || {
+            let period = match self.failed_at(id) {
+                Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
+                None => self.life_of(id),
+            };
+            (!self.has_retry_left(id)).then_some(period)
+        };
+        search(period).or_else(|| search(kept()?).map(|_| Exception::NoRetryLeft))
+    }
+
+    fn excuse_final_loss(&self, object: ObjectId) -> Option<Exception> {
+        if self.owner_died_without_heir(object) {
+            return Some(Exception::OwnerDiedWithoutHeir);
+        }
+        self.excused_destruction(object).filter(|_| !self.can_surely_be_recomputed(object.record))
+    }
+
+    /// A worker that owns live futures is never retired, so that is no excuse, unless it left them to an heir that died.
+    pub(super) fn owner_died_without_heir(&self, object: ObjectId) -> bool {
+        let died = |owner: OwnerId| self.lives[&owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
+        let owner = object.record.owner;
+        let is_gone = died(owner) || !self.is_alive(owner.into()) && self.callers_given(object).any(died);
+        is_gone && self.heirs(object).next().is_none()
+    }
+
+    fn excuse_passing_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<Exception> {
+        let at = |time| {
+            let owners: Vec<Party> = self.owners(object, time).map(Party::from).collect();
+            let readers = self.parties_reading(reader, time);
+            let is_cut_off = |&reader: &Party| {
+                // A process that has no node cannot be sent even the results of its own tasks.
+                let awaits_own = owners == [reader] && !self.was_saved(object.record, time);
+                awaits_own && self.had_no_node(reader, time)
+                    || owners.iter().any(|&it| self.obstructed(reader, it, time))
+            };
+            if readers.iter().any(is_cut_off) {
+                return Some(Exception::OwnerOutOfReach);
+            }
+            // It is the owner that says where the replicas are, so its reach counts as well as the reader's.
+            let replicas = self.replicas(object, time)?;
+            let known = || replicas.iter().filter(|it| it.listed || replicas.iter().all(|other| !other.listed));
+            let reaches_none = |&party: &Party| known().all(|it| self.is_out_of_reach(party, it, time));
+            if !replicas.is_empty() && readers.iter().chain(&owners).any(reaches_none) {
+                return Some(Exception::CopiesOutOfReach);
+            }
+            let is_gone = replicas.iter().all(|replica| !replica.listed);
+            (is_gone && self.may_be_rerunning(object.record)).then_some(Exception::SlowRerun)
+        };
+        self.moments(period).find_map(at)
+    }
+
+    pub(super) fn is_out_of_reach(&self, party: Party, replica: &Replica, time: Time) -> bool {
+        self.obstructed(party, replica.node.into(), time)
+            || replica.on_disk && !self.could_read_its_disk(replica.node, time)
+    }
+
+    /// The object's creator while it lived, and afterwards the callers that may have inherited from it.
+    fn owners(&self, object: ObjectId, time: Time) -> impl Iterator<Item = OwnerId> {
+        let creator = object.record.owner;
+        let creator_lived = self.was_alive(creator.into(), time);
+        let heirs = self.callers_given(object).filter(move |_| !creator_lived);
+        heirs.chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
+    }
+
+    fn parties_reading(&self, reader: Reader, time: Time) -> Vec<Party> {
+        let parties = match reader {
+            Reader::Process(process) => vec![process.into()],
+            Reader::Task(id) => {
+                let latest = self.tasks[&id].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
+                latest.map(|attempt| attempt.node.into()).into_iter().chain([id.owner.into()]).collect()
+            }
+        };
+        parties.into_iter().filter(|&party| self.was_alive(party, time)).collect()
+    }
+
+    /// A rerun counts as slow for as long as any task is at work, or a fault may be holding it up.
+    fn may_be_rerunning(&self, record: RecordId) -> bool {
+        let may_rerun = |task: &super::Task| task.template.kind == Kind::Function && task.template.retries > 0;
+        let lately = self.now.earlier_by(PROMISED_LIMIT);
+        self.tasks.get(&record.task()).is_some_and(may_rerun)
+            && self.is_alive(record.owner.into())
+            && (self.last_task_activity >= lately || self.calm_from >= lately)
+    }
+
+    /// Whether the task is known to give the same bytes again, from inputs of which that is true too.
+    fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
+        let is_repeatable = |id: RecordId| {
+            let Some(task) = self.tasks.get(&id) else { return false };
+            let template = &task.template;
+            let is_plain = template.kind == Kind::Function && template.returns != Returns::Stream;
+            let is_free = template.timeout.is_none() && !matches!(template.strategy, Strategy::OnNode { .. });
+            let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
+            task.is_pure && is_plain && is_free && is_wanted && self.has_retry_left(id)
+        };
+        self.is_alive(record.owner.into()) && self.ancestry(record.object(0)).iter().all(|it| is_repeatable(it.record))
+    }
+}

@@ -1,0 +1,179 @@
+//! Which nodes really had an intact replica of each piece, and whether the loss of the last one was excusable.
+//!
+//! The world looks into every store once a second, and just before and after anything is destroyed. A replica that the
+//! runtime itself deleted was not destroyed by a fault, so nothing excuses a loss that follows from that.
+
+use std::time::Duration;
+
+use treadle_core::Map;
+use treadle_core::ids::{NodeId, ObjectId, RecordId, Version};
+use treadle_core::outcome::Outcome;
+use treadle_core::time::Time;
+
+use super::exceptions::Exception;
+use super::reach::Period;
+use super::{End, Ledger};
+
+/// A repair is due 30 s after a replica is destroyed, plus the time to copy, which is short for values as small as ours.
+pub const REPAIR_TIME: Duration = Duration::from_secs(32);
+
+/// One replica of one piece, as the world finds it in a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub node: NodeId,
+    /// False if the owner does not know of it, as when a repair has made it and the owner has yet to hear.
+    pub listed: bool,
+    pub on_disk: bool,
+    pub intact: bool,
+}
+
+/// Every replica in the cluster, by version and index.
+pub type Inventory = Map<(Version, u32), Vec<Replica>>;
+
+#[derive(Debug, Default)]
+pub(super) struct PieceHistory {
+    /// The intact replicas, each time that they changed.
+    intact: Vec<(Time, Vec<Replica>)>,
+    /// When a replica was last destroyed, or was last seen to be damaged without its node having noticed.
+    weakened_at: Option<Time>,
+    was_damaged: bool,
+    /// Set when a fault took the last replica, to the exception that allows it if there is one.
+    destroyed: Option<Option<Exception>>,
+}
+
+/// What an owner has recorded, as the world finds it in the owner's memory.
+#[derive(Debug, Default)]
+pub(super) struct RecordHistory {
+    pub saved_at: Option<Time>,
+    pub failed_at: Option<Time>,
+    pub failure_is_a_loss: bool,
+    /// Each attempt that the owner has accepted and that lies in the stores, and since when.
+    accepted: Vec<(Time, Version)>,
+}
+
+impl Ledger {
+    /// The records whose owners the world should look at.
+    pub fn records(&self) -> Vec<RecordId> {
+        self.records.keys().copied().collect()
+    }
+
+    pub fn owner_has_recorded(&mut self, record: RecordId, outcome: &Outcome) {
+        let history = self.records.entry(record).or_default();
+        history.failure_is_a_loss = matches!(outcome, Outcome::Failed(failure) if failure.is_loss());
+        let first = if matches!(outcome, Outcome::Failed(_)) { &mut history.failed_at } else { &mut history.saved_at };
+        if first.is_none() {
+            *first = Some(self.now);
+            self.changes.insert(self.now);
+        }
+        if let Outcome::Stored(seal) = outcome
+            && history.accepted.last().is_none_or(|(_, version)| version.attempt != seal.attempt)
+        {
+            history.accepted.push((self.now, seal.version(record)));
+            self.changes.insert(self.now);
+        }
+    }
+
+    pub fn take_inventory(&mut self, mut inventory: Inventory) {
+        for (&piece, _) in self.pieces.iter().filter(|(_, history)| !history.latest().is_empty()) {
+            inventory.entry(piece).or_default();
+        }
+        for (piece, replicas) in inventory {
+            let mut history = self.pieces.remove(&piece).unwrap_or_default();
+            self.update(&mut history, piece.0.record.object(piece.1), replicas);
+            self.pieces.insert(piece, history);
+        }
+    }
+
+    fn update(&mut self, history: &mut PieceHistory, object: ObjectId, replicas: Vec<Replica>) {
+        let (intact, damaged): (Vec<Replica>, Vec<Replica>) = replicas.into_iter().partition(|replica| replica.intact);
+        let is_destroyed =
+            |node: &NodeId| !self.is_alive((*node).into()) || damaged.iter().any(|replica| replica.node == *node);
+        let destroyed: Vec<NodeId> = history.latest().iter().map(|replica| replica.node).filter(is_destroyed).collect();
+        // A repair that the owner has not heard of is not finished, so its replica cannot be counted on.
+        if intact.iter().any(|replica| replica.listed) {
+            history.destroyed = None;
+        } else if !destroyed.is_empty() || !damaged.is_empty() && history.destroyed.is_none() {
+            let earlier = history.destroyed.flatten();
+            history.destroyed = Some(earlier.or_else(|| self.excuse_destruction(history, object, &destroyed)));
+        }
+        // A drain, and a restart that waited until the cluster said that it was safe, leave nothing to repair.
+        let by_accident = |node: &NodeId| self.lives[&(*node).into()].ended.is_some_and(|(_, end)| end == End::Fault);
+        if !damaged.is_empty() || destroyed.iter().any(by_accident) && !self.is_restarting_in_turn {
+            history.weakened_at = Some(self.now);
+        }
+        history.was_damaged |= !damaged.is_empty();
+        if history.latest() != intact {
+            history.intact.push((self.now, intact));
+            self.changes.insert(self.now);
+        }
+    }
+
+    /// `holders` had the last intact replicas. It is empty if the only replicas left were damaged as they arrived.
+    fn excuse_destruction(&self, history: &PieceHistory, object: ObjectId, holders: &[NodeId]) -> Option<Exception> {
+        let lately =
+            Period { from: self.now.earlier_by(REPAIR_TIME), until: self.now.earlier_by(Duration::from_micros(1)) };
+        // Replicas that went together were on one machine, so it is another machine that they needed.
+        let is_elsewhere =
+            |node: NodeId| !holders.contains(&node) && (holders.len() == 1 || node.machine() != holders[0].machine());
+        let was_stuck = |holder: NodeId, time| {
+            let has_nowhere = !self.nodes_with_room(holder.into(), time).any(is_elsewhere);
+            self.was_alive(holder.into(), time) && (has_nowhere || !self.could_read_its_disk(holder, time))
+        };
+        if !self.wants_second_copy(object) {
+            Some(Exception::OneCopyByChoice)
+        } else if holders.is_empty() || history.weakened_at.is_some_and(|at| at >= lately.from) {
+            Some(Exception::DestroyedBeforeRepairWasDue)
+        } else {
+            let had_nowhere = self.moments(lately).any(|time| holders.iter().any(|&holder| was_stuck(holder, time)));
+            had_nowhere.then_some(Exception::NoSecondNode)
+        }
+    }
+
+    fn wants_second_copy(&self, object: ObjectId) -> bool {
+        let of_task = || self.tasks.get(&object.record.task()).is_none_or(|task| task.template.second_copy);
+        self.puts.get(&object).map_or_else(of_task, |put| put.second_copy)
+    }
+
+    pub(super) fn was_saved(&self, record: RecordId, time: Time) -> bool {
+        self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
+    }
+
+    pub(super) fn failed_at(&self, record: RecordId) -> Option<Time> {
+        self.records.get(&record)?.failed_at
+    }
+
+    fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(Version, u32)> {
+        let accepted = &self.records.get(&object.record)?.accepted;
+        let (_, version) = accepted.iter().rev().find(|(since, _)| *since <= time).or(accepted.first())?;
+        Some((*version, object.index))
+    }
+
+    /// The intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the stores.
+    pub(super) fn replicas(&self, object: ObjectId, time: Time) -> Option<&[Replica]> {
+        let Some(history) = self.pieces.get(&self.accepted_piece(object, time)?) else { return Some(&[]) };
+        let then = history.intact.iter().rev().find(|(since, _)| *since <= time).or(history.intact.first());
+        Some(then.map_or(&[], |(_, replicas)| replicas))
+    }
+
+    /// The exception under which a fault destroyed the last replica, if one did and was allowed to.
+    pub(super) fn excused_destruction(&self, object: ObjectId) -> Option<Exception> {
+        self.pieces.get(&self.accepted_piece(object, self.now)?)?.destroyed?
+    }
+
+    pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {
+        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        history.is_some_and(|history| history.was_damaged)
+    }
+
+    /// Whether a fault has destroyed the last replica, or else the runtime deleted it or it is still there.
+    pub(super) fn was_destroyed(&self, object: ObjectId) -> bool {
+        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        history.is_some_and(|history| history.destroyed.is_some())
+    }
+}
+
+impl PieceHistory {
+    fn latest(&self) -> &[Replica] {
+        self.intact.last().map_or(&[], |(_, replicas)| replicas)
+    }
+}

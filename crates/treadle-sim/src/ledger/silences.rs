@@ -1,0 +1,62 @@
+//! The two things that an hour of silence is allowed to cost: a silent driver's job, and a silent borrower's refs.
+
+use std::time::Duration;
+
+use treadle_core::ids::{ObjectId, OwnerId};
+
+use super::reach::Period;
+use super::{End, Ledger};
+
+/// The promises say an hour. Nobody can tell exactly when a silence began, so this is a little less.
+const AN_HOUR: Duration = Duration::from_secs(3570);
+
+impl Ledger {
+    /// Notes the drivers that a new outage will keep silent to every node for an hour.
+    pub(super) fn note_long_silences(&mut self, outage: Period) {
+        if outage.until - outage.from < AN_HOUR {
+            return;
+        }
+        for (party, _) in self.lives.iter().filter(|(_, life)| life.ended.is_none()) {
+            if let treadle_core::ids::Party::Owner(driver) = *party
+                && driver.is_driver()
+                && self.first_hops(*party, self.now).is_empty()
+            {
+                self.jobs_end_at.entry(driver).or_insert(outage.from + AN_HOUR);
+            }
+        }
+    }
+
+    /// Nothing is promised to what is left of a job once its driver has exited, or been silent for an hour.
+    pub(super) fn job_has_ended(&self, owner: OwnerId) -> bool {
+        let Some(driver) = self.lives[&owner.into()].driver else { return false };
+        let was_silent = self.jobs_end_at.get(&driver).is_some_and(|&end| end <= self.now);
+        !self.is_alive(driver.into()) || was_silent || !self.strict && self.may_be_taken_for_dead(driver)
+    }
+
+    /// A driver that is alive has been told that its job was ended.
+    pub fn disowned(&mut self, driver: OwnerId) {
+        assert!(
+            self.job_has_ended(driver),
+            "a job was ended though a node heard its driver within the hour: {driver:?}"
+        );
+        self.ended(driver.into(), End::Fault);
+    }
+
+    pub fn borrowed(&mut self, borrower: OwnerId, object: ObjectId) {
+        self.borrowers.entry(object.record).or_default().insert(borrower);
+    }
+
+    /// Whether this holder, or a process from which it may have had the ref, was out of the owner's reach for an hour.
+    pub(super) fn borrower_was_silent_for_an_hour(&self, holder: OwnerId, object: ObjectId) -> bool {
+        let long = self.outages.iter().map(|(period, _)| *period).filter(|it| it.until - it.from >= AN_HOUR);
+        let keepers = || self.callers_given(object).chain([object.record.owner]);
+        let borrowers = || self.borrowers.get(&object.record).into_iter().flatten().copied().chain([holder]);
+        long.filter(|period| period.from + AN_HOUR <= self.now).any(|Period { from, .. }| {
+            let alive =
+                |process: &OwnerId| self.was_alive((*process).into(), from + AN_HOUR / 60) || *process == holder;
+            let is_cut_from =
+                |one: OwnerId| keepers().filter(alive).any(|it| self.obstructed(one.into(), it.into(), from));
+            borrowers().filter(alive).any(is_cut_from)
+        })
+    }
+}

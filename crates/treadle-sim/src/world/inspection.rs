@@ -1,0 +1,60 @@
+//! Looking into stores, owners and packets, so that the ledger knows what is true and not only what programs are told.
+//!
+//! Nothing here changes any party or draws a random number, so looking more often never changes how a seed goes.
+
+use treadle_core::frame::{Frame, Packet};
+use treadle_core::ids::{Party, RecordId};
+use treadle_core::message::{Message, OwnerToNode};
+use treadle_core::node::Extent;
+use treadle_core::outcome::Outcome;
+use treadle_core::{Map, piece};
+
+use super::World;
+use crate::ledger::{Inventory, Replica};
+use crate::plan::Fault;
+
+impl World {
+    /// Tells the ledger what every owner has recorded, and which replicas every node has.
+    pub(super) fn observe(&mut self) {
+        if !self.ledger.strict {
+            return;
+        }
+        let mut seals = Map::default();
+        for record in self.ledger.records() {
+            if let Some(outcome) = self.processes.get(&record.owner).and_then(|it| it.owner.recorded_outcome(record)) {
+                self.ledger.owner_has_recorded(record, &outcome);
+                if let Outcome::Stored(seal) = outcome {
+                    seals.insert(seal.version(record), seal);
+                }
+            }
+        }
+        let may_be_damaged = self.struck.contains(&Fault::FlipByte);
+        let mut inventory = Inventory::default();
+        for (&node, daemon) in &self.daemons {
+            for (version, index, extent) in daemon.node.stored_pieces() {
+                let bytes = daemon.disk.read(&extent).expect("a store lists only files that it has written");
+                let intact = !may_be_damaged || piece::open(&bytes, version.record.object(index)).is_some();
+                let listed = seals.get(&version).is_none_or(|seal| seal.holders(seal.stripe_of(index)).contains(&node));
+                let replica = Replica { node, listed, on_disk: matches!(extent, Extent::Disk { .. }), intact };
+                inventory.entry((version, index)).or_default().push(replica);
+            }
+        }
+        self.ledger.take_inventory(inventory);
+    }
+
+    /// Tells the ledger of the attempts that an owner is sending to a node in this frame.
+    pub(super) fn observe_dispatches(&mut self, frame: &Frame) {
+        let Frame::Packet(Packet {
+            from: Party::Owner(owner), to: Party::Node(node), messages: Some(messages), ..
+        }) = frame
+        else {
+            return;
+        };
+        for message in messages.iter() {
+            let Message::OwnerToNode(OwnerToNode::Run { orders, .. }) = message else { continue };
+            for order in orders {
+                self.ledger.dispatched(RecordId { owner: *owner, serial: order.serial, item: 0 }, order.attempt, *node);
+            }
+        }
+    }
+}
