@@ -19,7 +19,7 @@ class NodeListing(TypedDict):
     resources: dict[str, float]
     store_bytes: int
     python: tuple[int, int] | None
-    standing: Literal["alive", "draining", "silent", "dead"]
+    standing: Literal["alive", "degraded", "draining", "silent", "dead"]
 
 class NodeReport(NodeListing):
     available: dict[str, float]

@@ -26,6 +26,7 @@ class NodeInfo(TypedDict):
     Address: str
     MetricsUrl: str
     Pid: int
+    State: str  # As in `treadle status`.
 
 
 def nodes() -> list[NodeInfo]:
@@ -47,7 +48,7 @@ def available_resources() -> dict[str, float]:
 
 
 def _describe(node: NodeListing) -> NodeInfo:
-    host, alive = node["host"], node["standing"] in ("alive", "draining")
+    host, alive = node["host"], node["standing"] in ("alive", "degraded", "draining")
     return NodeInfo(
         NodeID=node["node_id"],
         Alive=alive,
@@ -62,6 +63,7 @@ def _describe(node: NodeListing) -> NodeInfo:
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",
         Pid=node["pid"],
+        State=node["standing"],
     )
 
 

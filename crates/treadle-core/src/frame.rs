@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::Health;
 use crate::message::Message;
+use crate::wire::Blob;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
@@ -34,6 +35,9 @@ pub enum Frame {
     Way { node: NodeId, way: Way },
     /// From one node to another, perhaps through a third: I send to you over a link of my own, so do likewise.
     Direct { from: NodeId },
+    /// From one node to another: filler that shows whether full-size packets get through on this lane. With `echo`, the
+    /// receiver sends one back.
+    TestTransfer { lane: Lane, echo: bool, padding: Blob },
     /// From one node to another: all the failure detector's probes and replies that are to cross this link just now.
     Probes(Vec<Probe>),
 }
@@ -120,7 +124,16 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Packet(packet) | Self::Via { parcel: Parcel::Packet(packet), .. } => packet.lane,
+            Self::TestTransfer { lane, .. } => *lane,
             _ => Lane::Main,
+        }
+    }
+
+    /// Whether it is part of a transfer, as opposed to the probes and acknowledgements that even idle nodes exchange.
+    pub fn carries_data(&self) -> bool {
+        match self {
+            Self::Packet(packet) | Self::Via { parcel: Parcel::Packet(packet), .. } => packet.messages.is_some(),
+            _ => matches!(self, Self::TestTransfer { .. }),
         }
     }
 }

@@ -10,6 +10,7 @@ pub mod failure;
 pub mod frame;
 pub mod ids;
 pub mod job;
+pub mod link_quality;
 pub mod member;
 pub mod message;
 pub mod node;

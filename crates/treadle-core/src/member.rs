@@ -47,6 +47,9 @@ impl Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     Alive,
+    /// It answers heartbeats, but has found that its transfers with most other nodes fail. It gets no new work or copies
+    /// while another node can take them.
+    Degraded,
     /// Takes no new work, and wants its copies moved.
     Draining,
     /// A neighbour gave up on it. The node itself refutes this if it can.
@@ -65,6 +68,7 @@ impl Standing {
     pub fn name(self) -> &'static str {
         match self {
             Self::Alive => "alive",
+            Self::Degraded => "degraded",
             Self::Draining => "draining",
             Self::Silent => "silent",
             Self::Dead => "dead",

@@ -56,6 +56,25 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 // Transfers between nodes.
 
+/// How often the progress of a link is sampled while it has data to deliver.
+pub const LINK_SAMPLE_PERIOD: Duration = TICK;
+/// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
+pub const STALLED_AFTER: Duration = Duration::from_millis(1500);
+/// That excess is capped here. So this is also how long a failing link must work again before it is trusted.
+pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
+/// How long the receiving end of a failing link believes that, after the last heartbeat that said so.
+pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
+/// The longest gap between two test transfers on a link that is in doubt.
+pub const LONGEST_TEST_BACKOFF: Duration = Duration::from_secs(4);
+/// A link that delivers nothing for this long is closed. The kernel's retransmissions grow further and further apart,
+/// and past this point a new link notices a healed network sooner than they do.
+pub const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(8);
+/// How long a dial waits for its TCP connection. This is long enough for the first packet to be sent again twice.
+pub const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
+const _: () = assert!(fit_within(&[STALLED_AFTER], MOST_STALL_SCORE));
+// In the worst case the first sign of trouble is a failed dial, and it is the receiving end that has the waiters.
+const _: () = assert!(fit_within(&[CONNECT_LIMIT, BEAT, TICK, BEAT, GIVE_UP_AFTER, TICK], PROMISED_LIMIT));
+
 // Disks and the store.
 
 /// How long a stalled disk is waited for when it has the last copy. Readers then miss, and try again until the above, so

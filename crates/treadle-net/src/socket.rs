@@ -3,20 +3,16 @@
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::LazyLock;
-use std::time::Duration;
 use std::{fs, io};
 
 use rustix::net::sockopt;
 use rustix::process::{Pid, geteuid};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use treadle_core::timing::{CONNECT_LIMIT, UNACKNOWLEDGED_LIMIT};
 
 use crate::error::{Error, Result};
 
 const BUFFER_BYTES: usize = 4 << 20;
-/// The kernel's retries grow further and further apart. Past this, a new link notices a healed cut sooner than they do.
-const UNACKNOWLEDGED_LIMIT_MS: u32 = 8000;
-/// Long enough for three tries at the first packet.
-const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const BACKLOG: u32 = 4096;
 
 /// Setting a TCP buffer's size turns off the kernel's own tuning, so it is done only where the whole size is granted.
@@ -31,7 +27,7 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     // On outgoing sockets too, or the ports that they leave in TIME_WAIT could not be listened on.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
-    sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT_MS)?;
+    sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
     if *LARGE_BUFFERS_ALLOWED {
         sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
         sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;

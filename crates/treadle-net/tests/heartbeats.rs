@@ -5,6 +5,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use treadle_core::ids::NodeId;
+use treadle_core::node::Event;
 use treadle_core::time::Time;
 use treadle_core::timing::BEAT;
 use treadle_net::heartbeat::{Heartbeats, Metrics};
@@ -17,7 +18,11 @@ fn start(key: &ClusterKey, bits: u64) -> (Heartbeats, (NodeId, SocketAddr), Rece
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let (node, address) = (NodeId::from_bits(bits), socket.local_addr().unwrap());
     let (answers, answered) = channel();
-    let report = move |nodes| drop(answers.send(nodes));
+    let report = move |event| {
+        if let Event::Heartbeats(nodes) = event {
+            drop(answers.send(nodes));
+        }
+    };
     let heartbeats = Heartbeats::start(socket, key.clone(), node, Metrics::default(), report).unwrap();
     heartbeats.note_progress(ALWAYS);
     (heartbeats, (node, address), answered)

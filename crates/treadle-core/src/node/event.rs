@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Frame;
+use crate::frame::{Frame, Lane};
 use crate::ids::{JobId, NodeId, OwnerId, Party};
+use crate::link_quality::{LinkSample, StallNotice};
 use crate::member::{Listing, Member};
 use crate::resources::Resources;
 
@@ -27,6 +28,10 @@ pub enum Event {
     WrongNumber { caller: Arc<Member>, wanted: NodeId },
     /// These nodes answered a heartbeat, and their core loops are making progress.
     Heartbeats(Vec<NodeId>),
+    /// A heartbeat from this node carried a notice.
+    StallNotice(NodeId, StallNotice),
+    /// How our link to a node has fared. Every bad sample is reported, and good ones while a test transfer is under way.
+    LinkSample { node: NodeId, lane: Lane, sample: LinkSample },
     /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
     Attached { owner: OwnerId, moves: u32 },
     /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
@@ -57,6 +62,8 @@ pub enum Effect {
     Forget(NodeId),
     /// From now on, send heartbeats to exactly these nodes.
     Watch(Vec<Arc<Member>>),
+    /// From now on, the heartbeats to exactly these nodes carry these notices.
+    StallNotices(Vec<(NodeId, StallNotice)>),
     /// Answered by `Attached` or `Exited`.
     StartWorker(OwnerId),
     /// Answered by `Exited`.
@@ -143,6 +150,8 @@ pub struct Counters {
     pub peers_given_up: u64,
     /// Nodes that this one found dead, or was the first to call silent.
     pub peers_lost: u64,
+    /// Times that transfers with a peer failed, though it answered heartbeats.
+    pub links_stalled: u64,
     pub corrupt_copies: u64,
     pub spills_failed: u64,
     pub bytes_pushed: u64,

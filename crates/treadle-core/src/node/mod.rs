@@ -35,6 +35,7 @@ pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
+use crate::link_quality::StallNotice;
 use crate::member::{Listing, Member};
 use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
 use crate::serial_map::SerialMap;
@@ -73,6 +74,9 @@ pub struct Node {
     callers: cluster::reunion::Callers,
     still_heard: cluster::witness::StillHeard,
     liveness: cluster::failure_detector::FailureDetector,
+    transfers: cluster::transfer_monitor::TransferMonitor,
+    /// What the heartbeats were last told to carry.
+    stall_notices: Vec<(NodeId, StallNotice)>,
     leaving: cluster::drain::Leaving,
 
     store: storing::store::Store,
@@ -125,6 +129,8 @@ impl Node {
             callers: Default::default(),
             still_heard: Default::default(),
             liveness: cluster::failure_detector::FailureDetector::new(me.id),
+            transfers: Default::default(),
+            stall_notices: Vec::new(),
             leaving: Default::default(),
             store: Default::default(),
             worker_jobs: Default::default(),
@@ -162,7 +168,14 @@ impl Node {
             Event::Refused(node) => self.liveness.refused(self.now, node),
             Event::ProvedDead(node) => self.publish_death(node),
             Event::WrongNumber { caller, wanted } => self.on_wrong_number(caller, wanted),
-            Event::Heartbeats(nodes) => nodes.into_iter().for_each(|node| self.liveness.heartbeat(self.now, node)),
+            Event::Heartbeats(nodes) => {
+                for node in nodes {
+                    self.liveness.heartbeat(self.now, node);
+                    self.transfers.on_heartbeat(self.now, node);
+                }
+            }
+            Event::StallNotice(node, notice) => self.on_stall_notice(node, notice),
+            Event::LinkSample { node, lane, sample } => self.on_link_sample(node, lane, &sample),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
             Event::MidFrame(owner) => self.on_mid_frame(owner),
             Event::Detached { owner, closed } => self.on_detached(owner, closed),
@@ -203,6 +216,7 @@ impl Node {
     fn is_at_rest(&self) -> bool {
         let unused = self.jobs.is_empty() && self.links.is_empty() && self.store.is_empty() && !self.is_leaving();
         unused
+            && self.transfers.is_idle()
             && !self.transport.needs_ticks()
             && !self.batcher.has_probes()
             && self.liveness.unhealthy().next().is_none()
@@ -216,6 +230,7 @@ impl Node {
         self.tend_transit();
         self.call_back();
         self.tend_neighbours();
+        self.tend_transfers();
         self.tend_pushes();
         self.tend_errands();
         self.tend_store();

@@ -26,7 +26,12 @@ impl Owner {
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
-            Frame::Pulse { .. } | Frame::Via { .. } | Frame::Way { .. } | Frame::Direct { .. } | Frame::Probes(_) => {
+            Frame::Pulse { .. }
+            | Frame::Via { .. }
+            | Frame::Way { .. }
+            | Frame::Direct { .. }
+            | Frame::Probes(_)
+            | Frame::TestTransfer { .. } => {
                 debug_assert!(false, "a node sent an owner {frame:?}")
             }
         }

@@ -16,7 +16,10 @@ use std::thread;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
+use treadle_core::Map;
 use treadle_core::ids::NodeId;
+use treadle_core::link_quality::StallNotice;
+use treadle_core::node::Event;
 use treadle_core::time::Time;
 use treadle_core::timing::SUSPECT_AFTER;
 
@@ -53,24 +56,26 @@ pub struct Heartbeats(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     new_watch: Mutex<Option<Vec<(NodeId, SocketAddr)>>>,
+    notices: Mutex<Map<NodeId, StallNotice>>,
     progress: AtomicU64,
     stopped: AtomicBool,
     bell: OwnedFd,
 }
 
 impl Heartbeats {
-    /// `report` is given the nodes that have answered, a batch at a time. It must not block.
+    /// `report` is given the nodes that have answered, a batch at a time, and each stall notice. It must not block.
     pub fn start(
         socket: UdpSocket,
         key: ClusterKey,
         node: NodeId,
         metrics: Metrics,
-        report: impl FnMut(Vec<NodeId>) + Send + 'static,
+        report: impl FnMut(Event) + Send + 'static,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
         let shared = Arc::new(Shared {
             new_watch: Mutex::default(),
+            notices: Mutex::default(),
             progress: now().0.into(),
             stopped: false.into(),
             bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
@@ -84,6 +89,11 @@ impl Heartbeats {
     pub fn watch(&self, nodes: Vec<(NodeId, SocketAddr)>) {
         *self.0.new_watch.lock().expect("nothing panics with it locked") = Some(nodes);
         self.ring();
+    }
+
+    /// From now on, the pings and answers to exactly these nodes carry these notices.
+    pub fn set_notices(&self, notices: Vec<(NodeId, StallNotice)>) {
+        *self.0.notices.lock().expect("nothing panics with it locked") = notices.into_iter().collect();
     }
 
     /// The core loop calls this at least once a second.
@@ -112,17 +122,17 @@ struct Heart {
 }
 
 impl Heart {
-    fn run(mut self, mut report: impl FnMut(Vec<NodeId>)) {
+    fn run(mut self, mut report: impl FnMut(Event)) {
         // Most users may not do this. A thread that mostly sleeps is scheduled promptly even so.
         let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         while !self.shared.stopped.load(Ordering::Acquire) {
             for (to, address, stamp) in self.ledger.take_due(now()) {
-                self.send(Beat { kind: Kind::Ping, from: self.node, to, stamp }, address);
+                self.send(Kind::Ping, to, stamp, address);
             }
             self.wait();
-            self.receive();
+            self.receive(&mut report);
             if let Some(answered) = self.ledger.take_answered(now()) {
-                report(answered);
+                report(Event::Heartbeats(answered));
             }
         }
     }
@@ -138,16 +148,17 @@ impl Heart {
         }
     }
 
-    fn receive(&mut self) {
+    fn receive(&mut self, report: &mut impl FnMut(Event)) {
         let mut datagram = [0; beat::BYTES + 1];
         for _ in 0..MOST_READS_A_TURN {
             let Ok((len, address)) = self.socket.recv_from(&mut datagram) else { return };
             let Some(beat) = Beat::open(&datagram[..len], &self.key).filter(|beat| beat.to == self.node) else {
                 continue;
             };
+            beat.notice.into_iter().for_each(|notice| report(Event::StallNotice(beat.from, notice)));
             match beat.kind {
                 Kind::Ping if self.core_is_wedged() => {}
-                Kind::Ping => self.send(Beat { kind: Kind::Answer, from: self.node, to: beat.from, ..beat }, address),
+                Kind::Ping => self.send(Kind::Answer, beat.from, beat.stamp, address),
                 Kind::Answer => self.ledger.answered(beat.from, beat.stamp, now()),
             }
         }
@@ -157,7 +168,9 @@ impl Heart {
         now() - Time(self.shared.progress.load(Ordering::Relaxed)) > SUSPECT_AFTER
     }
 
-    fn send(&self, beat: Beat, address: SocketAddr) {
+    fn send(&self, kind: Kind, to: NodeId, stamp: Time, address: SocketAddr) {
+        let notice = self.shared.notices.lock().expect("nothing panics with it locked").get(&to).copied();
+        let beat = Beat { kind, from: self.node, to, stamp, notice };
         // One that cannot be sent is one more that was lost.
         let _ = self.socket.send_to(&beat.seal(&self.key), address);
     }

@@ -2,6 +2,7 @@
 
 mod encrypted;
 mod endpoint;
+mod progress;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -14,6 +15,7 @@ use tokio::net::UnixStream;
 
 pub(crate) use endpoint::dial_tls;
 pub use endpoint::{Arrival, Endpoint};
+pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::Result;

@@ -1,6 +1,7 @@
 //! `treadle status`: one node's roster, with each listed node's own account.
 
 use bytesize::ByteSize;
+use treadle_core::member::Standing;
 use treadle_core::resources::CPU;
 use treadle_node::overview::{FailureRow, NodeRow, Overview, Usage};
 
@@ -69,7 +70,12 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
     [
         row.node_id.clone(),
         row.address.clone(),
-        if asked && row.alive && row.usage.is_none() { "no answer" } else { row.state }.to_owned(),
+        if asked && row.alive && row.state != Standing::Degraded.name() && row.usage.is_none() {
+            "no answer"
+        } else {
+            row.state
+        }
+        .to_owned(),
         row.pid.to_string(),
         format!("{busy} of {total}"),
         known(&|usage| usage.workers.to_string()),

@@ -152,6 +152,7 @@ impl CoreLoop {
             Effect::Send { link: Party::Owner(owner), frame } => self.owners.send(owner, frame),
             Effect::Forget(node) => self.peers.forget(node),
             Effect::Watch(members) => self.watch.set(members),
+            Effect::StallNotices(notices) => self.watch.set_notices(notices),
             Effect::StartWorker(worker) => {
                 self.owners.expect(worker);
                 self.zygote.fork(worker);

@@ -48,6 +48,7 @@ pub fn log(event: &Event) {
         Event::Exited { owner, reason } if owner.is_driver() => tracing::info!(job = %owner, reason, "driver exited"),
         Event::Exited { owner, reason } => tracing::debug!(worker = %owner, reason, "worker exited"),
         Event::StopJob(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
+        Event::LinkSample { node, lane, sample } => tracing::debug!(%node, ?lane, is_bad = sample.is_bad(), ?sample),
         Event::Drain => tracing::info!("draining"),
         _ => {}
     }

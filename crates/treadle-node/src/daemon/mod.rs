@@ -20,6 +20,7 @@ mod owners;
 mod peers;
 mod pump;
 mod rest;
+mod sampler;
 mod sockets;
 mod threads;
 mod watch;

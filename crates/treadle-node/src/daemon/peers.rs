@@ -12,13 +12,15 @@ use tokio::time::{Instant, sleep};
 use treadle_core::Map;
 use treadle_core::frame::{Frame, Lane};
 use treadle_core::ids::NodeId;
+use treadle_core::link_quality::LinkSample;
 use treadle_core::member::Member;
 use treadle_core::node::Event;
-use treadle_net::{Error, Hello, Link};
+use treadle_net::{Error, Hello, Link, random};
 
 use super::Context;
 use super::accept::in_time;
 use super::pump::{self, Outbox, Outgoing, Pump};
+use super::sampler::Sampler;
 
 /// The pause before each try of the first attempt to reach a node. They are quick, because a process that is being
 /// killed still accepts calls for a moment after its links have closed.
@@ -175,7 +177,8 @@ impl Peer {
     }
 
     fn pump(&self, link: Link) -> Pump {
-        Pump::new(link, self.dialler.member.id.into(), self.dialler.context.inbox.clone())
+        let Dialler { context, member, lane, .. } = &self.dialler;
+        Pump::new(link, member.id.into(), context.inbox.clone()).with_sampler(Sampler::new(member.id, *lane))
     }
 }
 
@@ -197,8 +200,9 @@ impl Dialler {
         let (node, inbox) = (self.member.id, &self.context.inbox);
         let hello = Hello::Node { member: self.context.member.clone(), lane: self.lane, to: Some(node) };
         for pause in pauses_ms {
+            let began = Instant::now();
             if pause > 0 {
-                sleep(Duration::from_millis(pause)).await;
+                sleep(with_jitter(Duration::from_millis(pause))).await;
             }
             match in_time(self.context.endpoint.dial(&self.member.address(), &hello)).await {
                 Ok((link, welcome)) if welcome.member.id == node => {
@@ -211,7 +215,11 @@ impl Dialler {
                 }
                 Ok(_) => inbox.send(self.refusal()).await,
                 Err(error) if error.is_refused() || error.is_mismatch() => inbox.send(self.refusal()).await,
-                Err(error) => tracing::debug!(%node, %error, "cannot dial"),
+                Err(error) => {
+                    tracing::debug!(%node, %error, "cannot dial");
+                    let sample = LinkSample::stalled(began.elapsed());
+                    inbox.send(Event::LinkSample { node, lane: self.lane, sample }).await;
+                }
             }
         }
         None
@@ -225,6 +233,11 @@ impl Dialler {
     fn is_local(&self) -> bool {
         self.member.host == "localhost" || self.member.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
+}
+
+/// Shortens a pause by up to half, so that the nodes that lost their links together do not all dial together.
+fn with_jitter(pause: Duration) -> Duration {
+    pause.mul_f32(1.0 - f32::from(u8::from_le_bytes(random())) / 512.0)
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ use treadle_core::timing::BEAT;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
+use super::sampler::Sampler;
 
 /// Credit keeps a link that works far below this.
 const OUTBOX_FRAMES: usize = 1 << 16;
@@ -59,6 +60,9 @@ pub struct Pump {
     /// A driver that is in the middle of a frame, which the core has yet to hear; and when it last heard that.
     mid_frame: Option<OwnerId>,
     mid_frame_at: Instant,
+    /// Only a link that carries frames to another node is sampled. The core has yet to hear of `sample`.
+    sampler: Option<Sampler>,
+    sample: Option<Event>,
     /// Why sending stopped. What the other side had already sent is still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
@@ -67,11 +71,28 @@ pub struct Pump {
 
 impl Pump {
     pub fn new(link: Link, party: Party, inbox: Inbox) -> Self {
-        let (received, mid_frame, send_failure, ending) = Default::default();
-        Self { link, party, inbox, received, mid_frame, mid_frame_at: Instant::now(), send_failure, ending, rounds: 0 }
+        let (received, mid_frame, sampler, sample, send_failure, ending) = Default::default();
+        Self {
+            link,
+            party,
+            inbox,
+            received,
+            mid_frame,
+            mid_frame_at: Instant::now(),
+            sampler,
+            sample,
+            send_failure,
+            ending,
+            rounds: 0,
+        }
+    }
+
+    pub fn with_sampler(self, sampler: Sampler) -> Self {
+        Self { sampler: Some(sampler), ..self }
     }
 
     pub fn queue(&mut self, frame: &Frame) {
+        self.sampler.iter_mut().for_each(|sampler| sampler.note_queued(frame));
         self.link.queue(frame);
     }
 
@@ -90,6 +111,9 @@ impl Pump {
             if let Some(driver) = self.mid_frame.take() {
                 self.inbox.send(Event::MidFrame(driver)).await;
             }
+            if let Some(sample) = self.sample.take() {
+                self.inbox.send(sample).await;
+            }
             if let Some(ending) = self.ending.take() {
                 return ending;
             }
@@ -103,7 +127,10 @@ impl Pump {
             self.rounds += 1;
             let more_to_send = outgoing.as_deref_mut().is_some_and(|outgoing| self.send(cx, outgoing));
             let more_to_receive = self.receive_some(cx);
-            if self.ending.is_some() || !self.received.is_empty() || self.mid_frame.is_some() {
+            if let Some(Poll::Ready(sample)) = self.sampler.as_mut().map(|it| it.poll_sample(cx, &self.link)) {
+                self.sample = Some(sample);
+            }
+            if self.ending.is_some() || !self.received.is_empty() || self.mid_frame.is_some() || self.sample.is_some() {
                 return Poll::Ready(());
             }
             if !more_to_send && !more_to_receive {
@@ -143,7 +170,7 @@ impl Pump {
         while self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
             // Each poll is charged to the task's turn. A long queue would use it all up, and leave none for the socket.
             match outgoing.try_recv().map_or_else(|_| outgoing.poll_recv(cx), |frame| Poll::Ready(Some(frame))) {
-                Poll::Ready(Some(frame)) => self.link.queue(&frame),
+                Poll::Ready(Some(frame)) => self.queue(&frame),
                 Poll::Ready(None) => return Supply::Ended,
                 Poll::Pending => return Supply::Empty,
             }

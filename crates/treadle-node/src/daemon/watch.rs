@@ -11,8 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use treadle_core::Map;
 use treadle_core::ids::NodeId;
+use treadle_core::link_quality::StallNotice;
 use treadle_core::member::Member;
-use treadle_core::node::Event;
 use treadle_core::time::Time;
 use treadle_net::heartbeat::Heartbeats;
 
@@ -33,13 +33,13 @@ impl Watch {
     pub fn start(socket: UdpSocket, context: &Context) -> io::Result<Self> {
         let local = socket.local_addr()?;
         let (answers, mut answered) = mpsc::channel(MOST_BATCHES);
-        let report = move |nodes| drop(answers.try_send(nodes));
+        let report = move |event| drop(answers.try_send(event));
         let (key, metrics) = (context.key.clone(), context.heartbeats.clone());
         let heartbeats = Arc::new(Heartbeats::start(socket, key, context.member.id, metrics, report)?);
         let inbox = context.inbox.clone();
         tokio::spawn(async move {
-            while let Some(nodes) = answered.recv().await {
-                inbox.send(Event::Heartbeats(nodes)).await;
+            while let Some(event) = answered.recv().await {
+                inbox.send(event).await;
             }
         });
         let (members, changes) = watch::channel(Vec::new());
@@ -49,6 +49,10 @@ impl Watch {
 
     pub fn set(&self, members: Vec<Arc<Member>>) {
         self.members.send_replace(members);
+    }
+
+    pub fn set_notices(&self, notices: Vec<(NodeId, StallNotice)>) {
+        self.heartbeats.set_notices(notices);
     }
 
     pub fn note_progress(&self, now: Time) {

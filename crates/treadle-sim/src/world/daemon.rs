@@ -188,6 +188,7 @@ impl World {
                 }
             }
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
+            Effect::StallNotices(_) => {}
             Effect::StartWorker(worker) => self.start_worker(worker),
             Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
             Effect::Io { id: job_id, job } => {

@@ -1,7 +1,7 @@
 //! Who is in the cluster, and who is answering.
 //!
 //! In the order to read them: `roster`, `gossip`, `reunion`, `failure_detector`, `process_monitor`, `local_health`,
-//! `verdicts`, `witness`, `drain`.
+//! `transfer_monitor`, `transfers`, `verdicts`, `witness`, `drain`.
 
 pub(super) mod drain;
 pub(super) mod failure_detector;
@@ -10,5 +10,7 @@ pub(super) mod local_health;
 mod process_monitor;
 pub(super) mod reunion;
 pub(super) mod roster;
+pub(super) mod transfer_monitor;
+pub(super) mod transfers;
 pub(super) mod verdicts;
 pub(super) mod witness;

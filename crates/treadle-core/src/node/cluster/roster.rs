@@ -97,7 +97,8 @@ impl Roster {
 
     /// Every other node that has neither died nor begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
-        let staying = self.listings().filter(|listing| matches!(listing.standing, Standing::Alive | Standing::Silent));
+        let staying =
+            self.listings().filter(|listing| !matches!(listing.standing, Standing::Draining | Standing::Dead));
         staying.map(|listing| listing.member.id).filter(|&node| node != self.me)
     }
 

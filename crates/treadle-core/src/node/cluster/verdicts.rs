@@ -14,12 +14,16 @@ use crate::timing::FORGET_AFTER;
 
 impl Node {
     pub(crate) fn health(&self, party: Party) -> Health {
-        if self.transport.is_dead(party) { Health::Dead } else { self.liveness.health(party) }
+        if self.transport.is_dead(party) {
+            return Health::Dead;
+        }
+        self.liveness.health(party).max(self.transfers.health(self.node_of(party)))
     }
 
     /// When `party` was last known to be good, by this node's running clock. That is `now` for a healthy party.
     pub(crate) fn last_known_good(&self, party: Party) -> Time {
-        self.liveness.last_known_good(self.now, party)
+        let heard = self.liveness.last_known_good(self.now, party);
+        self.transfers.last_known_good(self.node_of(party)).map_or(heard, |transferred| transferred.min(heard))
     }
 
     /// How well this node itself seems to be connected, judging by how many of its peers answer.
@@ -53,8 +57,9 @@ impl Node {
     }
 
     fn verdicts(&self) -> Verdicts {
-        let verdict = |(party, health)| Verdict { party, health, silent_for: self.now - self.last_known_good(party) };
-        self.liveness.unhealthy().map(verdict).collect()
+        let verdict =
+            |party| Verdict { party, health: self.health(party), silent_for: self.now - self.last_known_good(party) };
+        self.liveness.unhealthy().map(|(party, _)| party).chain(self.stalled_parties()).map(verdict).collect()
     }
 
     fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
@@ -126,9 +131,11 @@ impl Node {
 
     pub(crate) fn act_on_verdicts(&mut self) {
         let changes = self.liveness.take_changes();
-        if changes.is_empty() {
+        let transfer_changes = self.transfers.take_changes();
+        if changes.is_empty() && transfer_changes.is_empty() {
             return;
         }
+        transfer_changes.into_iter().for_each(|(node, health)| self.note_transfer_verdict(node, health));
         for (party, health) in changes {
             match (health, party) {
                 (Health::Healthy, _) => self.transport.forget_probes(party),
@@ -136,10 +143,9 @@ impl Node {
                 (Health::GivenUp, Party::Owner(_)) => self.counters.peers_given_up += 1,
                 (Health::GivenUp, Party::Node(node)) => {
                     self.counters.peers_given_up += 1;
-                    if self.roster.standing(node) < Standing::Silent {
-                        self.note_loss_of(node, Incident::NodeSilent);
+                    if !self.is_degraded_but_heard(node) {
+                        self.report_silent(node);
                     }
-                    self.accuse(node);
                 }
                 (Health::Dead, _) => unreachable!("silence is never proof of death"),
             }
@@ -151,6 +157,13 @@ impl Node {
         for owner in self.gossip.followers().chain(self.links.worried()).collect::<Set<_>>() {
             self.send_verdicts(owner, self.verdicts(), Frame::Alert);
         }
+    }
+
+    pub(super) fn report_silent(&mut self, node: NodeId) {
+        if self.roster.standing(node) < Standing::Silent {
+            self.note_loss_of(node, Incident::NodeSilent);
+        }
+        self.accuse(node);
     }
 
     fn route_around_the_unwell(&mut self) {

@@ -25,6 +25,9 @@ pub enum Incident {
     /// By its address.
     NodeSilent(String),
     NodeDied(String),
+    NodeDegraded(String),
+    /// By the addresses of the two ends, in sorted order.
+    TransfersStalled([String; 2]),
     CorruptCopy,
     SpillFailed,
 }
@@ -36,7 +39,7 @@ impl Incident {
 
     /// Whether several nodes may each tell of the one event.
     pub fn is_about_a_peer(&self) -> bool {
-        matches!(self, Self::NodeSilent(_) | Self::NodeDied(_))
+        matches!(self, Self::NodeSilent(_) | Self::NodeDied(_) | Self::TransfersStalled(_))
     }
 }
 
@@ -46,6 +49,10 @@ impl fmt::Display for Incident {
             Self::TaskFailed { name, cause, .. } => write!(f, "{name} {cause}"),
             Self::NodeSilent(address) => write!(f, "the node at {address} stopped answering"),
             Self::NodeDied(address) => write!(f, "the node at {address} died"),
+            Self::NodeDegraded(address) => {
+                write!(f, "the node at {address} is degraded: check its network for packet loss or a wrong MTU")
+            }
+            Self::TransfersStalled([one, other]) => write!(f, "transfers between {one} and {other} stalled"),
             Self::CorruptCopy => write!(f, "a stored copy failed its checksum, and was dropped"),
             Self::SpillFailed => write!(f, "the disk refused a spill: it may be full"),
         }
@@ -69,7 +76,7 @@ impl Node {
 
     /// A node that was draining is expected to go, and may be found gone before its goodbye arrives.
     pub(crate) fn note_loss_of(&mut self, node: NodeId, incident: fn(String) -> Incident) {
-        let unexpected = matches!(self.roster.standing(node), Standing::Alive | Standing::Silent);
+        let unexpected = matches!(self.roster.standing(node), Standing::Alive | Standing::Degraded | Standing::Silent);
         if let Some(member) = self.member(node).filter(|_| unexpected) {
             self.note(incident(member.address()));
             self.counters.peers_lost += 1;

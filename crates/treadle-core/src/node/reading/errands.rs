@@ -151,7 +151,8 @@ impl Node {
     }
 
     fn may_read_from(&self, party: Party) -> bool {
-        !self.transport.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
+        let transfers_work = self.transfers.health(self.node_of(party)) == Health::Healthy;
+        transfers_work && !self.transport.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
     }
 
     /// A task that misses is tried on another node. A get can only try again, and would read all its other pieces anew.

@@ -86,6 +86,7 @@ impl Node {
             (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
             (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
             (Frame::Direct { from }, Party::Node(_)) => self.keep_direct(from),
+            (Frame::TestTransfer { lane, echo, .. }, Party::Node(node)) => self.on_test_transfer(node, lane, echo),
             (Frame::Pulse { watching }, Party::Owner(owner)) => self.on_pulse(owner, watching),
             (Frame::Receiving, Party::Owner(owner)) => self.liveness.round_trip(self.now, owner.into()),
             (Frame::Probes(probes), Party::Node(link)) => self.on_probes(link, probes),
@@ -182,13 +183,13 @@ impl Node {
         Some(relay)
     }
 
-    pub(super) fn send_directly(&mut self, node: NodeId, frame: Frame) {
+    pub(crate) fn send_directly(&mut self, node: NodeId, frame: Frame) {
         if self.is_addressable(node) {
             self.effects.push(Effect::Send { link: node.into(), frame });
         }
     }
 
-    pub(super) fn is_addressable(&self, node: NodeId) -> bool {
+    pub(crate) fn is_addressable(&self, node: NodeId) -> bool {
         node != self.me.id && self.member(node).is_some() && !self.transport.is_dead(node.into())
     }
 

@@ -1,8 +1,8 @@
 //! Attempts on nodes or workers that have fallen silent: starting them elsewhere, writing them off, and refusing their results.
 
 use crate::failure::Failure;
-use crate::ids::Version;
-use crate::member::Health;
+use crate::ids::{NodeId, Version};
+use crate::member::{Health, Standing};
 use crate::message::{Body, Fate, Product};
 use crate::owner::{Owner, Target};
 use crate::task::Kind;
@@ -11,11 +11,10 @@ use crate::timing::GIVE_UP_AFTER;
 impl Owner {
     /// Backs up the attempts on suspect nodes, and writes off those on nodes that we have given up on.
     pub(crate) fn reconsider_attempts(&mut self) {
-        if self.has_no_node() || self.flights.busy_nodes().all(|node| self.health(node) == Health::Healthy) {
+        if self.has_no_node() || !self.flights.busy_nodes().any(|node| self.needs_backups(node)) {
             return;
         }
-        let mut unwell: Vec<_> =
-            self.flights.iter().filter(|(_, flight)| self.health(flight.node) != Health::Healthy).collect();
+        let mut unwell: Vec<_> = self.flights.iter().filter(|(_, flight)| self.needs_backups(flight.node)).collect();
         // Each goes to the front of its queue, so the latest go first.
         unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
         for (serial, flight) in unwell {
@@ -57,6 +56,13 @@ impl Owner {
         } else if needs_backup {
             self.back_up(version);
         }
+    }
+
+    /// A degraded node may answer this process well, and yet be unable to fetch inputs or to copy results.
+    fn needs_backups(&self, node: NodeId) -> bool {
+        let has_alternative = || self.view.listings.keys().any(|&other| self.is_usable(other));
+        self.health(node) != Health::Healthy
+            || (self.view.standing(node) == Some(Standing::Degraded) && has_alternative())
     }
 
     fn back_up(&mut self, version: Version) {

@@ -17,6 +17,7 @@ impl Owner {
         }
         let judged = |listing: &Listing| {
             let standing = match self.health(listing.member.id) {
+                Health::GivenUp if listing.standing == Standing::Degraded => Standing::Degraded,
                 Health::Healthy | Health::Suspect if self.view.may_refute(listing) => Standing::Alive,
                 Health::Healthy | Health::Suspect => self.view.standing_of(listing),
                 Health::GivenUp => listing.standing.max(Standing::Silent),

@@ -55,10 +55,17 @@ impl Owner {
         able.iter().map(|member| (member.id, member.resources.fits(demand).min(MOST_SLOTS) as u32)).collect()
     }
 
+    /// A degraded node that this process can reach still gets the tasks that no other node can take.
+    fn is_last_resort(&self, node: NodeId) -> bool {
+        self.view.standing(node) == Some(Standing::Degraded) && self.health(node) == Health::Healthy
+    }
+
     fn reseat_shape(&mut self, index: usize) {
         let candidates = self.candidates(self.shapes.all.get_index(index).expect("it is in range").0);
+        let has_usable = candidates.iter().any(|&(node, _)| self.is_usable(node));
+        let takes_tasks = |node| if has_usable { self.is_usable(node) } else { self.is_last_resort(node) };
         let slots: Vec<u32> =
-            candidates.iter().map(|&(node, slots)| if self.is_usable(node) { slots } else { 0 }).collect();
+            candidates.iter().map(|&(node, slots)| if takes_tasks(node) { slots } else { 0 }).collect();
         let suspects: Set<NodeId> =
             candidates.iter().map(|&(node, _)| node).filter(|&it| !self.is_usable(it) && self.may_return(it)).collect();
         let shape = &mut self.shapes.all[index];

@@ -53,6 +53,11 @@ type Sample = (&'static str, &'static str, u64);
 fn gauges(report: &Report) -> Vec<Sample> {
     vec![
         ("draining", "1 while the node drains", u64::from(report.listing.standing == Standing::Draining)),
+        (
+            "degraded",
+            "1 while its transfers with most other nodes fail",
+            u64::from(report.listing.standing == Standing::Degraded),
+        ),
         ("workers", "Worker processes", report.workers as u64),
         ("jobs", "Jobs that have something here", report.jobs.len() as u64),
         ("tasks_queued", "Tasks waiting for inputs or a slot", report.tasks_queued as u64),
@@ -73,6 +78,11 @@ fn counters(counters: &Counters) -> Vec<Sample> {
         ("peers_suspected", "Times that a peer fell silent", counters.peers_suspected),
         ("peers_given_up", "Times that a peer was given up on", counters.peers_given_up),
         ("peers_lost", "Nodes that this one found dead, or was the first to call silent", counters.peers_lost),
+        (
+            "links_stalled",
+            "Times that transfers with a peer failed while it answered heartbeats",
+            counters.links_stalled,
+        ),
         ("spills_failed", "Writes that the disk refused", counters.spills_failed),
         ("corrupt_copies", "Copies that failed their checksum", counters.corrupt_copies),
         ("pushed_bytes", "Bytes sent as second copies", counters.bytes_pushed),

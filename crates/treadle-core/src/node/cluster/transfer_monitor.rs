@@ -1,0 +1,392 @@
+//! Judges each peer by the progress of the transfers between it and this node, whatever its heartbeats say.
+//!
+//! A link that has one bad sample is put in doubt, and is sent test transfers until it has either proved itself or
+//! failed. Each bad sample adds its period to the link's score, and each good one takes its period off. The monitor
+//! guarantees that:
+//!
+//! - A link whose score reaches [`STALLED_AFTER`] makes its peer suspect, at both ends, and the peer is given up on
+//!   [`GIVE_UP_AFTER`] after the link was last good. Good samples never do this, however slow the link is.
+//! - The verdict is lifted only when the score is back at zero and a full-size transfer has got through. Small
+//!   messages and new connections do not lift it.
+//! - A peer that is silent altogether is left to the failure detector, and so is not held back when it returns.
+//! - Test transfers are bounded: by backoff for each link, and by one budget for the whole node.
+//!
+//! A failing link does not show which end is at fault. So the node also tests a few other peers at random, the control
+//! group, and considers itself degraded if most of those fail too. Acting on all this is left to `transfers`.
+
+use std::mem;
+use std::time::Duration;
+
+use crate::Map;
+use crate::frame::Lane;
+use crate::ids::NodeId;
+use crate::link_quality::LinkSample;
+use crate::member::Health;
+use crate::time::Time;
+use crate::timing::{
+    GIVE_UP_AFTER, LINK_SAMPLE_PERIOD, LONGEST_TEST_BACKOFF, MOST_STALL_SCORE, STALL_NOTICE_LASTS, STALLED_AFTER,
+    UNACKNOWLEDGED_LIMIT,
+};
+
+/// The size of a test transfer. It is many packets even on a network with jumbo frames.
+pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
+const TESTS_PER_TICK: usize = 8;
+const CONTROL_GROUP_SIZE: usize = 5;
+
+#[derive(Debug, Default)]
+pub(crate) struct TransferMonitor {
+    /// Only the peers about which there is something to remember. On a healthy network this is empty.
+    peers: Map<NodeId, Peer>,
+    control_group: Vec<NodeId>,
+    control_group_test_at: Time,
+    tests_left: usize,
+    changes: Vec<(NodeId, Health)>,
+}
+
+/// A test transfer to send now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Test {
+    pub node: NodeId,
+    pub lane: Lane,
+    /// Whether the peer is to send one back, which tests the other direction.
+    pub echo: bool,
+}
+
+#[derive(Debug)]
+struct Peer {
+    health: Health,
+    /// Our links to it that are in doubt.
+    links: Map<Lane, DoubtedLink>,
+    /// What it has said about its links to us.
+    notice: Option<Notice>,
+    /// After a silence TCP takes a while to try again. Until this time, a lack of progress is put down to that.
+    excused_until: Time,
+}
+
+#[derive(Debug)]
+struct DoubtedLink {
+    last_good: Time,
+    score: Duration,
+    delivered_since_bad: u64,
+    is_failing: bool,
+    next_test_at: Time,
+    test_backoff: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Notice {
+    last_good: Time,
+    heard_at: Time,
+}
+
+impl DoubtedLink {
+    fn new(last_good: Time) -> Self {
+        let (score, delivered_since_bad, is_failing, next_test_at) = Default::default();
+        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, test_backoff: LINK_SAMPLE_PERIOD }
+    }
+
+    fn add(&mut self, now: Time, sample: &LinkSample) {
+        if sample.is_bad() {
+            self.score = (self.score + sample.period).min(MOST_STALL_SCORE);
+            self.delivered_since_bad = 0;
+        } else if sample.delivered_bytes > 0 {
+            self.score = self.score.saturating_sub(sample.period);
+            self.delivered_since_bad += sample.delivered_bytes;
+        }
+        if self.score.is_zero() {
+            self.last_good = now;
+        }
+        if !sample.has_backlog {
+            (self.next_test_at, self.test_backoff) = (now, LINK_SAMPLE_PERIOD);
+        }
+    }
+
+    fn has_proved_itself(&self) -> bool {
+        self.score.is_zero() && self.delivered_since_bad >= TEST_TRANSFER_BYTES as u64
+    }
+}
+
+impl Peer {
+    fn new() -> Self {
+        Self { health: Health::Healthy, links: Map::default(), notice: None, excused_until: Time(0) }
+    }
+
+    /// This is `None` unless a link is failing, in one direction or the other.
+    fn last_good(&self) -> Option<Time> {
+        let ours = self.links.values().filter(|link| link.is_failing).map(|link| link.last_good);
+        ours.chain(self.notice.map(|notice| notice.last_good)).min()
+    }
+
+    /// Returns the new verdict if it has changed.
+    fn judge(&mut self, now: Time) -> Option<Health> {
+        self.links.retain(|_, link| !link.has_proved_itself());
+        self.notice.take_if(|notice| now - notice.heard_at > STALL_NOTICE_LASTS);
+        let health = match self.last_good() {
+            None => Health::Healthy,
+            Some(at) if now - at < GIVE_UP_AFTER => Health::Suspect,
+            Some(_) => Health::GivenUp,
+        };
+        (mem::replace(&mut self.health, health) != health).then_some(health)
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        !self.links.is_empty() || self.notice.is_some()
+    }
+}
+
+impl TransferMonitor {
+    pub fn on_sample(&mut self, now: Time, node: NodeId, lane: Lane, sample: &LinkSample) {
+        if sample.is_bad() {
+            let peer = self.peers.entry(node).or_insert_with(Peer::new);
+            if now < peer.excused_until && sample.delivered_bytes == 0 {
+                return;
+            }
+            peer.links.entry(lane).or_insert_with(|| DoubtedLink::new(now.earlier_by(sample.period)));
+        }
+        self.update(now, node, |peer| peer.links.get_mut(&lane).into_iter().for_each(|link| link.add(now, sample)));
+    }
+
+    /// A link is found to be failing only here, when the peer has just shown that small packets do get through.
+    pub fn on_heartbeat(&mut self, now: Time, node: NodeId) {
+        let judge = |link: &mut DoubtedLink| link.is_failing |= link.score >= STALLED_AFTER;
+        self.update(now, node, |peer| peer.links.values_mut().for_each(judge));
+    }
+
+    /// The peer says that its transfers to this node are failing.
+    pub fn on_stall_notice(&mut self, now: Time, node: NodeId) {
+        self.peers.entry(node).or_insert_with(Peer::new);
+        self.update(now, node, |peer| {
+            let last_good = peer.notice.map_or(now.earlier_by(STALLED_AFTER), |notice| notice.last_good);
+            peer.notice = Some(Notice { last_good, heard_at: now });
+        });
+    }
+
+    /// The failure detector has not heard from the peer for this long, which explains why nothing reaches it. TCP
+    /// doubles its pauses, so it may take as long again to notice the peer's return.
+    pub fn on_silence(&mut self, now: Time, node: NodeId, silence: Duration) {
+        self.update(now, node, |peer| {
+            peer.links.retain(|_, link| link.is_failing);
+            peer.excused_until = now + silence.min(UNACKNOWLEDGED_LIMIT / 2);
+        });
+    }
+
+    fn update(&mut self, now: Time, node: NodeId, change: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            change(peer);
+            self.changes.extend(peer.judge(now).map(|health| (node, health)));
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, is_member: impl Fn(NodeId) -> bool) {
+        self.tests_left = TESTS_PER_TICK;
+        self.peers.retain(|&node, peer| {
+            self.changes.extend(peer.judge(now).map(|health| (node, health)));
+            is_member(node) && (peer.is_in_doubt() || now < peer.excused_until)
+        });
+        let is_needed = self.unhealthy().next().is_some();
+        self.control_group.retain(|&node| is_needed && is_member(node));
+    }
+
+    pub fn wants_controls(&self) -> bool {
+        self.control_group.len() < CONTROL_GROUP_SIZE && self.unhealthy().next().is_some()
+    }
+
+    /// Fills the control group from `candidates`, which must be in random order. It takes one node from each machine,
+    /// because the nodes of one machine share its faults.
+    pub fn add_controls(&mut self, candidates: impl IntoIterator<Item = NodeId>) {
+        for node in candidates {
+            if self.wants_controls() && self.control_group.iter().all(|known| known.machine() != node.machine()) {
+                self.control_group.push(node);
+                self.control_group_test_at = Time(0);
+            }
+        }
+    }
+
+    /// The test transfers that are due and within the budget. They count as sent.
+    pub fn take_tests(&mut self, now: Time) -> Vec<Test> {
+        let mut tests = Vec::new();
+        if now >= self.control_group_test_at && self.tests_left >= self.control_group.len() {
+            self.control_group_test_at = now + LONGEST_TEST_BACKOFF;
+            let untested = self.control_group.iter().filter(|&&node| self.health(node) == Health::Healthy);
+            tests.extend(untested.map(|&node| Test { node, lane: Lane::Bulk, echo: true }));
+        }
+        let heard = self.peers.iter_mut().filter(|(_, peer)| now >= peer.excused_until);
+        let links = heard.flat_map(|(&node, peer)| peer.links.iter_mut().map(move |(&lane, link)| (node, lane, link)));
+        let mut due: Vec<_> = links.filter(|(.., link)| link.next_test_at <= now).collect();
+        due.sort_by_key(|(.., link)| link.next_test_at);
+        for (node, lane, link) in due.into_iter().take(self.tests_left - tests.len()) {
+            link.test_backoff = (2 * link.test_backoff).min(LONGEST_TEST_BACKOFF);
+            link.next_test_at = now + link.test_backoff;
+            tests.push(Test { node, lane, echo: false });
+        }
+        self.tests_left -= tests.len();
+        tests
+    }
+
+    pub fn health(&self, node: NodeId) -> Health {
+        self.peers.get(&node).map_or(Health::Healthy, |peer| peer.health)
+    }
+
+    /// When transfers with an unhealthy peer last worked.
+    pub fn last_known_good(&self, node: NodeId) -> Option<Time> {
+        self.peers.get(&node).and_then(Peer::last_good)
+    }
+
+    pub fn unhealthy(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.health != Health::Healthy).map(|(&node, _)| node)
+    }
+
+    /// Whether one of this node's own links to the peer is failing, as opposed to one of the peer's links to it.
+    pub fn is_sending_stalled(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.links.values().any(|link| link.is_failing))
+    }
+
+    /// Whether the fault is most likely this node's own. One failing control proves nothing, since it has two ends.
+    pub fn is_degraded(&self) -> bool {
+        let failing = self.control_group.iter().filter(|&&node| self.health(node) != Health::Healthy).count();
+        failing >= 2 && 2 * failing > self.control_group.len()
+    }
+
+    /// Every peer that it remembers. The caller reports which of them are silent.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+
+    /// The peers whose heartbeats it needs.
+    pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> {
+        let doubted = self.peers.iter().filter(|(_, peer)| peer.is_in_doubt()).map(|(&node, _)| node);
+        doubted.chain(self.control_group.iter().copied())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(NodeId, Health)> {
+        mem::take(&mut self.changes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = LINK_SAMPLE_PERIOD;
+
+    fn node(machine: u32) -> NodeId {
+        NodeId::new(machine, 0)
+    }
+
+    #[derive(Default)]
+    struct Bench {
+        monitor: TransferMonitor,
+        now: Time,
+        tests: Vec<Test>,
+    }
+
+    impl Bench {
+        /// The links to these peers all give this sample for this long, while the peers answer every heartbeat.
+        fn run(&mut self, peers: &[NodeId], sample: LinkSample, duration: Duration) {
+            for _ in 0..duration.as_micros() / PERIOD.as_micros() {
+                self.now = self.now + PERIOD;
+                for &peer in peers {
+                    self.monitor.on_sample(self.now, peer, Lane::Bulk, &sample);
+                    self.monitor.on_heartbeat(self.now, peer);
+                }
+                self.monitor.tick(self.now, |_| true);
+                self.tests.extend(self.monitor.take_tests(self.now));
+            }
+        }
+
+        fn stall(&mut self, peers: &[NodeId], duration: Duration) {
+            self.run(peers, LinkSample::stalled(PERIOD), duration);
+        }
+    }
+
+    #[test]
+    fn a_stalled_link_makes_its_peer_suspect_and_then_given_up_on() {
+        let mut bench = Bench::default();
+        bench.stall(&[node(1)], STALLED_AFTER - PERIOD);
+        assert_eq!(bench.monitor.take_changes(), []);
+        bench.stall(&[node(1)], PERIOD);
+        assert_eq!(bench.monitor.take_changes(), [(node(1), Health::Suspect)]);
+        assert_eq!(bench.monitor.last_known_good(node(1)), Some(Time(0)));
+        bench.stall(&[node(1)], GIVE_UP_AFTER - STALLED_AFTER);
+        assert_eq!(bench.monitor.take_changes(), [(node(1), Health::GivenUp)]);
+    }
+
+    #[test]
+    fn a_slow_link_with_hiccups_is_never_suspect() {
+        let mut bench = Bench::default();
+        for _ in 0..100 {
+            bench.stall(&[node(1)], 2 * PERIOD);
+            bench.run(&[node(1)], LinkSample { has_backlog: true, ..LinkSample::clean(PERIOD, 1000) }, 2 * PERIOD);
+        }
+        assert_eq!(bench.monitor.take_changes(), []);
+    }
+
+    #[test]
+    fn only_a_full_size_transfer_lifts_the_verdict() {
+        let mut bench = Bench::default();
+        bench.stall(&[node(1)], 2 * STALLED_AFTER);
+        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), 2 * GIVE_UP_AFTER);
+        assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
+        bench.run(&[node(1)], LinkSample::clean(PERIOD, TEST_TRANSFER_BYTES as u64), PERIOD);
+        assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
+        assert!(bench.monitor.is_idle());
+    }
+
+    #[test]
+    fn a_partition_is_left_to_the_failure_detector_and_so_is_the_pause_after_it() {
+        let mut bench = Bench::default();
+        for _ in 0..20 {
+            bench.now = bench.now + PERIOD;
+            bench.monitor.on_sample(bench.now, node(1), Lane::Bulk, &LinkSample::stalled(PERIOD));
+        }
+        bench.monitor.on_silence(bench.now, node(1), 20 * PERIOD);
+        bench.stall(&[node(1)], UNACKNOWLEDGED_LIMIT / 2);
+        assert_eq!(bench.monitor.take_changes(), []);
+        bench.stall(&[node(1)], STALLED_AFTER);
+        assert_eq!(bench.monitor.health(node(1)), Health::Suspect, "the excuse does not last");
+    }
+
+    #[test]
+    fn the_receiving_end_shares_the_verdict_for_as_long_as_it_is_told() {
+        let mut bench = Bench::default();
+        bench.monitor.on_stall_notice(bench.now, node(1));
+        assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
+        assert!(!bench.monitor.is_sending_stalled(node(1)), "two ends must not keep each other's notices alive");
+        bench.stall(&[], STALL_NOTICE_LASTS + PERIOD);
+        assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
+    }
+
+    #[test]
+    fn a_node_is_degraded_only_if_most_of_its_controls_fail() {
+        for (failing, is_degraded) in [(1, false), (2, false), (3, true), (4, true)] {
+            let (mut bench, peers) = (Bench::default(), [1, 2, 3, 4].map(node));
+            bench.stall(&peers[..failing], STALLED_AFTER);
+            bench.monitor.add_controls(peers);
+            assert_eq!(bench.monitor.is_degraded(), is_degraded, "{failing} of 4");
+        }
+    }
+
+    #[test]
+    fn one_bad_machine_with_many_nodes_does_not_make_its_peers_degraded() {
+        let (mut bench, neighbours) = (Bench::default(), [1, 2, 3, 4, 5].map(|nth| NodeId::new(1, nth)));
+        bench.stall(&neighbours, STALLED_AFTER);
+        bench.monitor.add_controls(neighbours.into_iter().chain([node(2)]));
+        assert!(!bench.monitor.is_degraded());
+    }
+
+    #[test]
+    fn tests_back_off_and_stay_within_the_budget_and_reach_every_link() {
+        let mut bench = Bench::default();
+        bench.stall(&[node(1)], 10 * LONGEST_TEST_BACKOFF);
+        assert!(bench.tests.len() <= 13, "{} tests", bench.tests.len());
+
+        let (mut bench, peers) = (Bench::default(), (0..400).map(node).collect::<Vec<_>>());
+        bench.stall(&peers, 50 * PERIOD);
+        assert_eq!(bench.tests.len(), 50 * TESTS_PER_TICK);
+        assert!(peers.iter().all(|&peer| bench.tests.iter().any(|test| test.node == peer)));
+    }
+}

@@ -1,0 +1,144 @@
+//! Connects the `transfer_monitor` to the rest of the node: it feeds it, sends its test transfers and stall notices,
+//! and lists this node as degraded while the monitor finds it at fault. The monitor's verdicts on peers take effect
+//! through `Node::health`, so pushes, fetches and owners react to them just as they do to silence.
+
+use std::sync::LazyLock;
+
+use super::transfer_monitor::{TEST_TRANSFER_BYTES, Test};
+use crate::frame::{Frame, Lane};
+use crate::ids::{NodeId, Party};
+use crate::link_quality::{LinkSample, StallNotice};
+use crate::member::{Health, Listing, Standing};
+use crate::message::Rumour;
+use crate::node::{Effect, Incident, Node};
+use crate::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use crate::wire::Blob;
+
+static PADDING: LazyLock<Blob> = LazyLock::new(|| vec![0; TEST_TRANSFER_BYTES].into());
+
+impl Node {
+    pub(crate) fn on_link_sample(&mut self, node: NodeId, lane: Lane, sample: &LinkSample) {
+        if self.is_addressable(node) {
+            self.transfers.on_sample(self.now, node, lane, sample);
+            self.send_test_transfers();
+        }
+    }
+
+    pub(crate) fn on_stall_notice(&mut self, node: NodeId, notice: StallNotice) {
+        let Some(member) = self.member(node).filter(|_| self.is_addressable(node)).cloned() else { return };
+        if notice.is_sending_stalled {
+            self.transfers.on_stall_notice(self.now, node);
+        }
+        if let Some(edition) = notice.degraded_edition {
+            self.hear(Rumour::Node(Listing { member, edition, standing: Standing::Degraded }), Some(node));
+        }
+    }
+
+    pub(crate) fn on_test_transfer(&mut self, node: NodeId, lane: Lane, echo: bool) {
+        if echo {
+            self.send_test_transfer(Test { node, lane, echo: false });
+        }
+    }
+
+    pub(crate) fn tend_transfers(&mut self) {
+        for node in self.transfers.peers().collect::<Vec<_>>() {
+            let silence = self.liveness.silence(self.now, node.into());
+            if silence >= SUSPECT_AFTER {
+                self.transfers.on_silence(self.now, node, silence);
+            }
+        }
+        self.report_degraded_nodes_that_fell_silent();
+        let roster = &self.roster;
+        self.transfers.tick(self.now, |node| roster.listing(node).is_some_and(|it| it.standing != Standing::Dead));
+        if self.transfers.wants_controls() {
+            self.choose_controls();
+        }
+        for node in self.transfers.in_doubt().collect::<Vec<_>>() {
+            self.keep_direct(node);
+            self.liveness.watch(self.now, node.into());
+        }
+        self.send_test_transfers();
+        self.publish_degradation();
+        self.update_stall_notices();
+    }
+
+    /// The nodes and watched processes that are unhealthy only because transfers with them fail.
+    pub(super) fn stalled_parties(&self) -> Vec<Party> {
+        if self.transfers.is_idle() {
+            return Vec::new();
+        }
+        let nodes = self.transfers.unhealthy().map(Party::Node);
+        let parties = nodes.chain(self.liveness.watched_processes().map(Party::Owner));
+        let is_stalled = |&party: &Party| self.transfers.health(self.node_of(party)) != Health::Healthy;
+        parties.filter(is_stalled).filter(|&party| self.liveness.health(party) == Health::Healthy).collect()
+    }
+
+    /// The failure detector's probes may not reach such a node. Listing it as silent would hide the better diagnosis.
+    pub(super) fn is_degraded_but_heard(&self, node: NodeId) -> bool {
+        self.roster.standing(node) == Standing::Degraded && self.liveness.silence(self.now, node.into()) < GIVE_UP_AFTER
+    }
+
+    fn report_degraded_nodes_that_fell_silent(&mut self) {
+        let given_up =
+            self.liveness.watched_nodes().filter(|&node| self.liveness.health(node.into()) == Health::GivenUp);
+        let degraded = given_up.filter(|&node| self.roster.standing(node) == Standing::Degraded);
+        for node in degraded.filter(|&node| !self.is_degraded_but_heard(node)).collect::<Vec<_>>() {
+            self.report_silent(node);
+        }
+    }
+
+    /// Controls are nodes that are watched anyway, so that choosing them does not spread the trouble to new links.
+    fn choose_controls(&mut self) {
+        let is_failing_or_heard = |node: NodeId| {
+            self.transfers.health(node) != Health::Healthy || self.liveness.health(node.into()) == Health::Healthy
+        };
+        let is_suitable = |&node: &NodeId| node.machine() != self.me.id.machine() && is_failing_or_heard(node);
+        let mut candidates: Vec<NodeId> = self.liveness.watched_nodes().filter(is_suitable).collect();
+        candidates.retain(|&node| self.is_addressable(node));
+        self.rng.shuffle(&mut candidates);
+        self.transfers.add_controls(candidates);
+    }
+
+    fn send_test_transfers(&mut self) {
+        self.transfers.take_tests(self.now).into_iter().for_each(|test| self.send_test_transfer(test));
+    }
+
+    fn send_test_transfer(&mut self, Test { node, lane, echo }: Test) {
+        self.send_directly(node, Frame::TestTransfer { lane, echo, padding: PADDING.clone() });
+    }
+
+    /// A node that is draining already takes no work, and stays listed as draining.
+    fn publish_degradation(&mut self) {
+        let Listing { standing, edition, .. } = *self.roster.own();
+        match (standing, self.transfers.is_degraded()) {
+            (Standing::Alive, true) => {
+                self.note(Incident::NodeDegraded(self.me.address()));
+                self.publish_own(Standing::Degraded, edition);
+            }
+            (Standing::Degraded, false) => self.publish_own(Standing::Alive, edition),
+            _ => {}
+        }
+    }
+
+    fn update_stall_notices(&mut self) {
+        let own = self.roster.own();
+        let degraded_edition = (own.standing == Standing::Degraded).then_some(own.edition);
+        let notice =
+            |node| StallNotice { is_sending_stalled: self.transfers.is_sending_stalled(node), degraded_edition };
+        let notices: Vec<_> = self.transfers.unhealthy().map(|node| (node, notice(node))).collect();
+        if notices != self.stall_notices {
+            self.stall_notices.clone_from(&notices);
+            self.effects.push(Effect::StallNotices(notices));
+        }
+    }
+
+    /// Counts and logs a change in the monitor's verdict on a peer.
+    pub(super) fn note_transfer_verdict(&mut self, node: NodeId, health: Health) {
+        if let Some(member) = self.member(node).filter(|_| health == Health::Suspect) {
+            let mut ends = [self.me.address(), member.address()];
+            ends.sort();
+            self.counters.links_stalled += 1;
+            self.note(Incident::TransfersStalled(ends));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Measures a TCP link's progress from the kernel's own counters (`TCP_INFO`), which costs the data path nothing.
+
+use std::mem::{self, offset_of};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+use treadle_core::link_quality::LinkSample;
+
+/// The counters of one socket as they were at its last sample.
+#[derive(Debug, Default)]
+pub struct ProgressMeter {
+    delivered_bytes: u64,
+    sent_segments: u32,
+    retransmitted_segments: u32,
+    busy_micros: u64,
+}
+
+impl ProgressMeter {
+    /// Describes what has happened on the socket since the last call, which is taken to have lasted for `period`.
+    /// Returns `None` if the socket is not TCP, or the kernel does not keep these counters.
+    pub fn sample(&mut self, socket: BorrowedFd<'_>, period: Duration) -> Option<LinkSample> {
+        let (info, length) =
+            tcp_info(socket).filter(|(_, length)| *length > offset_of!(libc::tcp_info, tcpi_rwnd_limited))?;
+        let now = Self {
+            delivered_bytes: info.tcpi_bytes_acked,
+            sent_segments: info.tcpi_data_segs_out,
+            retransmitted_segments: info.tcpi_total_retrans,
+            busy_micros: info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited),
+        };
+        let before = mem::replace(self, now);
+        // A receiver that is paused or behind closes its window, and the kernel's timers then say nothing of the path.
+        let reports_window = length > offset_of!(libc::tcp_info, tcpi_snd_wnd);
+        let is_window_open =
+            if reports_window { info.tcpi_snd_wnd >= info.tcpi_snd_mss } else { info.tcpi_unacked > 0 };
+        let busy = Duration::from_micros(self.busy_micros.saturating_sub(before.busy_micros));
+        Some(LinkSample {
+            period,
+            busy: if is_window_open { busy.min(period) } else { Duration::ZERO },
+            delivered_bytes: self.delivered_bytes.saturating_sub(before.delivered_bytes),
+            sent_segments: self.sent_segments.wrapping_sub(before.sent_segments),
+            retransmitted_segments: self.retransmitted_segments.wrapping_sub(before.retransmitted_segments),
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+            // A packet that this machine's own firewall drops is never in flight. The probe timer sends it again.
+            is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
+            has_backlog: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+        })
+    }
+}
+
+/// Also returns how many of the structure's bytes the kernel filled in. Older kernels know fewer of its fields.
+fn tcp_info(socket: BorrowedFd<'_>) -> Option<(libc::tcp_info, usize)> {
+    // SAFETY: the structure holds only integers, for which zero is a valid value.
+    let mut info: libc::tcp_info = unsafe { mem::zeroed() };
+    let (descriptor, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes, and `info` has the layout that this option gives.
+    let status =
+        unsafe { libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length) };
+    (status == 0).then_some((info, length as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+    use std::thread::sleep;
+
+    use treadle_core::timing::LINK_SAMPLE_PERIOD;
+
+    use super::*;
+
+    #[test]
+    fn a_receiver_that_stops_reading_does_not_make_its_link_bad() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _receiver = listener.accept().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        while sender.write(&[0; 1 << 16]).is_ok() {}
+
+        let mut meter = ProgressMeter::default();
+        let mut next_sample = || {
+            sleep(LINK_SAMPLE_PERIOD);
+            meter.sample(sender.as_fd(), LINK_SAMPLE_PERIOD).unwrap()
+        };
+        assert!(next_sample().delivered_bytes > 0);
+        for sample in (0..6).map(|_| next_sample()) {
+            assert!(sample.has_backlog && !sample.is_bad(), "{sample:?}");
+        }
+    }
+}

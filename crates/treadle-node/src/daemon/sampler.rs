@@ -1,0 +1,63 @@
+//! Decides when the progress of a link to another node is sampled, and which samples the core hears of.
+//!
+//! A link is sampled only while it has data to deliver. The core hears of bad samples, and of all samples while a test
+//! transfer is under way, so a healthy link never wakes it.
+
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::time::{Instant, Sleep, sleep};
+use treadle_core::frame::{Frame, Lane};
+use treadle_core::ids::NodeId;
+use treadle_core::node::Event;
+use treadle_core::timing::LINK_SAMPLE_PERIOD;
+use treadle_net::{Link, ProgressMeter};
+
+#[derive(Debug)]
+pub struct Sampler {
+    node: NodeId,
+    lane: Lane,
+    meter: ProgressMeter,
+    timer: Pin<Box<Sleep>>,
+    is_running: bool,
+    is_under_test: bool,
+}
+
+impl Sampler {
+    pub fn new(node: NodeId, lane: Lane) -> Self {
+        let (meter, timer) = (ProgressMeter::default(), Box::pin(sleep(LINK_SAMPLE_PERIOD)));
+        Self { node, lane, meter, timer, is_running: false, is_under_test: false }
+    }
+
+    /// Call this for each frame that is queued on the link.
+    pub fn note_queued(&mut self, frame: &Frame) {
+        self.is_under_test |= matches!(frame, Frame::TestTransfer { .. });
+        if !self.is_running && frame.carries_data() {
+            self.start_period();
+        }
+    }
+
+    fn start_period(&mut self) {
+        self.is_running = true;
+        self.timer.as_mut().reset(Instant::now() + LINK_SAMPLE_PERIOD);
+    }
+
+    pub fn poll_sample(&mut self, cx: &mut Context<'_>, link: &Link) -> Poll<Event> {
+        while self.is_running {
+            ready!(self.timer.as_mut().poll(cx));
+            self.is_running = false;
+            let Some(mut sample) = self.meter.sample(link.as_fd(), LINK_SAMPLE_PERIOD) else { break };
+            sample.has_backlog |= !link.is_flushed();
+            let is_wanted = self.is_under_test || sample.is_bad();
+            self.is_under_test &= sample.has_backlog;
+            if sample.has_backlog {
+                self.start_period();
+            }
+            if is_wanted {
+                return Poll::Ready(Event::LinkSample { node: self.node, lane: self.lane, sample });
+            }
+        }
+        Poll::Pending
+    }
+}

@@ -1,0 +1,111 @@
+"""One node loses packets, though it still answers heartbeats."""
+
+import json
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
+
+import treadle
+from drills.losses import value
+from drills.shuffle import Shuffle
+from drills.waiters import PROMISE_S, Waiters, pinned
+from faultkit import Fleet, Host, Member, Network
+from faultkit.network import Way
+from support import MIB, eventually
+from support.signals import Gate
+from support.tasks import after
+from treadle import _daemon
+
+# The most that one node's packet loss may add to a job.
+MOST_EXTRA_S = 10
+
+LOSSES: dict[str, Callable[[Network, Host, Way], None]] = {
+    "large": lambda network, host, way: network.drop_large_packets(host, way=way),
+    "random": lambda network, host, way: network.drop_at_random(host, 30, way=way),
+    "tcp": lambda network, host, way: network.drop_tcp(host, way=way),
+}
+
+Victim = Literal["other", "driver's", "remote driver's"]
+
+
+@dataclass(frozen=True)
+class Trial:
+    undisturbed_s: float
+    wall_s: float
+    # From the heal until every node lists the victim as alive.
+    back_after_s: float
+
+
+def states(observer: Member) -> dict[str, str]:
+    return {node["node_id"]: node["state"] for node in observer.roster()}
+
+
+def lose_packets(fleet: Fleet, node: Member, loss: str, way: Way) -> None:
+    assert node.host
+    LOSSES[loss](fleet.network, node.host, way)
+
+
+def run_job(loss: str, way: Way, victim: Victim, size: int) -> Trial:
+    """Runs the main job on five nodes before, during and after the loss. Only the victim may be blamed."""
+    job = Shuffle(size, seed=1)
+    with Fleet(networked=True, object_store_memory="1GiB") as fleet:
+        *others, bad = fleet.start(5)
+        home = others[0] if victim == "other" else bad
+        environment = fleet.remote_environment() if victim == "remote driver's" else None
+        undisturbed_s = job.run(home, environment)
+        eventually(lambda: fleet.total("jobs") == 0)
+
+        with job.running(home, environment) as run:
+            run.await_first_task(others[-1])
+            lose_packets(fleet, bad, loss, way)
+            wall_s = run.finish()
+        expected = {node.node_id: "alive" for node in others} | {bad.node_id: "degraded"}
+        eventually(lambda: states(others[1]) == expected)
+        assert [node.metrics()["degraded"] for node in fleet.members] == [0, 0, 0, 0, 1]
+        status = json.loads(_daemon.run("status", "--json", f"--address={others[1].address}"))
+        assert any(bad.address in failure["what"] for failure in status["failures"])
+
+        fleet.heal()
+        healed_at = time.monotonic()
+        eventually(lambda: all(set(states(node).values()) == {"alive"} for node in fleet.members))
+        back_after_s = time.monotonic() - healed_at
+
+        def is_given_work() -> bool:
+            finished = bad.metrics()["tasks_finished_total"]
+            job.run(others[0])
+            return bad.metrics()["tasks_finished_total"] > finished
+
+        eventually(is_given_work)
+    return Trial(undisturbed_s, wall_s, round(back_after_s, 2))
+
+
+@treadle.remote
+def make(size: int) -> bytes:
+    return value(size, size)
+
+
+def lose_only_copy(loss: str, way: Way, fleet: Fleet) -> float:
+    """This process must be a driver on the first node. Returns the seconds until the last waiter was told."""
+    safe, bad = fleet.members[1], fleet.members[-1]
+    # Far more than gets through in the promised time.
+    size = 64 * MIB
+    ref = pinned(make, bad, copies=1, max_retries=0).remote(size)
+    treadle.wait([ref], fetch_local=False)
+    never = pinned(after, safe).remote(Gate(fleet.folder / "never"))
+
+    lose_packets(fleet, bad, loss, way)
+    struck_at = time.monotonic()
+    told_s = Waiters(ref, never, safe).assert_told(struck_at)
+    assert [node["State"] for node in treadle.nodes() if node["NodeID"] == bad.node_id] == ["degraded"]
+
+    fleet.heal()
+
+    def is_readable() -> bool:
+        try:
+            return bool(treadle.get(ref) == value(size, size))
+        except treadle.exceptions.ObjectLostError:
+            return False
+
+    eventually(is_readable, PROMISE_S)
+    return told_s

@@ -1,0 +1,54 @@
+"""A node that answers heartbeats but cannot move data is found out, avoided, and used again once it can."""
+
+import contextlib
+
+import pytest
+
+import treadle
+from support import MIB, ON_RAY
+from support.needs import need
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills import packet_loss
+from drills.losses import value
+from drills.waiters import pinned
+from faultkit import Fleet
+
+
+@contextlib.contextmanager
+def driving(nodes):
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        treadle.init(address=fleet.start(nodes)[0].address)
+        try:
+            yield fleet
+        finally:
+            treadle.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("loss", "way", "victim"), [("large", "in", "other"), ("random", "both", "other"), ("large", "both", "driver's")]
+)
+def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim):
+    need(networked=True)
+    trial = packet_loss.run_job(loss, way, victim, size=240)
+    assert trial.wall_s <= trial.undisturbed_s + packet_loss.MOST_EXTRA_S
+
+
+@pytest.mark.parametrize(("loss", "way"), [("large", "out"), ("random", "both")])
+def test_every_waiter_is_told_of_an_only_copy_behind_packet_loss(loss, way):
+    with driving(4) as fleet:
+        packet_loss.lose_only_copy(loss, way, fleet)
+
+
+def test_a_slow_link_that_is_kept_full_is_not_taken_for_a_lossy_one():
+    with driving(4) as fleet:
+        slow, size = fleet.members[-1], 2 * MIB
+        refs = [pinned(packet_loss.make, node, copies=1, max_retries=0).remote(size) for node in fleet.members[:-1]]
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        fleet.network.throttle(slow.host, mbit_s=8)
+        are_right = treadle.remote(lambda *pieces: all(piece == value(size, size) for piece in pieces))
+        assert treadle.get(pinned(are_right, slow).remote(*refs))
+        assert fleet.total("links_stalled_total") == 0
