@@ -13,8 +13,8 @@ PROFILE ?= quick
 # A test starts several nodes and their workers, so each gets a few cores.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 2 : $$(nproc) / 4 )))
 NODES ?= 5
-CLUSTERS ?= $(if $(filter 5,$(NODES)),6,1)
-DURATION ?= 220
+CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
+DURATION ?= 440
 SEED ?= 1
 MINUTES ?= 60
 

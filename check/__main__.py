@@ -17,12 +17,12 @@ from faultkit.disk import can_make_disks
 from faultkit.network import can_make_networks
 
 
-def record(folder: Path, seed: int, nodes: int, seconds: float) -> None:
+def record(folder: Path, seed: int, nodes: int, seconds: float, only: list[str]) -> None:
     folder.mkdir(parents=True)
     with Cluster(folder, nodes, networked=can_make_networks(), disks=can_make_disks()) as cluster:
-        journal.append(folder, "nemesis", "cluster", nodes=[machine.name for machine in cluster.nodes], seed=seed)
+        journal.append(folder, "nemesis", "cluster", nodes=[node.name for node in cluster.every_node()], seed=seed)
         cluster.start()
-        Nemesis(cluster, seed).run(seconds)
+        Nemesis(cluster, seed).run(seconds, only)
         cluster.stop_drivers()
 
 
@@ -30,10 +30,12 @@ def run(options: argparse.Namespace) -> bool:
     root = (options.out or Path(tempfile.mkdtemp(prefix="promises-"))).resolve()
     folders = {seed: root / f"seed-{seed}" for seed in range(options.seed, options.seed + options.clusters)}
     print(
-        f"Recording in {root}{'' if can_make_networks() else ', with no cuts: they need root, ip and nft'}", flush=True
+        f"Recording in {root}{'' if can_make_networks() else ', WITH NO NETWORK FAULTS: they need root, ip and nft'}",
+        flush=True,
     )
     with ProcessPoolExecutor(options.clusters) as pool:
-        runs = [pool.submit(record, folder, seed, options.nodes, options.seconds) for seed, folder in folders.items()]
+        plan = options.nodes, options.seconds, options.only
+        runs = [pool.submit(record, folder, seed, *plan) for seed, folder in folders.items()]
     kept = report(list(folders.values()))
     for each in runs:
         each.result()
@@ -48,6 +50,7 @@ def main() -> None:
     runner.add_argument("--nodes", type=int, default=5, help="in each cluster, 4 or more")
     runner.add_argument("--seconds", type=float, default=60, help="for how long faults are dealt")
     runner.add_argument("--seed", type=int, default=1)
+    runner.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="deal only these: see nemesis.py")
     runner.add_argument("--out", type=Path, help="where to keep the histories")
     judge = commands.add_parser("judge", help="judge histories that were recorded earlier")
     judge.add_argument("folders", type=Path, nargs="+")
@@ -56,11 +59,12 @@ def main() -> None:
     driver.add_argument("name")
     driver.add_argument("--flood", action="store_true", help="do nothing but overload it; needs 1 GiB")
     driver.add_argument("--ambush", metavar="HOST", help="lie in wait for a cut of that host, until SIGUSR1")
+    driver.add_argument("--via", metavar="HOST", help="the address is a forwarder's, which leads to that host alone")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
     if options.command == "drive":
-        drive(options.address, options.name, floods=options.flood, ambushed=options.ambush)
+        drive(options.address, options.name, floods=options.flood, ambushed=options.ambush, via=options.via)
     elif options.command == "probe":
         asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):

@@ -1,6 +1,7 @@
 """What a fault may do to an actor. Only a death ends it; a cut or a freeze makes it unavailable, started or not."""
 
-from check.history import HEAL_S, SKEW_S, Event, Fault, History, Request, process_of
+from check.history import HEAL_S, PAUSE_S, SKEW_S, Event, Fault, History, process_of
+from check.reach import are_parted
 
 # A node is given up on after 15 s of silence, and still gets work in the first 2.
 _GIVEN_UP_S, _TRUSTED_S = 15, 2
@@ -12,11 +13,9 @@ def may_have_died(history: History, name: str, until: float) -> bool:
     """Whether its owner had ended or let it go or, if it cannot restart, its process may have been killed."""
     actor, births = history.actors[name], history.births[name]
     owner = process_of(actor)
-    ends = [each for each in history.events["bye"] if process_of(each) == owner]
-    ends += [each for each in history.events["released"] if each["actor"] == name]
     harms = (each for each in history.harms if each.overlaps(actor["time"], until, lingering=_TRUSTED_S))
     kills = [each for each in harms if each.destroys]
-    if any(each["time"] < until for each in ends) or any(history.hits(kill, owner) for kill in kills):
+    if _was_let_go(history, name, until) or any(history.hits(kill, owner) for kill in kills):
         return True
     if actor["restarts"]:
         return False
@@ -29,38 +28,64 @@ def may_have_died(history: History, name: str, until: float) -> bool:
     )
 
 
-def call_may_fail(history: History, request: Request, call: str) -> bool:
-    """For want of its actor. partings.py has the cuts with two sides, once the actor has started."""
-    name, called = history.objects[call]["actor"], history.objects[call]["time"]
+def call_may_fail(history: History, call: str, error: str, until: float) -> bool:
+    """Whether by that time the call may have ended with `error`: ActorDiedError or ActorUnavailableError."""
+    declared = history.objects[call]
+    name, called = declared["actor"], declared["time"]
     actor, births = history.actors[name], history.births[name]
-    if actor["retries"] or ("ActorDiedError" in request.error and not may_have_died(history, name, request.end)):
+    if error == "ActorDiedError" and not may_have_died(history, name, until):
         return False
+    if error == "ActorDiedError" and (actor["restarts"] or _was_let_go(history, name, until)):
+        return True
     # One that restarts fails only the calls made before it is back. One that does not carries on unless it was killed.
     earlier = [birth["time"] for birth in births if birth["time"] < called]
     since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
-    places = [process_of(actor), *map(process_of, births)]
-    return any(
-        any(history.hits(fault, place) for place in places) or _may_hold_up_start(history, request, actor, fault)
-        for fault in history.harms
-        if fault.overlaps(since if actor["restarts"] or fault.destroys else called, request.end, lingering=HEAL_S)
-    )
+    owners, instances = {process_of(actor), process_of(declared)}, set(map(process_of, births))
+    for fault in history.harms:
+        is_felt = fault.destroys or fault.start + PAUSE_S - SKEW_S <= until
+        if not is_felt or not fault.overlaps(
+            since if actor["restarts"] or fault.destroys else called, until, lingering=HEAL_S
+        ):
+            continue
+        # A call that may be retried fails only when nobody can say where its actor is.
+        parties = owners if actor["retries"] else owners | instances
+        if any(history.hits(fault, each) or history.isolates(fault, each) for each in parties):
+            return True
+        if are_parted(history, fault, owners | instances, until):
+            return True
+        if not actor["retries"] and _may_hold_up_start(history, actor, fault, error, until):
+            return True
+    return False
 
 
-def _may_hold_up_start(history: History, request: Request, actor: Event, fault: Fault) -> bool:
+def start_may_be_held_up(history: History, call: str, told: float) -> bool:
+    """Whether at that time the call's actor may have been waiting to start on a node that was out of reach."""
+    actor = history.actors[history.objects[call]["actor"]]
+    active = (each for each in history.harms if each.overlaps(told, told, lingering=HEAL_S))
+    return any(_may_hold_up_start(history, actor, each, "ActorUnavailableError", told) for each in active)
+
+
+def _was_let_go(history: History, name: str, until: float) -> bool:
+    ends = [each for each in history.events["bye"] if process_of(each) == process_of(history.actors[name])]
+    ends += [each for each in history.events["released"] if each["actor"] == name]
+    return any(each["time"] < until for each in ends)
+
+
+def _may_hold_up_start(history: History, actor: Event, fault: Fault, error: str, told: float) -> bool:
     """Until an actor starts, the history does not say where it was sent: to any node that still got work then."""
     births = history.births[actor["actor"]]
-    if fault.of_disks or fault.start >= (births[0]["time"] if births else request.end):
+    if fault.of_disks or fault.start >= (births[0]["time"] if births else told):
         return False
     if fault.destroys:
-        return "RayActorError" in request.error and _kills_workers(history, fault) and (actor["restarts"] or not births)
-    until, silent = min(request.end, fault.end + HEAL_S), fault.nodes
+        return _kills_workers(history, fault) and (actor["restarts"] or not births)
+    until, silent = min(told, fault.end + HEAL_S), fault.nodes
     if fault.sides:
         owners = history.nodes_of(process_of(actor), fault.start, until)
         silent = frozenset(host for place in owners for host in fault.beyond(place) if not actor["restarts"])
-    if births and not actor["restarts"] and births[0]["time"] < min(request.end, fault.end):
+    if births and not actor["restarts"] and births[0]["time"] < min(told, fault.end):
         silent &= {births[0]["host"]}
     given_up = bool(silent & history.nodes) and _may_be_given_up(history, fault, actor["time"], until)
-    return given_up and "ActorUnavailableError" in request.error
+    return given_up and error == "ActorUnavailableError"
 
 
 def _may_be_given_up(history: History, fault: Fault, trusted_at: float, until: float) -> bool:

@@ -8,6 +8,7 @@ from random import Random
 
 from check import client, journal
 from check.client import LARGE, STORED, Named
+from check.clock import now
 from check.remotes import Handle
 from check.scenes import CURTAIN, call_until_answered
 
@@ -33,7 +34,7 @@ def detour(reader_host: str, name: str, chance: Random) -> None:
     client.wait(objects, len(objects))
     client.get([reader.run(_read_each, f"{name}/nothing", [], 1)])
     _lie_in_wait()
-    client.get([reader.run(_read_each, f"{name}/first", objects[:_FIRST_READS], _FIRST_READS)])
+    client.get([reader.run(_read_each, f"{name}/first", objects[:_FIRST_READS], _FIRST_READS, now())])
     client.get([reader.run(_read_each, f"{name}/later", objects[_FIRST_READS:-_ARGUMENTS], 1)])
     client.get([reader.keep(f"{each.name}/kept", each.name, each.ref) for each in objects[-_ARGUMENTS:]])
     CURTAIN.wait()
@@ -57,6 +58,7 @@ def _lie_in_wait() -> None:
         raise TimeoutError("The cut was never made")
 
 
-def _read_each(objects: list[Named], threads: int) -> None:
+def _read_each(objects: list[Named], threads: int, since: float | None = None) -> None:
+    """`since` is when the driver asked for these reads, so that a slow call counts as part of a slow read."""
     with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(client.get, ([each] for each in objects)))
+        list(pool.map(partial(client.get, since=since), ([each] for each in objects)))

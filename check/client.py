@@ -5,7 +5,7 @@ import functools
 import random
 import time
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,6 +28,10 @@ class PlannedError(Exception):
 class Named:
     name: str
     ref: Any
+
+
+# Each of these is called with every object that this process is told is lost.
+LOSS_LISTENERS: list[Callable[[Named], None]] = []
 
 
 def digest(value: Any) -> str:
@@ -121,15 +125,23 @@ def _generate(names: list[str], size: int) -> Iterator[Any]:
         yield make([name], size, "")[0]
 
 
-def stream(names: list[str], size: int) -> None:
+def stream(names: list[str], size: int, keep_trying: Callable[[], bool]) -> None:
     """Each item is recorded under the name that is due, so one that is skipped or repeated has the wrong bytes."""
-    journal.note("declare", names=names, pure=True)
+    journal.note("declare", names=names, pure=True, streamed=True)
     items: Any = _generate.options(scheduling_strategy="SPREAD").remote(names, size)
     for name in names:
-        with _request("next", [Named(name, None)]) as reply:
-            reply["digests"] = {name: digest(treadle.get(next(items), timeout=_PATIENCE_S))}
-        if "error" in reply:
+        # A lost error from the generator itself is not final, so the same item is asked for until it comes.
+        while not (item := _next(items, name)):
+            if not keep_trying():
+                return
+        if not get(item):
             return
+
+
+def _next(items: Any, name: str) -> list[Named]:
+    with _request("next", [Named(name, None)]):
+        return [Named(name, next(items))]
+    return []
 
 
 def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[Named]:
@@ -141,9 +153,9 @@ def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[N
     return []
 
 
-def get(objects: Sequence[Named]) -> dict[str, Any]:
-    """The values by name. Empty if it failed."""
-    with _request("get", objects) as reply:
+def get(objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> dict[str, Any]:
+    """The values by name. Empty if it failed, unless it `raises`. The `fields` go into the history with the request."""
+    with _request("get", objects, raises=raises, **fields) as reply:
         values = treadle.get([each.ref for each in objects], timeout=_PATIENCE_S)
         named = {each.name: value for each, value in zip(objects, values, strict=True)}
         reply["digests"] = {name: digest(value) for name, value in named.items()}
@@ -180,7 +192,7 @@ def _wait(verb: str, objects: Sequence[Named], count: int, timeout: float) -> li
 
 
 @contextlib.contextmanager
-def _request(verb: str, objects: Sequence[Named], **fields: Any) -> Iterator[dict[str, Any]]:
+def _request(verb: str, objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> Iterator[dict[str, Any]]:
     request = journal.unique()
     reply: dict[str, Any] = {}
     try:
@@ -189,14 +201,26 @@ def _request(verb: str, objects: Sequence[Named], **fields: Any) -> Iterator[dic
     except Exception as error:
         listed = getattr(error, "object_refs", ())
         reply["error"] = [kind.__name__ for kind in type(error).__mro__]
+        reply["is_final"] = getattr(error, "is_final", None)
         reply["message"] = str(error)[-400:]
         reply["blamed"] = [
             each.name
             for each in objects
             if each.ref is not None and (each.ref in listed or each.ref.hex() in str(error))
         ]
+        if isinstance(error, treadle.exceptions.ObjectLostError):
+            _tell_listeners([each for each in objects if each.name in reply["blamed"]] or objects)
+        if raises:
+            raise
     except BaseException as interruption:  # How a task's attempt is stopped when nobody wants it any more.
         reply["interrupted"] = type(interruption).__name__
         raise
     finally:
         journal.answer(request, **reply)
+
+
+def _tell_listeners(lost: Sequence[Named]) -> None:
+    for listener in LOSS_LISTENERS:
+        for each in lost:
+            if each.ref is not None:
+                listener(each)

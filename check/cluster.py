@@ -1,6 +1,7 @@
 """Nodes and drivers on one machine, each host with its own folder and, where that can be had, its own network."""
 
 import contextlib
+import json
 import os
 import shutil
 import socket
@@ -9,16 +10,18 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import psutil
 
 from check import journal
 from check.clock import Clock
-from check.driver import FINISH_S
+from check.driver import EXIT_S
 from faultkit.disk import Disk
+from faultkit.forwarder import Forwarder
 from faultkit.network import Host, Network
+from faultkit.processes import workers_of
 
 _TREADLE = str(Path(sys.executable).with_name("treadle"))
 _START_S = 60
@@ -27,6 +30,13 @@ _DRAIN_S = 60
 _DISK_BYTES = 2 << 30
 # Probing between every two hosts would take about 20 cores for 72 of them.
 _MOST_PROBED = 16
+_NODES_ON_THE_LARGE_MACHINE = 3
+# The forwarded driver's host lets nothing out but its connections to the forwarder.
+_FIREWALL = """
+table ip firewall {{
+    chain output {{ type filter hook output priority 0; ip daddr != {{ {gateway}, 127.0.0.1 }} drop; }}
+}}
+"""
 
 
 @dataclass
@@ -39,6 +49,8 @@ class Machine:
     disk: Disk | None = None
     node: psutil.Popen | None = None
     driver: psutil.Popen | None = None
+    # Further nodes on the same host. They start, freeze and end together with the first.
+    others: list["Machine"] = field(default_factory=list)
 
     @property
     def ip(self) -> str:
@@ -50,7 +62,7 @@ class Machine:
 
     @property
     def node_folder(self) -> Path:
-        return (self.disk.path if self.disk else self.folder) / "node"
+        return (self.disk.path if self.disk else self.folder) / f"node-{self.port}"
 
     @property
     def backup(self) -> Path:
@@ -66,15 +78,21 @@ class Machine:
         shutil.rmtree(self.node_folder)
         shutil.copytree(self.backup, self.node_folder)
 
+    def daemons(self) -> list[psutil.Popen]:
+        return [each.node for each in (self, *self.others) if each.node]
+
     def node_processes(self) -> list[psutil.Process]:
-        return [self.node, *self.node.children(recursive=True)] if self.node else []
+        return [process for node in self.daemons() for process in (node, *node.children(recursive=True))]
 
     def workers(self) -> list[psutil.Process]:
-        return [worker for child in self.node.children() for worker in child.children()] if self.node else []
+        return [worker for node in self.daemons() for worker in workers_of(node.pid)]
 
 
 class Cluster(contextlib.ExitStack):
-    """Drivers run beside the first two nodes, and on a host with no node. One that floods runs beside the last."""
+    """Drivers run beside the first two nodes, and on a host with no node. One that floods runs beside the last.
+
+    With a network, the third machine has several nodes, and one more driver reaches only a forwarder to the fourth.
+    """
 
     def __init__(self, history: Path, nodes: int, *, networked: bool, disks: bool = False) -> None:
         super().__init__()
@@ -87,6 +105,16 @@ class Cluster(contextlib.ExitStack):
             self.callback(machine.disk.close)
         self.machines = [*self.nodes, self._machine("outside")]
         self.clients = [*self.nodes[:2], *self.machines[-2:]]
+        self.forwarder: Forwarder | None = None
+        if self.network:
+            large = self.nodes[2]
+            large.others = [replace(large, port=large.port + at) for at in range(1, _NODES_ON_THE_LARGE_MACHINE)]
+            self.forwarded = self._machine("forwarded")
+            self.clients.append(self.forwarded)
+            gateway = self.network.add_host()
+            self.forwarder = self.enter_context(Forwarder(self.nodes[3].address, gateway))
+            assert self.forwarded.network_host
+            self.forwarded.network_host.run("nft -f -", _FIREWALL.format(gateway=gateway.ip))
         self.crowded = nodes > _MOST_PROBED
         self._started: list[psutil.Popen] = []
         self.callback(self._kill_all)
@@ -100,6 +128,9 @@ class Cluster(contextlib.ExitStack):
         for machine in self.clients:
             self.start_driver(machine)
 
+    def every_node(self) -> list[Machine]:
+        return [each for machine in self.nodes for each in (machine, *machine.others)]
+
     def start_probe(self, machine: Machine, peers: Sequence[Machine]) -> psutil.Popen:
         addresses = [f"{peer.name}={peer.ip}" for peer in peers]
         return self.launch(machine, [sys.executable, "-m", "check", "probe", *addresses])
@@ -107,7 +138,8 @@ class Cluster(contextlib.ExitStack):
     def start_node(self, machine: Machine, *, empty: bool = False) -> None:
         if empty:
             shutil.rmtree(machine.node_folder)
-        seeds = [f"--join={other.address}" for other in self.nodes if other.node]
+        running = [other for other in self.nodes if other.node]
+        seeds = [f"--join={other.address}" for other in sorted(running, key=lambda other: other.name == machine.name)]
         options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.node_folder}", *seeds[:1]]
         sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
         machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes])
@@ -116,28 +148,68 @@ class Cluster(contextlib.ExitStack):
             if time.time() > deadline or machine.node.poll() is not None:
                 raise RuntimeError(f"The node on {machine.name} did not start: see its log in {self.history}")
             time.sleep(0.1)
+        for other in machine.others:
+            self.start_node(other, empty=empty)
+
+    def lists_all_as_alive(self, machine: Machine) -> bool:
+        """Whether `treadle status`, asked through this machine, shows every node as alive and none as catching up."""
+        command = [_TREADLE, "status", "--json", "--brief", f"--address={machine.address}"]
+        with _on_its_host(machine):
+            status = subprocess.run(command, env=self._environment(machine), capture_output=True, text=True)
+        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
+        alive = {node["address"] for node in nodes if node["alive"] and "catching" not in json.dumps(node)}
+        return alive >= {node.address for node in self.every_node()}
 
     def kill_node(self, machine: Machine) -> None:
-        """Only the daemon: its workers have to notice by themselves."""
-        assert machine.node
-        self._note_if_ended(machine, machine.node)
-        signal_all([machine.node], "kill")
-        machine.node.wait()
-        machine.node = None
+        """Only the daemons: their workers have to notice by themselves."""
+        for node in machine.daemons():
+            self._note_if_ended(machine, node)
+        signal_all(machine.daemons(), "kill")
+        for each in (machine, *machine.others):
+            if each.node:
+                each.node.wait()
+            each.node = None
 
-    def drain_node(self, machine: Machine) -> None:
-        assert machine.node
-        signal_all([machine.node], "terminate")
-        if psutil.wait_procs([machine.node], timeout=_DRAIN_S)[1]:
+    def power_off(self, machine: Machine) -> None:
+        """Kills its nodes, workers and driver, and no packet tells anyone. It stays silent until `power_on`."""
+        assert self.network
+        assert machine.network_host
+        self.network.unplug(machine.network_host)
+        processes = [each for each in machine.node_processes() if each not in machine.daemons()]
+        self.kill_node(machine)
+        signal_all([*processes, *filter(None, [machine.driver])], "kill")
+        machine.network_host.reset_connections()
+
+    def power_on(self, machine: Machine) -> None:
+        assert self.network
+        assert machine.network_host
+        machine.network_host.reset_connections()
+        self.network.plug_in(machine.network_host)
+        self.start_node(machine)
+        if machine.driver:
+            self.start_driver(machine)
+
+    def drain_node(self, machine: Machine, timeout_s: int | None = None) -> None:
+        """By SIGTERM or, with a timeout, by `treadle drain`."""
+        if timeout_s is None:
+            signal_all(machine.daemons(), "terminate")
+        for each in (machine, *machine.others) if timeout_s else ():
+            options = [f"--address={each.address}", f"--timeout={timeout_s}"]
+            self.launch(machine, [_TREADLE, "drain", each.address, *options])
+        if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
             journal.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
-            self.kill_node(machine)
-        machine.node = None
+            signal_all(machine.daemons(), "kill")
+            psutil.wait_procs(machine.daemons())
+        for each in (machine, *machine.others):
+            each.node = None
 
     def start_driver(self, machine: Machine) -> None:
         machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else [])
 
     def launch_driver(self, machine: Machine, options: Sequence[str]) -> psutil.Popen:
         address = (machine if machine.node else self.nodes[2]).address
+        if self.forwarder and machine is self.forwarded:
+            address, options = self.forwarder.address, [*options, f"--via={self.nodes[3].name}"]
         name = f"{machine.name}-{len(self._started)}"
         return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
 
@@ -147,8 +219,8 @@ class Cluster(contextlib.ExitStack):
         drivers = [machine.driver for machine in self.clients if machine.driver and machine.driver.poll() is None]
         for driver in drivers:
             driver.terminate()
-        psutil.wait_procs(drivers, timeout=FINISH_S + 40)
-        for machine in self.nodes:
+        psutil.wait_procs(drivers, timeout=EXIT_S)
+        for machine in self.every_node():
             self._note_if_ended(machine, machine.node)
 
     def _note_if_ended(self, machine: Machine, process: psutil.Popen | None) -> None:
@@ -169,8 +241,8 @@ class Cluster(contextlib.ExitStack):
         with socket.create_server(("127.0.0.1", 0)) as probe:
             return Machine(name, self._folder / name, None, probe.getsockname()[1], clock)
 
-    def launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
-        environment = os.environ | {
+    def _environment(self, machine: Machine) -> dict[str, str]:
+        return os.environ | {
             "TREADLE_HOME": str(machine.folder),
             "TREADLE_KEY_FILE": str(self._folder / "key"),
             journal.FOLDER_VARIABLE: str(self.history),
@@ -179,8 +251,10 @@ class Cluster(contextlib.ExitStack):
             "OPENBLAS_NUM_THREADS": "1",
             **machine.clock.environment,
         }
-        on_its_host = machine.network_host.entered() if machine.network_host else contextlib.nullcontext()
-        with on_its_host, open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
+
+    def launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
+        environment = self._environment(machine)
+        with _on_its_host(machine), open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
             # In a session of its own, because a frozen process is hung up on when the shell above it exits.
             process = psutil.Popen(
                 command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
@@ -196,6 +270,10 @@ class Cluster(contextlib.ExitStack):
             if process.poll() is None:
                 signal_all([*process.children(recursive=True), process], "kill")
                 process.wait()
+
+
+def _on_its_host(machine: Machine) -> contextlib.AbstractContextManager[None]:
+    return machine.network_host.entered() if machine.network_host else contextlib.nullcontext()
 
 
 def signal_all(processes: Iterable[psutil.Process], method: str) -> None:

@@ -6,27 +6,29 @@ from collections.abc import Callable, Iterator
 
 from check.actors import may_have_died
 from check.history import HEAL_S, Fault, Findings, History, Request, process_of
-from check.partings import MISSED_S, ROUND_S
+from check.reach import ROUND_S
 
+# A first read that has to go round a cut takes "about 12 s longer".
+_FIRST_READ_S = 18
 # With a holder in reach a read waits for a silent one for 2 s, or 8 at most.
 _OTHER_COPY_S = 8
 
 
 def cuts_are_got_round(history: History) -> Findings:
-    """A first read takes "about 12 s longer". It is allowed the 18 s after which a reader with no way round is told."""
-    nodes = Counter(host for event in history.events["cluster"] for host in event["nodes"])
+    """A read that a driver asked an actor for is timed from when the driver asked."""
     for cut in history.faults:
         opened: dict[tuple[str, ...], float] = {}
         for request in sorted(_reads_across(history, cut), key=lambda each: each.end):
             [name] = request.ask["names"]
-            way, took = (request.ask["host"], *sorted(history.makers(name))), request.end - request.start
+            way = (request.ask["host"], *sorted(history.makers(name)))
+            took = request.end - (request.ask.get("since") or request.start)
             # The history names the two nodes only for an only copy, and only where a host has one node.
-            known = history.objects[name]["copies"] == 1 and all(nodes[host] == 1 for host in way)
+            known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in way)
             later = known and opened.get(way, math.inf) < request.start
             # A quick read may have found a copy that an earlier one left on this side.
             if known and took > _OTHER_COPY_S:
                 opened.setdefault(way, request.end)
-            if "ObjectLostError" in request.error or took > (ROUND_S if later else MISSED_S):
+            if "ObjectLostError" in request.error or took > (ROUND_S if later else _FIRST_READ_S):
                 yield f"{'A later' if later else 'A first'} read did not get round a cut in time: {request}"
 
 
@@ -63,9 +65,9 @@ def coverage(history: History) -> Counter[str]:
 
 
 def _reads_across(history: History, cut: Fault) -> Iterator[Request]:
-    """A task's or an actor's `get` of one stored object that was made beyond the cut, with no other fault in its life.
+    """Any `get` of one stored object that was made beyond the cut, and saved before it.
 
-    It was saved before the cut, and its owner is a driver whose node is on neither side.
+    The owner's node is on neither side. No other fault fell in the read, or could have moved the object's copies.
     """
     others = [each for each in history.faults if each is not cut and each.kind != "clock"]
     for request in history.requests if cut.sides else []:
@@ -77,11 +79,18 @@ def _reads_across(history: History, cut: Fault) -> Iterator[Request]:
             "copies" in declared
             and history.saved_at(name) < cut.start
             and not history.is_small(name)
-            and not history.is_driver(process_of(request.ask))
             and set() < history.makers(name) <= cut.beyond(request.ask["host"])
-            and history.is_driver(owner)
+            and history.nodes_of(process_of(request.ask), cut.start, request.end) == {request.ask["host"]}
             and not history.nodes_of(owner, cut.start, request.end) & cut.nodes
-            and not any(each.overlaps(declared["time"], request.end, lingering=HEAL_S) for each in others)
+            and not history.has_died(owner, declared["time"], request.end)
+            and not any(
+                each.overlaps(
+                    declared["time"] if each.nodes and not each.harmless else request.start,
+                    request.end,
+                    lingering=HEAL_S,
+                )
+                for each in others
+            )
         ):
             yield request
 

@@ -1,51 +1,108 @@
-"""By when a waiter must have heard: 30 s after it asked, unless a fault or a moving queue gives it longer."""
+"""By when a waiter must have heard.
+
+The 30 s run from the fault that put the object out of reach, or from the request if that came later, and only the
+waiter's own pause stops them. Where the history proves which fault that was, no other fault adds any time.
+
+A task that is merely slow has lost nothing, so the design sets no limit for it. But no scene has more than a few
+seconds of work in it, so a wait of 30 s is a hang unless a queue or a fault explains it.
+"""
 
 import math
 from bisect import bisect_left
 from collections.abc import Iterable
 
-from check.history import BOUND_S, Fault, History, Process, Request, process_of
+from check.copies import can_be_recomputed, may_all_be_on
+from check.history import BOUND_S, Fault, History, Request, process_of
+from check.reach import are_parted, kept_out_of_reach
 
 
 def deadline(history: History, request: Request) -> float:
-    """A queue excuses a slow task, but never a late word of a loss: there it only lets a later fault count."""
-    due = request.start + BOUND_S
-    due_after_queue = due + _time_queued(history, request)
+    due = _thirty_seconds_after(history, request, request.start)
+    queued = _time_queued(history, request)
     for fault in history.faults:
-        if fault.overlaps(request.start, max(due, due_after_queue)):
-            due = max(due, _due_after(history, request, fault, due))
-    return due if "ObjectLostError" in request.error else max(due, due_after_queue)
+        if fault.start > due + queued:
+            break
+        anew = _thirty_seconds_after(history, request, max(fault.strikes, request.start))
+        if _surely_loses(history, request, fault) and (fault.destroys or fault.end > anew):
+            return anew
+        if fault.overlaps(request.start, due + queued):
+            due = max(due, _due_after(history, request, fault, due, anew))
+    # A queue explains a slow task, but never a late word of a loss.
+    unhurried = _thirty_seconds_after(history, request, request.start) + queued
+    return due if request.tells_of_loss else max(due, unhurried)
 
 
-def _due_after(history: History, request: Request, fault: Fault, due: float) -> float:
-    """A fault that may have taken something from the waiter starts the 30 s anew. Others add their length at most."""
-    if fault.kind == "clock" or not _concerns(history, request, fault):
-        return due
-    actors = {history.objects[name].get("actor") for name in request.ask["names"]}
+def _thirty_seconds_after(history: History, request: Request, start: float) -> float:
+    due = start + BOUND_S
+    for fault in history.faults:
+        if history.pauses(fault, process_of(request.ask)) and fault.start < due:
+            due += max(0, fault.end - max(fault.start, start))
+    return due
+
+
+def _due_after(history: History, request: Request, fault: Fault, due: float, anew: float) -> float:
+    """The deadline after a fault that is not known to have put anything out of reach."""
+    needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
+    overlap = fault.end - max(fault.start, request.start)
+    is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
+    if is_pending and _holds_up_work(history, request, fault):
+        return max(due + overlap, due if fault.harmless else anew)
+    if is_pending and fault.kind != "clock" and _may_slow_work(history, request, fault):
+        return min(anew, due + overlap) if fault.harmless else anew
+    return anew if not fault.harmless and any(_may_lose(history, request, fault, *pair) for pair in needed) else due
+
+
+def _holds_up_work(history: History, request: Request, fault: Fault) -> bool:
+    """Whether work is slow for as long as the fault lasts: a frozen actor, a lossy link, or a job with no slots."""
+    names, reader = request.ask["names"], process_of(request.ask)
+    actors = {history.objects[name].get("actor") for name in names}
     called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
-    # The time of a frozen waiter does not count, and a call whose process is frozen is merely slow.
-    still = fault.kind == "freeze" and (history.hits(fault, process_of(request.ask)) or called & fault.processes)
-    # A drain takes nothing away until it ends.
-    anew = (fault.end if still or fault.kind == "drain" else fault.start) + BOUND_S
-    return min(anew, due + fault.end - max(fault.start, request.start)) if fault.harmless else anew
+    if fault.kind == "freeze" and called & fault.processes:
+        return True
+    parties = {reader, *called, *(process_of(history.objects[name]) for name in names)}
+    if fault.kind == "loss" and any(history.isolates(fault, party) for party in parties):
+        return True
+    # A silent driver's job gives up its slots.
+    driver = history.driver_of(names[0])
+    return driver not in parties and not fault.destroys and history.isolates(fault, driver)
 
 
-def _concerns(history: History, request: Request, fault: Fault) -> bool:
-    """The history does not say which nodes hold copies or queue tasks, so any may, as long as an owner lives."""
-    reader = process_of(request.ask)
-    if all(_died_before(history, process_of(history.objects[name]), fault) for name in request.ask["names"]):
-        return reader in fault.processes or reader[0] in fault.nodes
+def _may_slow_work(history: History, request: Request, fault: Fault) -> bool:
+    """The history does not say which nodes queue a task, so a fault of any node may make it start again."""
     cast = history.cast_of(request.ask["names"][0])
     return bool(fault.nodes & history.nodes) or any(history.hits(fault, process) for process in cast)
 
 
-def _died_before(history: History, process: Process, fault: Fault) -> bool:
-    return any(each.destroys and each.start < fault.start and _ends(history, each, process) for each in history.harms)
+def _may_lose(history: History, request: Request, fault: Fault, name: str, source: str) -> bool:
+    if fault.destroys and history.hits(fault, process_of(history.objects[source])):
+        return True
+    return may_all_be_on(history, source, fault.nodes, fault.start) or bool(
+        kept_out_of_reach(history, request, name, source, fault)
+    )
 
 
-def _ends(history: History, fault: Fault, process: Process) -> bool:
-    """A host's later processes are not those that died with its node."""
-    return history.hits(fault, process) and history.first_seen(process) < fault.start
+def _surely_loses(history: History, request: Request, fault: Fault) -> bool:
+    """Whether it took from the waiter the owner, or the only copy, of something that the waiter still needed."""
+    if fault.harmless or (fault.kind == "loss" and history.saved_at(request.ask["names"][0]) > request.start):
+        return False
+    waiting = [name for name in request.ask["names"] if history.began_at(name) > fault.strikes]
+    inputs = [each for name in waiting for each in history.objects[name].get("inputs", [])]
+    return any(_takes(history, request, fault, name) for name in [*request.ask["names"], *inputs])
+
+
+def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
+    declared, reader = history.objects[name], process_of(request.ask)
+    owner = process_of(declared)
+    if (fault.strikes < declared["time"]) if fault.destroys else (fault.end < request.start):
+        return False
+    if fault.sides:
+        return name in request.ask["names"] and are_parted(history, fault, {reader, owner}, fault.end)
+    if history.hits(fault, owner) and not history.pauses(fault, reader):
+        return not history.inherited_at(name) < fault.strikes
+    if fault.kind == "cut" and history.hits(fault, reader):
+        return True
+    is_fragile = declared.get("copies") == 1 and not can_be_recomputed(history, name, fault.start)
+    return is_fragile and fault.kind not in ("drain", "damage") and bool(fault.nodes & history.makers(name))
 
 
 def _time_queued(history: History, request: Request) -> float:
@@ -58,7 +115,7 @@ def _time_queued(history: History, request: Request) -> float:
         for name in request.ask["names"]
         for each in history.lineage(name)
     }
-    losses = (each for each in history.harms if any(_may_lose(history, request, each, name) for name in needed))
+    losses = (each for each in history.harms if any(_takes(history, request, each, name) for name in needed))
     until = min([request.end, *(each.start for each in losses)])
     runs = history.first_runs(request.ask["names"][0].partition("/")[0])
     runs = runs[bisect_left(runs, request.start, key=lambda run: run["time"]) :]
@@ -71,20 +128,6 @@ def _time_queued(history: History, request: Request) -> float:
         spans = ((max(run["start"], request.start), min(run["time"], began)) for run in older)
         longest = max(longest, _covered(spans))
     return longest
-
-
-def _may_lose(history: History, request: Request, fault: Fault, name: str) -> bool:
-    """Whether it took the object's owner, or an only copy that cannot be made again, from the waiter."""
-    declared, reader = history.objects[name], process_of(request.ask)
-    if fault.end < (declared["time"] if fault.destroys else request.start):
-        return False
-    if fault.sides:
-        readers, owners = (history.nodes_of(each, fault.start, fault.end) for each in (reader, process_of(declared)))
-        return name in request.ask["names"] and any(fault.beyond(place) & owners for place in readers)
-    if history.hits(fault, process_of(declared)) or (fault.kind == "cut" and history.hits(fault, reader)):
-        return True
-    fragile = declared.get("copies") == 1 and not declared.get("pure")
-    return fragile and fault.kind != "drain" and bool(fault.nodes & history.makers(name))
 
 
 def _covered(spans: Iterable[tuple[float, float]]) -> float:

@@ -13,32 +13,40 @@ import treadle
 from check import ambush, client, journal
 from check.clock import now
 from check.flood import flood
-from check.scenes import CROWD, CURTAIN, THREADS, crowd
+from check.rereads import Rereads
+from check.scenes import CROWD, CURTAIN, FORWARDED_THREADS, THREADS, crowd, endless
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # Time for a scene to end, though one of its requests takes as long as it may.
 FINISH_S = 45
+# For the scenes, then for the last reads of what was lost, and then for a task on every node.
+EXIT_S = 2 * FINISH_S + 40
 _REST_S = 0.3
 _Scene = Callable[[str, Random], None]
 
 
-def drive(address: str, name: str, *, floods: bool, ambushed: str | None = None) -> None:
-    """`ambushed` is a host that is about to be cut off. SIGUSR1 says that it has been."""
+def drive(address: str, name: str, *, floods: bool, ambushed: str | None = None, via: str | None = None) -> None:
+    """`ambushed` is a host that is about to be cut off. SIGUSR1 says that it has been.
+
+    `via` is the host of the only node that this driver can reach, if `address` is that of a forwarder.
+    """
     signal.signal(signal.SIGTERM, lambda *_: CURTAIN.set())
     signal.signal(signal.SIGUSR1, lambda *_: ambush.SPRUNG.set())
     treadle.init(address=address)
-    journal.note("hello", job=name, floods=floods, cpus=client.cpus_by_host())
-    rows = [[flood]] if floods else [[_part_in_ambush(ambushed)]] if ambushed else _rows()
+    journal.note("hello", job=name, floods=floods, cpus=client.cpus_by_host(), via=via)
+    rows = [[flood]] if floods else [[_part_in_ambush(ambushed)]] if ambushed else _rows(via)
     threads = [
         threading.Thread(target=_play, args=(f"{name}/{index}", row), daemon=True) for index, row in enumerate(rows)
     ]
+    rereads = Rereads()
     for thread in threads:
         thread.start()
     _watch_roster()
     deadline = time.monotonic() + FINISH_S
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
-    journal.note("bye", stuck=sum(thread.is_alive() for thread in threads), working=_roll_call())
+    stuck = sum(thread.is_alive() for thread in threads) + (not rereads.finish(FINISH_S))
+    journal.note("bye", stuck=stuck, working=_roll_call())
 
 
 def _part_in_ambush(ambushed: str) -> _Scene:
@@ -46,11 +54,13 @@ def _part_in_ambush(ambushed: str) -> _Scene:
     return ambush.muster if journal.host() == ambushed else detour
 
 
-def _rows() -> Sequence[Sequence[_Scene]]:
+def _rows(via: str | None) -> Sequence[Sequence[_Scene]]:
     """A crowd takes many processes, so in a small cluster only the driver with no node of its own gathers one."""
+    if via:
+        return FORWARDED_THREADS
     hosts = client.cpus_by_host()
     gathers = len(hosts) >= CROWD or journal.host() not in hosts
-    return [*THREADS, [crowd]] if gathers else THREADS
+    return [*THREADS, [crowd], [endless]] if gathers else THREADS
 
 
 def _play(name: str, row: Sequence[_Scene]) -> None:

@@ -1,99 +1,140 @@
-"""When the documents allow an error. Any other error breaks a promise."""
+"""The only errors that the design allows, each under the name of its clause in PROMISES.md.
+
+Any other error breaks a promise. Adding an excuse here weakens the check.
+"""
 
 import math
-from itertools import pairwise
+from collections.abc import Iterator
 
-from check.actors import call_may_fail
-from check.history import HEAL_S, REPAIR_S, Fault, History, Request, process_of
-from check.partings import parted_late, parted_unseen
+from check.actors import call_may_fail, may_have_died, start_may_be_held_up
+from check.copies import can_be_recomputed, had_one_copy, may_all_be_on
+from check.history import HEAL_S, Fault, History, Request, process_of
+from check.reach import COPIES, LATE_HEAL, OWNER, out_of_reach
 
-_CRASHES = {"NodeDiedError", "WorkerCrashedError"}
+ALL_DESTROYED = "final (a): every copy may have been destroyed before a repair was due"
+ONE_COPY = "final (b): it had one copy, which may have been destroyed"
+JOB_ENDED = "final (c): its job had ended"
+NO_HEIR = "final (d): its owner died, and no living caller had its record"
+NO_RETRY = "process died: a task with no retry left"
+ACTOR = "process died: an actor, or a call in flight"
+DYING_READER = "process died: the reader's own, with its node"
+NO_ROOM = "exhausted: fewer than two disks had room"
+AS_ASKED = "no exception: the task was cancelled or timed out, as its caller asked"
+EXCUSES = [ALL_DESTROYED, ONE_COPY, JOB_ENDED, NO_HEIR, OWNER, COPIES, LATE_HEAL, NO_RETRY, ACTOR, DYING_READER]
+EXCUSES += [NO_ROOM, AS_ASKED]
+
+# Those of a task that does not say.
+_RETRIES = 3
 
 
 def excuse(history: History, request: Request) -> str | None:
-    reader = process_of(request.ask)
-    if any(history.hits(fault, reader) and _during(fault, request) for fault in history.harms):
-        return "the reader was hit"
+    """The clause that allows the request's error. Clause (a) is named only if no other applies."""
+    if _job_has_ended(history, request):
+        return JOB_ENDED
+    if _reader_is_dying(history, request):
+        return DYING_READER
     # An error that names some of the objects has to be excused by those.
-    for name in request.answer.get("blamed") or request.ask["names"]:
-        for ancestor in sorted(history.lineage(name)):
-            if failures := ways_to_fail(history, ancestor, request) & set(request.error):
-                return f"its task could end with {min(failures)}"
-            if reason := _excuse_object(history, request, name, ancestor):
-                return reason
-            if parted_late(history, request, ancestor):
-                return "the probe found the network still cut"
-    return None
+    names = request.answer.get("blamed") or request.ask["names"]
+    if request.tells_of_loss:
+        reasons = (
+            _excuse_loss(history, request, name, each) for name in names for each in _sources(history, request, name)
+        )
+    else:
+        reasons = (_excuse_failure(history, request, each) for name in names for each in history.lineage(name))
+    return min(filter(None, reasons), key=lambda reason: (reason == ALL_DESTROYED, reason), default=None)
 
 
-def ways_to_fail(history: History, name: str, request: Request) -> set[str]:
-    """The errors that may be the outcome of the task that makes an object, by the end of the request."""
+def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str]:
+    """The errors that may be the outcome of the task that makes an object by the end of the request, and why."""
     declared, until = history.objects[name], request.end
     faults = [each for each in history.faults if each.overlaps(declared["time"], until, lingering=HEAL_S)]
+    ways = {}
     # Only its owner cancels a task, and notes that first, by its own clock.
-    cancelled = history.cancelled.get(name, math.inf)
-    allowed = {
-        "TaskCancelledError": cancelled < until + history.proven_lead(declared["host"], request.ask["host"]),
-        "TaskTimeoutError": declared.get("timeout"),
-        "OutOfDiskError": any(
-            each.kind == "full" and len(history.nodes - each.nodes) < 2 and each.start < history.saved_at(name)
-            for each in faults
-        ),
-    }
-    crashed = declared.get("once") and not all(each.harmless or each.of_disks for each in faults)
-    return {error for error, may in allowed.items() if may} | (_CRASHES if crashed else set())
+    if history.cancelled.get(name, math.inf) < until + history.proven_lead(declared["host"], request.ask["host"]):
+        ways["TaskCancelledError"] = AS_ASKED
+    if declared.get("timeout"):
+        ways["TaskTimeoutError"] = AS_ASKED
+    full = (each for each in faults if each.kind == "full" and len(history.nodes - each.nodes) < 2)
+    if any(each.start < history.saved_at(name) for each in full):
+        ways["OutOfDiskError"] = NO_ROOM
+    if "actor" in declared:
+        errors = ("ActorDiedError", "ActorUnavailableError")
+        return ways | {error: ACTOR for error in errors if call_may_fail(history, name, error, until)}
+    retries = 0 if declared.get("once") else declared.get("retries", _RETRIES)
+    if sum(_victims(history, fault) for fault in faults if _may_cost_a_retry(history, fault, name)) > retries:
+        ways |= dict.fromkeys(["NodeDiedError", "WorkerCrashedError"], NO_RETRY)
+    return ways
 
 
-def harms_in_life(history: History, name: str, request: Request) -> list[Fault]:
-    born = history.objects[name]["time"]
-    return [
-        fault for fault in history.harms if fault.overlaps(born, request.end, lingering=0 if fault.destroys else HEAL_S)
-    ]
+def _victims(history: History, fault: Fault) -> int:
+    """A retry may be sent to another node or worker that the same fault has just hit, and be lost there too."""
+    return max(1, len(fault.processes), sum(history.node_counts[host] for host in fault.nodes))
 
 
-def _during(fault: Fault, request: Request) -> bool:
-    return fault.overlaps(request.start, request.end, lingering=HEAL_S)
+def _may_cost_a_retry(history: History, fault: Fault, name: str) -> bool:
+    """Whether it may have killed an attempt of the task, or had its node given up on. A drain costs no retry."""
+    if fault.harmless or fault.of_disks or fault.kind == "drain" or history.saved_at(name) < fault.start:
+        return False
+    owner = process_of(history.objects[name])
+    attempts = [each for each in history.attempts(name) if each["time"] < fault.end]
+    # Until an attempt has started, the history does not say which worker was given it.
+    if not any(each["time"] < fault.start for each in attempts):
+        return bool(fault.nodes) or not all(map(history.is_driver, fault.processes)) or history.isolates(fault, owner)
+    workers = set(map(process_of, attempts))
+    if fault.sides:
+        return any(host in fault.nodes for host, _ in workers)
+    return history.isolates(fault, owner) or any(history.hits(fault, worker) for worker in workers)
 
 
-def _excuse_object(history: History, request: Request, name: str, ancestor: str) -> str | None:
-    declared = history.objects[ancestor]
-    owner, driver = process_of(declared), history.driver_of(ancestor)
-    harms = harms_in_life(history, ancestor, request)
-    # Once a cut or a freeze is over, what was saved before it can be read again.
-    felt = [each for each in harms if each.destroys or _during(each, request) or history.saved_at(name) > each.start]
-    if owner != driver and any(history.hits(fault, owner) for fault in felt):
-        return "its owner was hit"
-    if "OwnerDiedError" in request.error and history.released_at(owner) < request.end:
-        return "its owner was an actor that its driver had let go"
-    if any(history.hits(fault, driver) for fault in felt):
-        return "its driver was hit"
-    if _job_was_orphaned(history, request, ancestor):
-        return "its driver was hit"
-    if "actor" in declared and history.saved_at(name) > request.end and call_may_fail(history, request, ancestor):
-        return "its actor was hit"
-    for cut in (each for each in felt if each.sides):
-        if reason := parted_unseen(history, request, name, ancestor, cut):
-            return reason
-    # A drain moves every copy first.
-    failures = [fault for fault in harms if fault.nodes and fault.kind != "drain" and not fault.sides]
-    if not declared.get("pure") and any(fault in felt for fault in failures):
-        if declared.get("copies") == 1:
-            return "its only copy may have been hit"
-        if _overwhelming(failures):
-            return "both copies may have been hit"
+def _excuse_failure(history: History, request: Request, name: str) -> str | None:
+    ways = ways_to_fail(history, name, request)
+    return next((ways[error] for error in request.error if error in ways), None)
+
+
+def _excuse_loss(history: History, request: Request, name: str, source: str) -> str | None:
+    declared = history.objects[source]
+    died = history.death_of(process_of(declared), declared["time"])
+    if died < request.end and not history.inherited_at(source) < died:
+        return NO_HEIR
+    # An error that calls itself final needs a final excuse.
+    if not request.answer.get("is_final") and (reason := out_of_reach(history, request, name, source)):
+        return reason
+    if "actor" in declared and "ActorUnavailableError" in request.error:
+        if start_may_be_held_up(history, source, request.end):
+            return OWNER
+        # A machine that is powered off gives no proof of the actor's death.
+        return ACTOR if may_have_died(history, declared["actor"], request.end) else None
+    if can_be_recomputed(history, source, request.end):
+        return None
+    for fault in history.harms:
+        time = fault.end if fault.kind == "damage" else fault.start
+        is_in_life = fault.destroys_copies and fault.overlaps(declared["time"], request.end)
+        if is_in_life and may_all_be_on(history, source, fault.nodes, max(time, declared["time"])):
+            return ONE_COPY if had_one_copy(history, source, time) else ALL_DESTROYED
     return None
 
 
-def _job_was_orphaned(history: History, request: Request, name: str) -> bool:
-    """A task that outlives its driver, or its link to it, can expect nothing of what it goes on to make."""
-    driver = history.driver_of(name)
-    return process_of(request.ask) != driver and any(
-        history.hits(fault, driver) and fault.destroys and fault.start < request.end for fault in history.harms
-    )
+def _sources(history: History, request: Request, name: str) -> Iterator[str]:
+    """The object, and those that its task needs if it has yet to run, or may have to run again."""
+    yield name
+    declared = history.objects[name]
+    harms = (each for each in history.harms if each.nodes and each.overlaps(declared["time"], request.end))
+    may_run_again = declared.get("pure") and not history.is_in_owners_memory(name, request.end) and any(harms)
+    if history.saved_at(name) > request.start or may_run_again:
+        for needed in history.needs(name):
+            yield from _sources(history, request, needed)
 
 
-def _overwhelming(faults: list[Fault]) -> bool:
-    """Whether two nodes failed with no time between them to repair copies. Damage is not found until it is read."""
-    return any(len(fault.nodes) > 1 for fault in faults) or any(
-        later.start - earlier.end < REPAIR_S or earlier.kind == "damage" for earlier, later in pairwise(faults)
+def _job_has_ended(history: History, request: Request) -> bool:
+    """A task that outlives its driver can expect nothing. The driver itself is never excused."""
+    driver = history.driver_of(request.ask["names"][0])
+    return process_of(request.ask) != driver and history.has_died(driver, history.first_seen(driver), request.end)
+
+
+def _reader_is_dying(history: History, request: Request) -> bool:
+    """A worker whose node was killed may see an error in the moment before it exits."""
+    reader = process_of(request.ask)
+    return not history.is_driver(reader) and any(
+        fault.destroys and history.hits(fault, reader) and history.first_seen(reader) < fault.strikes <= request.end + 1
+        for fault in history.harms
     )

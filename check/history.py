@@ -3,15 +3,22 @@
 import contextlib
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-# The documents' numbers: the longest wait, a harmless pause, the time to repair copies and to recover from a cut.
-BOUND_S, PAUSE_S, REPAIR_S, HEAL_S = 30, 10, 30, 5
+# The longest wait, and the longest silence that must cause no error.
+BOUND_S, PAUSE_S = 30, 10
+# A repair is due within 30 s plus the time to copy, and the load keeps only a few hundred MiB.
+REPAIR_S = BOUND_S + 5
+# How long after a fault has healed its source may still count as out of reach.
+HEAL_S = 5
+# How long a caller has to acknowledge a record that was still pending when it was returned.
+_ACKNOWLEDGE_S = 2
 # What a process may have of unfinished tasks, and how long a submission beyond that is blocked.
 BACKLOG_BYTES, BLOCKED_S = 768 << 20, 10
 # How far the clocks of two machines, or a fault and its record, may be apart.
@@ -32,10 +39,12 @@ def process_of(event: Event) -> Process:
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is kill, freeze, cut, power, drain, loss (of some packets), clock, or a disk's: full, stall or damage.
+    """`kind` is kill, power, drain, freeze, cut, loss (of some packets), clock, or a disk's: full, stall or damage.
 
-    A kill, a freeze or a drain spares a node's drivers. A disk's fault spares all its processes.
-    A cut parts its `nodes` from all others or, if it has two `sides`, parts only those from each other.
+    A kill, a freeze or a drain spares a node's drivers. A disk's fault spares all its processes. Reads that fail for a
+    while count as a stall. A cut parts its `nodes`, or its `processes`, from all others or, if it has two `sides`,
+    parts only those from each other. `repaired` is when an operator could rely on `treadle status`, which had listed
+    the restarted nodes as alive.
     """
 
     kind: str
@@ -45,6 +54,7 @@ class Fault:
     nodes: frozenset[str]
     processes: frozenset[Process]
     sides: tuple[frozenset[str], ...]
+    repaired: float
 
     def beyond(self, host: str) -> frozenset[str]:
         """The other side, for a host that is on one."""
@@ -52,13 +62,31 @@ class Fault:
 
     @property
     def harmless(self) -> bool:
-        """Whether it takes nothing away that was there."""
-        paused = self.kind == "freeze" and self.end - self.start <= PAUSE_S + SKEW_S
-        return paused or self.kind in ("loss", "full", "clock")
+        """Whether it must cause no error: it destroys nothing, and silences nothing for longer than a short pause."""
+        return not self.destroys and (self.kind in ("full", "clock") or self.end - self.start <= PAUSE_S + SKEW_S)
 
     @property
     def destroys(self) -> bool:
         return self.kind in ("kill", "power", "drain", "damage")
+
+    @property
+    def destroys_copies(self) -> bool:
+        """A drain moves every copy first. A pause, a partition or a stalled disk destroys nothing."""
+        return self.kind in ("kill", "power", "damage") and bool(self.nodes)
+
+    @property
+    def breaks_links(self) -> bool:
+        return self.kind in ("cut", "loss")
+
+    @property
+    def strikes(self) -> float:
+        """A drain takes nothing away until it ends."""
+        return self.end if self.kind == "drain" else self.start
+
+    @property
+    def repair_due(self) -> float:
+        """Damage counts from its detection, which is before the nemesis undoes it, or never."""
+        return min(self.repaired - SKEW_S, (self.end if self.kind == "damage" else self.start) + REPAIR_S)
 
     @property
     def of_disks(self) -> bool:
@@ -94,6 +122,10 @@ class Request:
         return list(self.answer.get("error", []))
 
     @property
+    def tells_of_loss(self) -> bool:
+        return "ObjectLostError" in self.error
+
+    @property
     def tells_of_failure(self) -> bool:
         """Whether its error is how a task ended, and not a loss or the reader's own impatience."""
         return bool(self.error) and not {"ObjectLostError", "GetTimeoutError"} & set(self.error)
@@ -113,7 +145,9 @@ class History:
         self.events: dict[str, list[Event]] = defaultdict(list)
         for event in sorted(events, key=lambda event: event["time"]):
             self.events[event["event"]].append(event)
-        self.nodes = {node for event in self.events["cluster"] for node in event["nodes"]}
+        # A host is listed once for each of its nodes.
+        self.node_counts = Counter(host for event in self.events["cluster"] for host in event["nodes"])
+        self.nodes = set(self.node_counts)
         # An outage is noted again each time that it grows.
         self.outages = list({(e["host"], e["peer"], e["start"]): e for e in self.events["outage"]}.values())
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
@@ -122,6 +156,7 @@ class History:
         self.objects = {name: event for event in self.events["declare"] for name in event["names"]}
         self.actors = {event["actor"]: event for event in self.events["actor"]}
         self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
+        self._forwarded = {process_of(event): event["via"] for event in self.events["hello"] if event.get("via")}
         self.births = self.grouped("born", "actor")
         self.cancelled = {event["name"]: event["time"] for event in self.events["cancelled"]}
         self.requests = self._requests()
@@ -143,6 +178,10 @@ class History:
         """When a client was first told that it was saved."""
         return self._saved.get(name, math.inf)
 
+    def last_read_at(self, name: str) -> float:
+        """When a client last got its value."""
+        return self._last_read.get(name, -math.inf)
+
     def began_at(self, name: str) -> float:
         """When the task with this first result first started, or the object was put."""
         return min([self._began.get(name, math.inf), *(float(event["time"]) for event in self._made.get(name, []))])
@@ -153,8 +192,38 @@ class History:
 
     def makers(self, name: str) -> set[str]:
         """The nodes on which it was made or put."""
-        made = self._made.get(name, [])
-        return {node for event in made for node in self.nodes_of(process_of(event), event["time"], event["time"])}
+        # A driver notes that it has moved up to a second late.
+        spans = [(process_of(event), event["time"], event["time"] + 1) for event in self._made.get(name, [])]
+        return {node for span in spans for node in self.nodes_of(*span)}
+
+    def attempts(self, name: str) -> list[Event]:
+        """The starts of the task that makes it."""
+        return self._attempts.get(self.objects[name]["names"][0], [])
+
+    def heirs(self, name: str) -> set[Process]:
+        """The callers to whom a task or a method returned its ref."""
+        return set(map(process_of, self._receipts.get(name, [])))
+
+    def inherited_at(self, name: str) -> float:
+        """From when its record must outlive its creator, because the job's driver had acknowledged it.
+
+        A result is not saved until the saved objects in it are safe. So one that its creator knew to be saved has been
+        safe all along if the driver received it. Any other is safe shortly after the driver has seen it saved.
+        """
+        declared, driver = self.objects[name], self.driver_of(name)
+        received = min(
+            (each["time"] for each in self._receipts.get(name, []) if process_of(each) == driver), default=None
+        )
+        if received is None:
+            return math.inf
+        is_small_put = "pure" not in declared and self.is_small(name)
+        if is_small_put or self._confirmed.get((process_of(declared), name), math.inf) < received:
+            return -math.inf
+        return max(float(received), self._confirmed.get((driver, name), math.inf)) + _ACKNOWLEDGE_S
+
+    def is_in_owners_memory(self, name: str, time: float) -> bool:
+        declared = self.objects[name]
+        return self.is_small(name) and not self.has_died(process_of(declared), declared["time"], time)
 
     def is_small(self, name: str) -> bool:
         return any(int(each["digests"][name].partition(":")[0]) < _SMALL_BYTES for each in self._made.get(name, []))
@@ -169,33 +238,41 @@ class History:
         return self._casts[_scene(name)]
 
     def first_seen(self, process: Process) -> float:
-        """As an owner."""
-        return next(float(event["time"]) for event in self.events["declare"] if process_of(event) == process)
+        return self._first_seen.get(process, math.inf)
+
+    def death_of(self, process: Process, alive: float) -> float:
+        """The earliest time at which a process that was `alive` may have been killed, or ended as it should."""
+        # A worker outlives its node's death for a moment.
+        kills = (each for each in self.harms if each.destroys and self.hits(each, process))
+        times = [each.start - SKEW_S for each in kills if min(alive, self.first_seen(process)) < each.strikes + SKEW_S]
+        return min([*times, self._ends.get(process, math.inf)])
+
+    def has_died(self, process: Process, alive: float, time: float) -> bool:
+        return self.death_of(process, alive) < time
 
     def proven_lead(self, host: str, other: str) -> float:
         """How far one host's clock is ahead of another's at least. It is 0 where hosts share a clock."""
         return min(self._leads.get((host, other), 0), SKEW_S)
-
-    def released_at(self, process: Process) -> float:
-        """When the last handle to the actor in that process was dropped, which ends it."""
-        actors = {birth["actor"] for birth in self.events["born"] if process_of(birth) == process}
-        return max((event["time"] for event in self.events["released"] if event["actor"] in actors), default=math.inf)
 
     def driver_of(self, name: str) -> Process:
         return self.jobs[name.partition("/")[0]]
 
     def nodes_of(self, process: Process, start: float, end: float) -> set[str]:
         """Those through which it spoke in that time: its host's, unless it is a driver attached to another."""
-        moves = [event for event in self.events["attached"] if process_of(event) == process and event["time"] <= end]
+        moves = [event for event in self._moves.get(process, []) if event["time"] <= end]
         earlier = max(0, sum(event["time"] < start for event in moves) - 1)
         return {event["node"] for event in moves[earlier:]} or {process[0]}
 
     def is_driver(self, process: Process) -> bool:
         return process in self.jobs.values()
 
+    def needs(self, name: str) -> list[str]:
+        """The inputs of the task that makes it, and what that task reads without catching an error."""
+        return [*self.objects[name].get("inputs", []), *self.objects[name].get("needs", [])]
+
     def lineage(self, name: str) -> set[str]:
         """With the object itself."""
-        return {name}.union(*map(self.lineage, self.objects[name].get("inputs", [])))
+        return {name}.union(*map(self.lineage, self.needs(name)))
 
     def must_fail(self, name: str) -> bool:
         return any(self.objects[each].get("fails") for each in self.lineage(name))
@@ -206,9 +283,73 @@ class History:
         )
         return process in fault.processes or (process[0] in fault.nodes and not spared)
 
+    def pauses(self, fault: Fault, process: Process) -> bool:
+        return fault.kind == "freeze" and self.hits(fault, process)
+
+    def isolates(self, fault: Fault, process: Process) -> bool:
+        """Whether it silences a process that lives on.
+
+        A driver leaves a node that is cut off or frozen, unless a forwarder leads it to that node alone. It may stay
+        with one that only loses packets.
+        """
+        if fault.of_disks or fault.sides or fault.kind == "clock":
+            return False
+        if self._forwarded.get(process) in fault.nodes:
+            return fault.end - fault.start > PAUSE_S
+        if fault.kind == "loss" and self.nodes_of(process, fault.start, fault.end) & fault.nodes:
+            return True
+        return not fault.destroys and self.hits(fault, process)
+
     def time_awake(self, process: Process, start: float, end: float) -> float:
-        freezes = (each for each in self.faults if each.kind == "freeze" and self.hits(each, process))
+        freezes = (each for each in self.faults if self.pauses(each, process))
         return end - start - sum(max(0, min(end, each.end) - max(start, each.start)) for each in freezes)
+
+    @cached_property
+    def _attempts(self) -> dict[str, list[Event]]:
+        attempts = defaultdict(list)
+        for event in self.events["started"]:
+            attempts[event["names"][0]].append(event)
+        return attempts
+
+    @cached_property
+    def _receipts(self) -> dict[str, list[Event]]:
+        receipts = defaultdict(list)
+        for event in self.events["received"]:
+            for name in event["names"]:
+                receipts[name].append(event)
+        return receipts
+
+    @cached_property
+    def _moves(self) -> dict[Process, list[Event]]:
+        moves = defaultdict(list)
+        for event in self.events["attached"]:
+            moves[process_of(event)].append(event)
+        return moves
+
+    @cached_property
+    def _confirmed(self) -> dict[tuple[Process, str], float]:
+        """When each process was first told that each object was saved."""
+        latest_first = sorted(self.requests, key=lambda request: -request.end)
+        return {(process_of(each.ask), name): each.end for each in latest_first for name in each.confirmed}
+
+    @cached_property
+    def _last_read(self) -> dict[str, float]:
+        return {name: event["time"] for event in self.events["answer"] for name in event.get("digests", [])}
+
+    @cached_property
+    def _first_seen(self) -> dict[Process, float]:
+        events = [event for kind in ("hello", "declare", "started", "born", "ask") for event in self.events[kind]]
+        return {process_of(event): event["time"] for event in sorted(events, key=lambda event: -event["time"])}
+
+    @cached_property
+    def _ends(self) -> dict[Process, float]:
+        """When a driver exited, or an actor's process ended because its last handle was dropped or it was replaced."""
+        ends = [(process_of(event), event["time"]) for event in self.events["bye"]]
+        for event in self.events["released"]:
+            ends += [(process_of(birth), event["time"]) for birth in self.births[event["actor"]]]
+        for births in self.births.values():
+            ends += [(process_of(old), new["time"]) for old, new in pairwise(births)]
+        return dict(sorted(ends, key=lambda end: -end[1]))
 
     @cached_property
     def _began(self) -> dict[str, float]:
@@ -263,7 +404,8 @@ class History:
 def _fault(event: Event) -> Fault:
     processes = frozenset((host, pid) for host, pid in event.get("processes", []))
     nodes, sides = frozenset(event["nodes"]), tuple(map(frozenset, event.get("sides", [])))
-    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes, sides)
+    repaired = event.get("repaired") or math.inf
+    return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes, sides, repaired)
 
 
 def _scene(name: str) -> str:

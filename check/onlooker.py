@@ -16,6 +16,9 @@ class Onlooker:
         # When each unanswered request was made, and last known to be waiting.
         self._open: dict[str, tuple[float, float]] = {}
         self._lenders: list[int] = []
+        self._endless_host: str | None = None
+        self._endless_since = 0.0
+        self._attached: dict[str, str] = {}
         self._announced: dict[str, set[int]] = defaultdict(set)
 
     def lenders(self) -> list[int]:
@@ -23,8 +26,17 @@ class Onlooker:
         self._catch_up()
         return self._lenders
 
+    def endless_host(self) -> str | None:
+        """Where an endless task last started."""
+        self._catch_up()
+        return self._endless_host
+
+    def node_of_driver_on(self, host: str) -> str | None:
+        self._catch_up()
+        return self._attached.get(host)
+
     def await_waiters(self) -> None:
-        """A new fault may start their 30 s anew, so it waits for those that the last one may have left hanging."""
+        """Waits for those that the last fault left waiting, so that the next fault cannot be what frees them."""
         ended = time.time()
         while time.time() < ended + BOUND_S + 2:
             self._catch_up()
@@ -60,6 +72,10 @@ class Onlooker:
                 self._open[event["request"]] = (self._open[event["request"]][0], event["time"])
             case "answer":
                 self._open.pop(event["request"], None)
+            case "started" if event.get("endless") and event["time"] > self._endless_since:
+                self._endless_host, self._endless_since = event["host"], event["time"]
+            case "attached":
+                self._attached[event["host"]] = event["node"]
             case "lending":
                 self._lenders.append(event["pid"])
             case "hello" | "probing" | "poised":

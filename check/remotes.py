@@ -1,5 +1,6 @@
 """The tasks and actors that are clients themselves: they borrow, lend, submit and call."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -40,6 +41,57 @@ def hold(name: str, objects: list[Named], seconds: float) -> None:
 def nest(name: str, depth: int) -> None:
     leaves = client.submit([f"{name}/a", f"{name}/b"], STORED)
     client.get([*leaves, spawn(nest, name, depth - 1)] if depth else leaves)
+
+
+def depend(name: str, objects: list[Named], actor: "Handle | None") -> Named:
+    """A task that reads `objects`, calls `actor`, and catches no error. It has one retry, which none may cost it."""
+    needs = [each.name for each in objects]
+    journal.note("declare", names=[name], pure=True, retries=1, needs=needs, calls=actor and actor.name)
+    task = _depend.options(scheduling_strategy="SPREAD")
+    return Named(name, task.remote(name, objects, actor and (actor.name, actor.actor)))
+
+
+@treadle.remote(max_retries=1)
+def _depend(name: str, objects: list[Named], actor: tuple[str, Any] | None) -> Any:
+    journal.note("started", names=[name])
+    time.sleep(0.3)
+    client.get(objects, raises=True)
+    if actor:
+        client.get([Handle(*actor, f"{name}/{journal.unique()}").count(SMALL)], raises=True)
+    return client.make([name], SMALL, "")[0]
+
+
+def run_for_ever(name: str) -> Named:
+    """A task with one retry that ends only when it is cancelled, so that every drain of its node has to move it."""
+    journal.note("declare", names=[name], pure=True, retries=1)
+    return Named(name, _run_for_ever.options(scheduling_strategy="SPREAD").remote(name))
+
+
+@treadle.remote(max_retries=1, num_cpus=0)
+def _run_for_ever(name: str) -> None:
+    journal.note("started", names=[name], endless=True)
+    while True:
+        time.sleep(0.1)
+
+
+def puts_of_a_task(name: str, depth: int) -> list[Named]:
+    """Objects that a task put and returned, by way of `depth` other tasks. Empty if it failed."""
+    journal.note("declare", names=[name], pure=True)
+    receipt, puts = _put_and_return.options(scheduling_strategy="SPREAD").remote(name, depth)
+    return _open([Named(name, receipt)], [puts])
+
+
+@treadle.remote(num_returns=2)
+def _put_and_return(name: str, depth: int) -> Any:
+    journal.note("started", names=[name])
+    mine = f"{name}/{journal.unique()}"
+    if depth:
+        puts = puts_of_a_task(mine, depth - 1)
+    else:
+        journal.note("lending")
+        puts = client.put(f"{mine}/small", SMALL) + client.put(f"{mine}/stored", STORED)
+        puts = puts and client.wait(puts, len(puts))
+    return client.make([name], SMALL, "")[0], puts
 
 
 class Handle:
@@ -96,10 +148,11 @@ def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
     """Only the receipts are recorded, since a loan holds refs and has no digest."""
     if not client.get(receipts):
         return []
-    try:
-        return [each for loan in treadle.get(loans, timeout=30) for each in loan]
-    except treadle.exceptions.RayError:
-        return []
+    with contextlib.suppress(treadle.exceptions.RayError):
+        objects = [each for loan in treadle.get(loans, timeout=30) for each in loan]
+        journal.note("received", names=[each.name for each in objects])
+        return objects
+    return []
 
 
 def call(name: str, actor_name: str, actor: Any) -> None:

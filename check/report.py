@@ -7,10 +7,10 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from check import cut_rules
-from check.excuses import excuse, harms_in_life
+from check.excuses import EXCUSES, excuse
 from check.history import BOUND_S, History, process_of
-from check.partings import went_round
-from check.rules import RULES
+from check.reach import went_round
+from check.rules import RULES, is_planned
 from check.work_rules import WORK_RULES
 
 _SHOWN = 3
@@ -60,6 +60,12 @@ def _coverage(history: History) -> Counter[str]:
     )
     counts.update(cut_rules.coverage(history))
     counts["faults"] = len(history.faults)
+    destructive = [fault for fault in history.faults if fault.destroys_copies]
+    counts["faults that destroyed copies"] = len(destructive)
+    counts["faults that destroyed copies, and made excuse (a) available"] = sum(
+        len(later.nodes) > 1 or any(each.start < later.start < each.repair_due for each in destructive)
+        for later in destructive
+    )
     counts["outages between two hosts, by the probe"] = len(history.outages)
     counts["pairs of hosts that a heal reached over 1 s late"] = sum(
         each.end - each.start > 1 for each in history.late_heals
@@ -72,17 +78,23 @@ def _coverage(history: History) -> Counter[str]:
     counts["tasks run on several CPUs"] = sum(each["cpus"] > 1 for each in history.events["ran"])
     made = Counter(name for event in history.events["made"] for name in event["digests"])
     counts["objects made twice"] = sum(times > 1 for times in made.values())
+    counts.update({f"errors: {reason}": 0 for reason in EXCUSES})
+    node_failures = [fault for fault in history.harms if fault.nodes]
     for request in history.requests:
         counts[f"requests: {request.ask['verb']}"] += 1
         if "interrupted" in request.answer:
             counts[f"requests of tasks, interrupted by {request.answer['interrupted']}"] += 1
-        if request.error and "PlannedError" not in request.error:
-            counts[f"errors: {excuse(history, request) or 'no excuse'}"] += 1
+        if request.error and not request.ask.get("again") and not is_planned(history, request):
+            counts[f"errors: {excuse(history, request) or 'NO EXCUSE'}"] += 1
+        if request.ask.get("again") and request.confirmed:
+            counts["objects that were reported lost, and read later"] += 1
         counts["gets that went round a cut"] += went_round(history, request)
         owners = {process_of(history.objects[name]) for name in request.ask["names"]}
         counts["gets from 16 owners or more"] += len(owners) >= 16
         for name in request.answer.get("digests", []):
-            failures = [each for each in harms_in_life(history, name, request) if each.nodes]
-            if not history.objects[name].get("pure") and any(each.start > history.saved_at(name) for each in failures):
+            declared, saved = history.objects[name], history.saved_at(name)
+            if not declared.get("pure") and any(saved < each.start < request.start for each in node_failures):
                 counts["reads, after a node failed, of what was saved and cannot be recomputed"] += 1
+            if history.heirs(name) and history.has_died(process_of(declared), declared["time"], request.start):
+                counts["reads of what a task or an actor returned, after its process had died"] += 1
     return counts

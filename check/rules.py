@@ -19,6 +19,7 @@ from check.history import (
     Findings,
     History,
     Process,
+    Request,
     process_of,
 )
 
@@ -57,11 +58,8 @@ def ready_means_saved(history: History) -> Findings:
         for name in request.answer.get("ready", []):
             causes = [name, *(each for each in history.lineage(name) if history.objects[each].get("fails"))]
             unmade = all(each not in finished or finished[each] > request.end + SKEW_S for each in causes)
-            # A dead actor is an outcome, and so is ready. So are the other ways to fail.
-            if unmade and not any(
-                "actor" in history.objects[each] or ways_to_fail(history, each, request)
-                for each in history.lineage(name)
-            ):
+            # A failure is an outcome too, and so is ready, but only if something could have caused it.
+            if unmade and not any(ways_to_fail(history, each, request) for each in history.lineage(name)):
                 yield f"{name} was ready before its task had finished: {request}"
 
 
@@ -89,11 +87,11 @@ def errors_are_typed(history: History) -> Findings:
             yield f"Not one of Treadle's errors: {request}"
         if "interrupted" in request.answer and history.is_driver(process_of(request.ask)):
             yield f"A driver was interrupted: {request}"
-        direct = not any(history.objects[name].get("inputs") for name in request.ask["names"])
+        direct = not any(history.needs(name) or history.objects[name].get("streamed") for name in request.ask["names"])
         if (
             "ObjectLostError" in request.error
             and direct
-            and request.ask["verb"] not in ("put", "next")
+            and request.ask["verb"] != "put"
             and not request.answer["blamed"]
         ):
             yield f"The error names no object: {request}"
@@ -101,12 +99,29 @@ def errors_are_typed(history: History) -> Findings:
 
 
 def no_needless_error(history: History) -> Findings:
+    """Leaves to `nothing_stays_lost` the later reads of an object that never came back."""
     for request in history.requests:
-        planned = "PlannedError" in request.error and request.ask["verb"] == "get"
-        if planned and any(map(history.must_fail, request.ask["names"])):
-            continue
-        if request.error and not excuse(history, request):
+        is_left = request.ask.get("again") and request.tells_of_loss and not _comes_back(history, request)
+        if request.error and not is_left and not is_planned(history, request) and not excuse(history, request):
             yield str(request)
+
+
+def nothing_stays_lost(history: History) -> Findings:
+    """A driver reads again what it was told is lost, for the last time when that fault has long healed."""
+    rereads = {(process_of(each.ask), each.ask["names"][0]): each for each in history.requests if each.ask.get("again")}
+    for request in rereads.values():
+        if request.tells_of_loss and not _comes_back(history, request) and not excuse(history, request):
+            yield str(request)
+
+
+def is_planned(history: History, request: Request) -> bool:
+    """Whether its error is the exception that a task was told to raise."""
+    planned = "PlannedError" in request.error and request.ask["verb"] == "get"
+    return planned and any(map(history.must_fail, request.ask["names"]))
+
+
+def _comes_back(history: History, request: Request) -> bool:
+    return history.last_read_at(request.ask["names"][0]) > request.end
 
 
 def healthy_nodes_stay(history: History) -> Findings:
@@ -121,7 +136,7 @@ def _silences(history: History, fault: Fault, report: Event) -> bool:
     if fault.sides:
         places = history.nodes_of(observer, fault.start, report["time"])
         return any(report["node"] in fault.beyond(place) for place in places)
-    return report["node"] in fault.nodes or (fault.kind == "cut" and history.hits(fault, observer))
+    return report["node"] in fault.nodes or (history.isolates(fault, observer) and not history.pauses(fault, observer))
 
 
 def refused_never_runs(history: History) -> Findings:
@@ -179,11 +194,9 @@ def one_instance(history: History) -> Findings:
 
 def everything_recovers(history: History) -> Findings:
     byes = {process_of(event): event for event in history.events["bye"]}
-    # A host is listed once for each of its nodes.
-    nodes = Counter(host for event in history.events["cluster"] for host in event["nodes"])
     for job, driver in history.jobs.items():
         if bye := byes.get(driver):
-            if (idle := set(nodes - Counter(bye["working"]))) or bye["stuck"]:
+            if (idle := set(history.node_counts - Counter(bye["working"]))) or bye["stuck"]:
                 yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {idle}"
         elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harms):
             yield f"{job} never finished, though it was not killed"
@@ -215,6 +228,7 @@ RULES: list[Callable[[History], Findings]] = [
     thirty_seconds,
     errors_are_typed,
     no_needless_error,
+    nothing_stays_lost,
     healthy_nodes_stay,
     refused_never_runs,
     backlog_is_bounded,

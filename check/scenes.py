@@ -1,11 +1,15 @@
 """The load: short programs that a driver runs over and over. None has more than a few seconds of work in it."""
 
+import contextlib
+import itertools
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from random import Random
 from typing import Any
 
+import treadle
 from check import client, journal, remotes
 from check.client import LARGE, SMALL, STORED, Named
 from check.history import HEAL_S
@@ -16,6 +20,7 @@ CURTAIN = threading.Event()
 _LEAST_CARGO, _MOST_CARGO = 64 << 10, 24 << 20
 # A worker that borrows from 16 owners or more asks after them less often.
 CROWD = 20
+_ARCHIVED_S = 60
 
 
 def shuffle(name: str, chance: Random) -> None:
@@ -82,7 +87,11 @@ def wide(name: str, chance: Random) -> None:
 
 
 def stream(name: str, chance: Random) -> None:
-    client.stream([f"{name}/{index}" for index in range(10)], chance.choice([SMALL, STORED]))
+    client.stream([f"{name}/{index}" for index in range(10)], chance.choice([SMALL, STORED]), _after_a_rest)
+
+
+def _after_a_rest() -> bool:
+    return not CURTAIN.wait(3)
 
 
 def verdicts(name: str, chance: Random) -> None:
@@ -142,6 +151,63 @@ def hoard(name: str, chance: Random) -> None:
     for index, each in enumerate(saved):
         client.get(client.submit([f"{name}/reader{index}"], SMALL, [each]))
         client.get([each])
+
+
+def archive(name: str, chance: Random) -> None:
+    """Saves what cannot be computed again, and reads it only a minute later, or when the last fault has healed."""
+    batches: deque[tuple[float, list[Named]]] = deque()
+    for turn in itertools.count():
+        objects = client.put(f"{name}/{turn}/put", chance.choice([STORED, LARGE]))
+        objects += client.put(f"{name}/{turn}/only-copy", STORED, copies=1)
+        objects += client.submit([f"{name}/{turn}/drawn"], STORED, pure=False)
+        objects += remotes.puts_of_a_task(f"{name}/{turn}/task", 0)
+        client.wait(objects, len(objects))
+        batches.append((time.monotonic() + _ARCHIVED_S, objects))
+        is_over = CURTAIN.wait(4)
+        while batches and (is_over or batches[0][0] < time.monotonic()):
+            for each in batches.popleft()[1]:
+                client.get([each])
+        if is_over:
+            return
+
+
+def returned_puts(name: str, chance: Random) -> None:
+    """Holds refs that a task put and returned while faults and timeouts kill workers, and reads them in every way."""
+    if objects := remotes.puts_of_a_task(f"{name}/task", chance.randint(0, 1)):
+        CURTAIN.wait(chance.choice([0, 2, 6]))
+        readers = client.submit([f"{name}/dependent"], SMALL, objects)
+        readers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", objects, 0))
+        for each in objects + readers:
+            client.get([each])
+
+
+def dependents(name: str, chance: Random) -> None:
+    """Tasks that need their driver while they run. However long it is out of reach, they must end with a value."""
+    actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
+    for turn in range(20):
+        objects = client.put(f"{name}/{turn}/put", chance.choice([SMALL, STORED]))
+        objects += client.submit([f"{name}/{turn}/slow"], SMALL, delay=0.6)
+        tasks = [remotes.depend(f"{name}/{turn}/reader", objects, None)]
+        tasks.append(remotes.depend(f"{name}/{turn}/caller", objects[:1], actor))
+        # The actor has to outlive a task that is still waiting to run again.
+        for task in tasks:
+            for _ in range(20):
+                if "ObjectLostError" not in client.error_of(task) or not _after_a_rest():
+                    break
+        if CURTAIN.is_set():
+            return
+
+
+def endless(name: str, _chance: Random) -> None:
+    """The nemesis drains the nodes that this task runs on, which must not use up its one retry."""
+    task = remotes.run_for_ever(name)
+    while not CURTAIN.wait(1):
+        with contextlib.suppress(treadle.exceptions.ObjectLostError):
+            if treadle.wait([task.ref], timeout=0)[0]:
+                break
+    else:
+        client.cancel(task)
+    client.get([task])
 
 
 def counter(name: str, chance: Random) -> None:
@@ -232,4 +298,9 @@ THREADS: list[list[Callable[[str, Random], None]]] = [
     [loan],
     [errand],
     [recruit],
+    [archive],
+    [returned_puts],
+    [dependents],
 ]
+# The driver behind the forwarder has fewer, since all its bytes pass through the nemesis's own process.
+FORWARDED_THREADS: list[list[Callable[[str, Random], None]]] = [[gamble, relay, stream], [archive], [dependents]]

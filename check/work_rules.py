@@ -4,13 +4,11 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from check.actors import may_have_died
-from check.excuses import harms_in_life, ways_to_fail
+from check.excuses import excuse
 from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Findings, History, Process, Request, process_of
 
 # The probe tries twice a second, and needs two failures in a row.
 _VISIBLE_CUT_S = 2.9
-# Those of a task that does not say.
-_RETRIES = 3
 
 
 def held_values_stay(history: History) -> Findings:
@@ -36,17 +34,13 @@ def outcomes_never_change(history: History) -> Findings:
 
 
 def failures_have_a_cause(history: History) -> Findings:
-    """A reader or an owner that is hit may be told of a loss, which can pass. But no task may fail for good."""
+    """A task that may be retried waits for what is out of reach, so a lost error that it met is never its outcome."""
     for request in history.requests:
-        if request.ask["verb"] != "get" or not request.tells_of_failure or "PlannedError" in request.error:
+        is_outcome = request.tells_of_failure or "RayTaskError" in request.error
+        if request.ask["verb"] != "get" or not is_outcome or "PlannedError" in request.error:
             continue
-        if not any(
-            "actor" in history.objects[each]
-            or ways_to_fail(history, each, request) & set(request.error)
-            or len(harms_in_life(history, each, request)) > _RETRIES
-            for name in request.ask["names"]
-            for each in history.lineage(name)
-        ):
+        reason = excuse(history, request)
+        if not reason or reason.startswith("not final"):
             yield str(request)
 
 

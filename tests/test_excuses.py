@@ -10,6 +10,7 @@ from check.history import Event, History
 
 LOST, CANCELLED = ["ObjectLostError", "RayError"], ["TaskCancelledError", "RayError"]
 NODES = ["n0", "n1", "n2", "n3", "n4"]
+DRIVER = ("n0", 1)
 X, INPUT = "job/scene/x", "job/scene/input"
 Cases = dict[str, tuple[list[Event], list[Event]]]
 
@@ -27,9 +28,9 @@ def made(name: str, host: str, size: int = 200_000) -> Event:
     return event("made", 2, host, 7, digests={name: f"{size}:0"})
 
 
-def get(start: float, end: float, host: str = "n0", **answer: Any) -> list[Event]:
+def get(start: float, end: float, host: str = "n0", *, again: bool = False, **answer: Any) -> list[Event]:
     return [
-        event("ask", start, host, request=start, verb="get", names=[X]),
+        event("ask", start, host, request=start, verb="get", names=[X], again=again),
         event("answer", end, host, request=start, message="", **answer),
     ]
 
@@ -115,6 +116,7 @@ QUEUES: Cases = {
     ),
 }
 
+SAVED_ONCE = [declare(X, copies=1), made(X, "n1"), *get(3, 4, digests={X: ""})]
 FURTHER_FAULTS: Cases = {
     "a pause adds only its length": (
         wait_of(35, fault("freeze", 20, 26, "n1")),
@@ -130,8 +132,40 @@ FURTHER_FAULTS: Cases = {
         wait_of(40, fault("cut", 20, 60, "far")),
     ),
     "another node, when the owner is already dead": (
-        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 45, error=LOST)],
-        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 35, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 37, error=LOST)],
+    ),
+    "or even the waiter's own node": (
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 35, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 37, error=LOST)],
+    ),
+    "an unrelated node is killed while the owner's is frozen": (
+        [declare(X, 1, "n1"), fault("freeze", 6, 70, "n1"), fault("kill", 32, 33, "n2"), *get(5, 35, error=LOST)],
+        [declare(X, 1, "n1"), fault("freeze", 6, 70, "n1"), fault("kill", 32, 33, "n2"), *get(5, 61, error=LOST)],
+    ),
+    "only the waiter's own pause stops the clock": (
+        [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 28, processes=[DRIVER]), *get(5, 43, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 28, "n0"), *get(5, 43, error=LOST)],
+    ),
+    "and it does not start the clock again": (
+        [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 40, processes=[DRIVER]), *get(5, 55, error=LOST)],
+        [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 40, processes=[DRIVER]), *get(5, 57, error=LOST)],
+    ),
+    "an only copy behind a link that loses large packets": (
+        [*SAVED_ONCE, fault("loss", 6, 44, "n1"), *get(5, 35, error=LOST)],
+        [*SAVED_ONCE, fault("loss", 6, 44, "n1"), *get(5, 45, digests={X: ""})],
+    ),
+    "or on a stalled disk": (
+        [*SAVED_ONCE, fault("stall", 6, 44, "n1"), *get(5, 35, error=LOST)],
+        [*SAVED_ONCE, fault("stall", 6, 44, "n1"), *get(5, 45, digests={X: ""})],
+    ),
+    "a saved object is not slow because a node without it failed": (
+        [*SAVED_ONCE, fault("kill", 20, 21, "n1"), *get(5, 45, error=LOST)],
+        [*SAVED_ONCE, fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
+    ),
+    "a task does not wait for a frozen worker to thaw": (
+        wait_of(30, started(X, 5), fault("freeze", 6, 44, processes=[("n1", 7)])),
+        wait_of(40, started(X, 5), fault("freeze", 6, 44, processes=[("n1", 7)])),
     ),
 }
 
@@ -296,7 +330,7 @@ STARTS: Cases = {
         unavailable(CUT, MORE_NODES, created=14, called=14, at=24),
     ),
     "a node is given up on well after a cut of 7 s": (
-        unavailable(fault("cut", 10, 19, "n1"), created=10, at=24),
+        unavailable(fault("cut", 10, 21, "n1"), created=10, at=24),
         unavailable(fault("cut", 10, 17, "n1"), created=10, at=24),
     ),
     "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
@@ -340,11 +374,196 @@ RUMOURS: Cases = {
     ),
 }
 
+PUT = [declare(X), made(X, "n1"), *SAVED]
+LENT = [declare(X, 1, "n1"), made(X, "n1"), *SAVED]
+SMALL_PUT = [declare(X), made(X, "n1", 200), *SAVED]
+
+
+def lost_after(*events: Event, at: float = 2000, of: list[Event] = PUT, reader: str = "n0") -> list[Event]:
+    return loss(reader, *of, *events, at=at)
+
+
+def kill(time: float, *nodes: str, **fields: Any) -> Event:
+    return fault("kill", time, time + 1, *nodes, **fields)
+
+
+TWO_KILLS = lost_after(kill(10, "n2"), kill(40, "n1"))
+FINAL_LOSSES: Cases = {
+    "a cut that healed, and one kill 29 s later": (TWO_KILLS, lost_after(fault("cut", 10, 11, "n2"), kill(40, "n1"))),
+    "a long cut, and one kill": (TWO_KILLS, lost_after(fault("cut", 10, 39, "n2"), kill(40, "n1"))),
+    "a stalled disk, and one kill": (TWO_KILLS, lost_after(fault("stall", 10, 13, "n2"), kill(40, "n1"))),
+    "a pause, and one kill": (TWO_KILLS, lost_after(fault("freeze", 10, 39, "n2"), kill(40, "n1"))),
+    "a drain, and one kill": (TWO_KILLS, lost_after(fault("drain", 10, 39, "n2"), kill(40, "n1"))),
+    "damage, and a kill 1,000 s later": (
+        lost_after(fault("damage", 10, 13, "n2"), kill(40, "n1")),
+        lost_after(fault("damage", 10, 13, "n2"), kill(1013, "n1")),
+    ),
+    "a second kill after the repair was due": (TWO_KILLS, lost_after(kill(10, "n2"), kill(46, "n1"))),
+    "the repair does not wait for a paused driver": (
+        TWO_KILLS,
+        lost_after(fault("freeze", 9, 50, processes=[DRIVER]), kill(10, "n2"), kill(46, "n1")),
+    ),
+    "a rolling restart that waited for status": (TWO_KILLS, lost_after(kill(10, "n2", repaired=14), kill(14, "n1"))),
+    "the same machine twice": (TWO_KILLS, lost_after(kill(10, "n1"), kill(40, "n1"))),
+    "a machine of several nodes": (
+        lost_after(fault("power", 10, 20, "n1", "n2")),
+        lost_after(fault("power", 10, 20, "n1"), event("cluster", 0, nodes=["n1", "n1"])),
+    ),
+    "two kills that spared the first copy": (TWO_KILLS, lost_after(kill(10, "n2"), kill(40, "n3"))),
+    "a kill from before the object was made": (TWO_KILLS, lost_after(fault("kill", 0, 0.5, "n2"), kill(20, "n1"))),
+    "two kills, of a value in its owner's memory": (TWO_KILLS, lost_after(kill(10, "n1", "n2"), of=SMALL_PUT)),
+    "an only copy that was elsewhere": (
+        lost_after(kill(10, "n1"), of=SAVED_ONCE),
+        lost_after(kill(10, "n2"), of=SAVED_ONCE),
+    ),
+    "an only copy whose reads failed for a while": (
+        lost_after(fault("damage", 10, 24, "n1"), of=SAVED_ONCE),
+        lost_after(fault("stall", 10, 24, "n1"), of=SAVED_ONCE),
+    ),
+    "a copy that was alone behind a cut, long after the heal": (
+        lost_after(fault("cut", 1.5, 20, "n1"), kill(30, "n1")),
+        lost_after(fault("cut", 1.5, 20, "n1"), kill(60, "n1")),
+    ),
+    "a driver that was only paused": (
+        lost_after(fault("kill", 10, 10, processes=[DRIVER]), reader="n2"),
+        lost_after(fault("freeze", 10, 48, processes=[DRIVER]), reader="n2"),
+    ),
+    "a driver whose link was only closed": (
+        lost_after(fault("kill", 10, 10, processes=[DRIVER]), reader="n2"),
+        lost_after(fault("cut", 10, 22, processes=[DRIVER]), reader="n2"),
+    ),
+    "an owner that was only cut off": (
+        lost_after(kill_owner(10), of=LENT),
+        lost_after(fault("cut", 10, 48, "n1"), of=LENT),
+    ),
+    "a pending task whose owner was cut off": (
+        lost_after(kill_owner(10), of=[declare(X, 1, "n1", pure=True)]),
+        lost_after(fault("cut", 10, 48, "n1"), of=[declare(X, 1, "n1", pure=True)]),
+    ),
+}
+
+RETURNED = [declare(X, 1, "n1"), made(X, "n1"), *get(2, 2.5, "n1", ready=[X]), event("received", 3, names=[X])]
+PENDING = [declare(X, 1, "n1", pure=True), event("received", 1.5, names=[X]), made(X, "n2")]
+HEIRS: Cases = {
+    "a returned put dies with its worker": (
+        lost_after(kill_owner(10), of=LENT),
+        lost_after(kill_owner(10), of=RETURNED),
+    ),
+    "or with its worker's node": (lost_after(kill(10, "n1"), of=LENT), lost_after(kill(10, "n1"), of=RETURNED)),
+    "or in a drain": (
+        lost_after(fault("drain", 10, 40, "n1"), of=LENT),
+        lost_after(fault("drain", 10, 40, "n1"), of=RETURNED),
+    ),
+    "a returned put survives one failure, though not two": (
+        lost_after(kill(10, "n1", "n2"), of=RETURNED),
+        lost_after(kill(10, "n1"), kill(50, "n2"), of=RETURNED),
+    ),
+    "a returned ref that was saved later": (
+        lost_after(kill_owner(10), of=PENDING),
+        lost_after(kill_owner(10), of=PENDING + SAVED),
+    ),
+}
+
+PASSING_ERRORS: Cases = {
+    "a short cut of the reader": (
+        lost_after(fault("cut", 10, 24, "n0"), at=23),
+        lost_after(fault("cut", 17, 24, "n0"), at=23),
+    ),
+    "a short cut of the owner": (
+        lost_after(fault("cut", 10, 24, "n1"), of=LENT, at=23),
+        lost_after(fault("cut", 23, 24, "n1"), of=LENT, at=23),
+    ),
+    "a short partial cut": (
+        lost_after(parting(["n0"], ["n1"]), of=LENT, at=20),
+        lost_after(parting(["n0"], ["n1"], end=13), of=LENT, at=12),
+    ),
+    "a cut that has only just begun": (
+        lost_after(fault("cut", 10, 48, "n1"), of=LENT, at=23),
+        lost_after(fault("cut", 10, 48, "n1"), of=LENT, at=12),
+    ),
+    "an error that comes long after the heal": (
+        [*LENT, fault("cut", 10, 24, "n1"), *get(20, 28, error=LOST)],
+        [*LENT, fault("cut", 10, 24, "n1"), *get(20, 31, error=LOST)],
+    ),
+    "a reader that was only paused": (
+        lost_after(fault("cut", 10, 48, "n2"), reader="n2", at=48),
+        lost_after(fault("freeze", 10, 48, "n2"), reader="n2", at=48),
+    ),
+    "a driver whose node is cut off, and which could move": (
+        lost_after(fault("cut", 10, 48, "n3"), event("hello", 0, job="job", via="n3"), at=30),
+        lost_after(fault("cut", 10, 48, "n3"), event("attached", 0, node="n3"), at=30),
+    ),
+    "a driver that has no part in the read": (
+        lost_after(fault("cut", 10, 48, "n1"), of=LENT, reader="n2", at=30),
+        lost_after(fault("cut", 10, 48, "n0"), of=LENT, reader="n2", at=30),
+    ),
+    "a reader that is cut off with the value in its hands": (
+        lost_after(fault("cut", 10, 48, "n0"), at=30),
+        lost_after(fault("cut", 10, 48, "n0"), of=SMALL_PUT, at=30),
+    ),
+    "one of two copies behind a lossy link": (
+        lost_after(fault("loss", 10, 48, "n1"), of=SAVED_ONCE, at=30),
+        lost_after(fault("loss", 10, 48, "n1"), at=30),
+    ),
+    "a cut gives an error that calls itself final": (
+        [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=LOST, is_final=False)],
+        [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=LOST, is_final=True)],
+    ),
+    "a starting actor is out of reach after the heal": (
+        [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 45, error=["ActorUnavailableError", *LOST])],
+        [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 55, error=["ActorUnavailableError", *LOST])],
+    ),
+    "a cut gives another kind of error": (
+        lost_after(fault("cut", 10, 48, "n0"), at=30),
+        [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=["ClusterUnreachableError", "RayError"])],
+    ),
+}
+
+PAUSED_DRIVER = [declare(INPUT), declare(X, pure=True, needs=[INPUT]), fault("freeze", 10, 30, processes=[DRIVER])]
+ONE_RETRY = [declare(X, pure=True, retries=1), started(X, 2), started(X, 20, "n2")]
+CRASHED = get(50, 51, error=["NodeDiedError", "RayError"])
+RETRIES: Cases = {
+    "a lost error becomes the outcome of a task that met it": (
+        PAUSED_DRIVER + get(5, 31, error=LOST),
+        PAUSED_DRIVER + get(5, 31, error=["RayTaskError", *LOST]),
+    ),
+    "a drain costs a retry": (
+        [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],
+        [*ONE_RETRY, fault("drain", 10, 19, "n1"), kill(30, "n2"), *CRASHED],
+    ),
+    "so does a kill elsewhere": (
+        [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],
+        [*ONE_RETRY, kill(10, "n3"), kill(30, "n2"), *CRASHED],
+    ),
+}
+REREADS: Cases = {
+    "a task that met a lost error never ends right": (
+        [*PAUSED_DRIVER, *get(31, 32, again=True, error=LOST), *get(40, 41, again=True, digests={X: ""})],
+        [*PAUSED_DRIVER, *get(31, 32, again=True, error=LOST), *get(40, 41, again=True, error=LOST)],
+    ),
+}
+
+CALL = [event("actor", 0, actor="job/a", restarts=False, retries=False), declare(X, actor="job/a"), BORN]
+READY: Cases = {
+    "an actor's result is ready, and was never made": (
+        [*CALL, made(X, "n1"), *get(20, 21, ready=[X])],
+        [*CALL, *get(20, 21, ready=[X])],
+    ),
+    "or another node than the actor's was killed": (
+        [*CALL, kill(15, "n1"), *get(20, 21, ready=[X])],
+        [*CALL, kill(15, "n2"), *get(20, 21, ready=[X])],
+    ),
+}
+
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
         (rules.thirty_seconds, QUEUES | FURTHER_FAULTS),
         (rules.no_needless_error, CLOCKS | LATE_HEALS | UNSEEN_CUTS | WAYS_ROUND | STARTS),
+        (rules.no_needless_error, FINAL_LOSSES | HEIRS | PASSING_ERRORS),
+        (rules.nothing_stays_lost, REREADS),
+        (rules.ready_means_saved, READY),
+        (work_rules.failures_have_a_cause, RETRIES),
         (work_rules.actors_outlast_cuts, DEATHS),
         (rules.healthy_nodes_stay, RUMOURS),
     ]

@@ -59,13 +59,14 @@ SOUND = [
     event("cluster", 0, nodes=["n0", "n1"]),
     event("hello", 0, job="job", floods=True),
     event("declare", 1, names=["job/put"]),
-    event("made", 1, digests={"job/put": "a"}),
+    event("attached", 0, node="n0"),
+    event("made", 1, digests={"job/put": "200000:a"}),
     event("declare", 1, names=["job/pure"], inputs=[], pure=True),
-    event("made", 2, WORKER, digests={"job/pure": "b"}),
+    event("made", 2, WORKER, digests={"job/pure": "200000:b"}),
     event("declare", 1, WORKER, names=["job/lent"]),
     event("declare", 1, names=["job/slow"], pure=True),
     event("declare", 1, names=["job/next"], inputs=["job/slow"], pure=True),
-    *request("get", "job/put", 3, 4, digests={"job/put": "a"}),
+    *request("get", "job/put", 3, 4, digests={"job/put": "200000:a"}),
     event("actor", 1, actor="job/actor", restarts=True, retries=False),
     event("actor", 1, actor="job/mortal", restarts=False, retries=False),
     event("declare", 2, names=["job/reply"], actor="job/actor"),
@@ -75,7 +76,7 @@ SOUND = [
     call(1, 3, "only", "job/mortal"),
 ]
 BYE = event("bye", 200, stuck=0, working=["n0", "n1"])
-OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", "RayError"], message="")
+OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", *LOST["error"]], message="")
 CUT = fault("cut", 5, 40, "n1")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
 
@@ -99,7 +100,7 @@ BROKEN = {
     "a driver is interrupted": ("errors_are_typed", request("get", "job/slow", 5, 6, interrupted="SystemExit")),
     "a foreign error": (
         "errors_are_typed",
-        [fault("kill", 5, 6, "n0"), *request("get", "job/lent", 5, 6, error=["KeyError"], message="")],
+        [fault("kill", 5, 6, "n0"), *request("get", "job/lent", 5, 6, WORKER, error=["KeyError"], message="")],
     ),
     "a loss that names nothing": (
         "errors_are_typed",
@@ -111,7 +112,11 @@ BROKEN = {
     "lost with the driver's node": ("no_needless_error", [fault("kill", 5, 6, "outside"), *lost("job/put", 7)]),
     "not repaired": (
         "no_needless_error",
-        [fault("kill", 5, 6, "n0"), fault("kill", 40, 41, "n1"), *lost("job/put", 42)],
+        [fault("kill", 5, 6, "n0"), fault("kill", 41, 42, "n1"), *lost("job/put", 43)],
+    ),
+    "still lost when it is read again": (
+        "nothing_stays_lost",
+        [fault("cut", 5, 40, "outside"), lost("job/put", 90)[0] | {"again": True}, lost("job/put", 90)[1]],
     ),
     "not recomputed": ("no_needless_error", [fault("kill", 5, 6, "n0", "n1"), *lost("job/pure", 7)]),
     "unreadable after a cut": ("no_needless_error", [fault("cut", 5, 125, "outside"), *lost("job/put", 131)]),
@@ -181,7 +186,7 @@ def test_every_rule_has_a_doctored_history() -> None:
 
 
 @pytest.mark.parametrize("case", ALLOWED)
-def test_what_the_documents_allow_breaks_no_rule(case: str) -> None:
+def test_what_the_design_allows_breaks_no_rule(case: str) -> None:
     assert broken_rules(ALLOWED[case]) == []
 
 

@@ -15,6 +15,7 @@ from check.clock import Clock
 from check.history import Event, Findings, History
 
 LOST, DIED = ["OwnerDiedError", "ObjectLostError", "RayError"], ["NodeDiedError", "RayError"]
+FIRST, SECOND = "200000:first", "200000:second"
 CANCELLED, NO_ROOM = ["TaskCancelledError", "RayError"], ["OutOfDiskError", "RayError"]
 
 
@@ -57,10 +58,11 @@ BASE = [
     event("cluster", 0, nodes=["n0", "n1", "n2"]),
     event("hello", 0, job="job", cpus={"n0": 2}),
     declare("job/x", pure=True),
-    *(event("made", 2, digests={"job/x": digest}) for digest in ("first", "second")),
+    *(event("made", 2, digests={"job/x": digest}) for digest in (FIRST, SECOND)),
 ]
-VALUE = {"job/x": "first"}
-ONCE = [declare("job/once", once=True), event("started", 2, names=["job/once"])]
+VALUE = {"job/x": FIRST}
+Y_MADE = event("made", 1, digests={"job/y": FIRST})
+ONCE = [declare("job/once", once=True), event("started", 2, names=["job/once"], pid=7)]
 FULL = fault("full", 2, 10, "n0", "n1", "n2")
 FREEZE = fault("freeze", 10, 19, processes=[("n0", 1)])
 # An actor that moved from n2 to n1 before it was called, and a cut that outlasted its heal.
@@ -78,8 +80,8 @@ LOAN = [declare("job/loan", host="n1"), *request(2, "job/loan", digests={"job/lo
 Rule = Callable[[History], Findings]
 CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
     "a held value is overwritten": (work_rules.held_values_stay, [], [look(3, "nobody's")]),
-    "it becomes another attempt's": (work_rules.held_values_stay, [look(3, "first")], [look(4, "second")]),
-    "an array is writable": (work_rules.held_values_stay, [look(3, "first")], [look(4, "first", "job/x")]),
+    "it becomes another attempt's": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, SECOND)]),
+    "an array is writable": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, FIRST, "job/x")]),
     "a failure becomes a value": (
         work_rules.outcomes_never_change,
         request(3, error=DIED) + request(4, error=DIED),
@@ -102,12 +104,18 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
     ),
     "a drain loses an only copy": (
         rules.no_needless_error,
-        [declare("job/y", copies=1), fault("drain", 2, 30, "n0"), fault("stall", 50, 60, "n1"), *lost("job/y", 58)],
+        [
+            declare("job/y", copies=1),
+            Y_MADE,
+            fault("drain", 2, 30, "n0"),
+            fault("stall", 45, 60, "n1"),
+            *lost("job/y", 58),
+        ],
         lost("job/y", 31),
     ),
     "damage to one copy loses an object": (
         rules.no_needless_error,
-        [declare("job/y"), fault("damage", 2, 3, "n0"), fault("kill", 90, 91, "n1"), *lost("job/y", 95)],
+        [declare("job/y"), Y_MADE, fault("damage", 2, 3, "n0"), fault("kill", 35, 36, "n1"), *lost("job/y", 95)],
         lost("job/y", 31),
     ),
     "a stalled disk has its node given up on": (
@@ -165,7 +173,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
     ),
     "a task with no retries dies of a pause": (
         rules.no_needless_error,
-        [*ONCE, fault("freeze", 2, 8, "n1"), fault("kill", 20, 21, "n1"), *request(22, "job/once", error=DIED)],
+        [*ONCE, fault("freeze", 2, 8, "n0"), fault("kill", 20, 21, "n0"), *request(22, "job/once", error=DIED)],
         request(9, "job/once", error=DIED),
     ),
     "ready before it was cancelled": (

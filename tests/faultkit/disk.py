@@ -61,12 +61,12 @@ class Disk:
         self._tell_keeper("freeze")
         self._reads.is_open.clear()
 
-    def fail_reads(self) -> None:
-        """Every read fails with EPERM until `resume`. The files stay intact, and writes still work."""
-        self._reads.answer = _FAN_DENY
+    def fail_reads(self, folder: Path | None = None) -> None:
+        """Every read, or every read in `folder`, fails with EPERM until `resume`. The files stay intact."""
+        self._reads.failing = (folder or self.path).resolve()
 
     def resume(self) -> None:
-        self._reads.answer = _FAN_ALLOW
+        self._reads.failing = None
         if not self._reads.is_open.is_set():
             self._reads.is_open.set()
             self._tell_keeper("unfreeze")
@@ -96,7 +96,7 @@ class _ReadGate:
         flags, mask = _FAN_MARK_ADD | _FAN_MARK_MOUNT, ctypes.c_uint64(_FAN_ACCESS_PERM)
         if self._group < 0 or libc.fanotify_mark(self._group, flags, mask, _AT_FDCWD, bytes(mount)) != 0:
             raise OSError(ctypes.get_errno(), f"cannot watch the reads of {mount}")
-        self.answer = _FAN_ALLOW
+        self.failing: Path | None = None
         self.is_open = threading.Event()
         self.is_open.set()
         self._closing = False
@@ -118,8 +118,10 @@ class _ReadGate:
         """A reader that is killed takes its question back, before we have read it or after."""
         with contextlib.suppress(BlockingIOError):
             for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
+                failing = self.failing
+                fails = failing and Path(f"/proc/self/fd/{file}").readlink().is_relative_to(failing)
                 with contextlib.suppress(FileNotFoundError):
-                    os.write(self._group, _RESPONSE.pack(file, self.answer))
+                    os.write(self._group, _RESPONSE.pack(file, _FAN_DENY if fails else _FAN_ALLOW))
                 os.close(file)
 
 

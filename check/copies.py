@@ -1,0 +1,51 @@
+"""Whether every copy of an object may have been on the hosts that some faults hit.
+
+The history does not say where copies are. It says where an object was made, and the design says that one copy stays
+there and that a second is on another machine. This module is as strict as those two facts allow.
+"""
+
+from collections.abc import Set
+
+from check.history import HEAL_S, REPAIR_S, Fault, History, process_of
+
+
+def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> bool:
+    """Whether at that time each copy may have been on one of `hosts`, or destroyed with its repair not yet due."""
+    declared, makers = history.objects[name], history.makers(name)
+    if not (hosts & history.nodes and makers) or history.is_in_owners_memory(name, time):
+        return False
+    earlier = [fault for fault in history.faults if fault.overlaps(declared["time"], time)]
+    destroyed = {node for fault in earlier if fault.destroys_copies and time < fault.repair_due for node in fault.nodes}
+    affected = (hosts | destroyed) & history.nodes
+    first_copy_moved = any(fault.nodes & makers and _may_move_copies(fault, hosts) for fault in earlier)
+    enough = len(affected) >= (1 if had_one_copy(history, name, time) else 2)
+    return enough and (first_copy_moved or bool(affected & makers))
+
+
+def had_one_copy(history: History, name: str, time: float) -> bool:
+    """By the user's choice, or because it was made where no second node was in reach, and no repair was due yet."""
+    made, makers = history.made_at(name), history.makers(name)
+    return history.objects[name].get("copies") == 1 or any(
+        fault.breaks_links
+        and not fault.sides
+        and len(fault.nodes & history.nodes) == 1
+        and fault.nodes & makers
+        and fault.overlaps(made, history.saved_at(name), lingering=HEAL_S)
+        and history.saved_at(name) > fault.start
+        and time < fault.end + REPAIR_S
+        for fault in history.harms
+    )
+
+
+def can_be_recomputed(history: History, name: str, time: float) -> bool:
+    """An heir gets an object's record, but the design does not say that it gets the means to run the task again."""
+    declared = history.objects[name]
+    return bool(declared.get("pure")) and not history.has_died(process_of(declared), declared["time"], time)
+
+
+def _may_move_copies(fault: Fault, hosts: Set[str]) -> bool:
+    """A copy is moved or replaced when its node dies, is drained or given up on, or has no room for it.
+
+    A replacement is not put on `hosts` if those were silent as well.
+    """
+    return fault.destroys or fault.of_disks or not (fault.harmless or hosts <= fault.nodes)

@@ -1,0 +1,112 @@
+"""Whether a fault was keeping an object's owner, or every copy of it, out of a reader's reach.
+
+That is the only time at which the design allows a lost error that is not final. A fault counts from 10 s after it
+began, since a shorter silence must cause no error, until 5 s after it healed.
+"""
+
+from check.copies import can_be_recomputed, may_all_be_on
+from check.history import HEAL_S, PAUSE_S, SKEW_S, Fault, History, Process, Request, process_of
+
+OWNER = "not final: its owner or its actor was out of reach"
+COPIES = "not final: every copy may have been out of reach"
+LATE_HEAL = "not final: the probe found the network still cut"
+# The owner's node fetches an object for a reader that has heard from no holder for so long.
+ROUND_S = 10
+# A task tries for so long to reach the owner of an input before its waiters are told.
+_MISSED_S = 18
+
+
+def out_of_reach(history: History, request: Request, name: str, source: str) -> str | None:
+    """What was out of reach when the request for `name` ended. `source` is that object, or one that it needs."""
+    reader = process_of(request.ask)
+    for fault in history.harms:
+        is_felt = fault.start + PAUSE_S - SKEW_S <= request.end
+        is_over = history.time_awake(reader, fault.end, request.end) > HEAL_S + SKEW_S
+        if is_felt and not is_over and (reason := kept_out_of_reach(history, request, name, source, fault)):
+            return reason
+    return LATE_HEAL if _healed_late(history, request, name, source) else None
+
+
+def kept_out_of_reach(history: History, request: Request, name: str, source: str, fault: Fault) -> str | None:
+    """What this fault may have kept out of reach while it lasted."""
+    if fault.sides:
+        return _beyond_a_partial_cut(history, request, name, source, fault)
+    reader, owners = process_of(request.ask), _owners(history, request, source)
+    is_direct = name == source and "actor" not in history.objects[name]
+    if any(history.isolates(fault, owner) for owner in (owners - {reader} if is_direct else owners)):
+        return OWNER
+    # A paused reader's clock stands still, so only a broken link puts things out of its reach.
+    seekers = {reader, process_of(history.objects[name])}
+    if any(history.isolates(fault, each) and not history.pauses(fault, each) for each in seekers):
+        if owners != {reader}:
+            return OWNER
+        is_in_hand = history.is_in_owners_memory(source, request.end) and history.saved_at(source) < request.start
+        return None if is_in_hand else COPIES
+    if fault.destroys or can_be_recomputed(history, source, request.end):
+        return None
+    return COPIES if may_all_be_on(history, source, fault.nodes, min(request.end, fault.end)) else None
+
+
+def are_parted(history: History, cut: Fault, parties: set[Process], until: float) -> bool:
+    """Whether two of these were on opposite sides of a partial cut. A driver is where the node that it uses is."""
+    places = {node for party in parties for node in history.nodes_of(party, cut.start, min(until, cut.end + HEAL_S))}
+    return any(cut.beyond(place) & places for place in places)
+
+
+def went_round(history: History, request: Request) -> bool:
+    """Whether a borrower's `get` seems to have had a value by way of the owner's node. Counted, and excuses nothing."""
+    if request.end - request.start < ROUND_S:
+        return False
+    return any(
+        cut.start + ROUND_S < request.end < cut.end
+        and history.made_at(name) < request.end - ROUND_S
+        and set() < history.makers(name) <= cut.beyond(request.ask["host"])
+        and not history.nodes_of(process_of(history.objects[name]), request.start, request.end) & cut.nodes
+        for name in request.answer.get("digests", [])
+        for cut in history.faults
+    )
+
+
+def _beyond_a_partial_cut(history: History, request: Request, name: str, source: str, cut: Fault) -> str | None:
+    """A reader that is parted only from the copies has no excuse, since the owner's node can fetch one for it."""
+    declared, until = history.objects[source], min(request.end, cut.end + HEAL_S)
+    submitter = process_of(history.objects[name])
+    if are_parted(history, cut, {process_of(request.ask), submitter, *_owners(history, request, source)}, until):
+        return OWNER
+    # A task may have missed its input before anyone asked for its result.
+    since = max(cut.start, min(request.start, until) - HEAL_S) if source == name else cut.start
+    keepers = {process_of(declared), *history.heirs(source)}
+    beyond_owner = [cut.beyond(place) for each in keepers for place in history.nodes_of(each, since, until)]
+    is_beyond = any(may_all_be_on(history, source, far, until) for far in beyond_owner)
+    if is_beyond and not can_be_recomputed(history, source, until):
+        return COPIES
+    # The history does not say where a task waited for a borrowed input: on any node that its own owner could reach.
+    places = history.nodes_of(submitter, cut.start, until)
+    stranded = any(far & history.nodes - cut.beyond(place) for far in beyond_owner for place in places)
+    is_borrowed = process_of(declared) != submitter
+    return OWNER if stranded and is_borrowed and until - cut.start > _MISSED_S - SKEW_S else None
+
+
+def _healed_late(history: History, request: Request, name: str, source: str) -> bool:
+    """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
+    pairs = [late.hosts for late in history.late_heals if late.start <= request.end <= late.end + HEAL_S]
+    parties = {process_of(request.ask), process_of(history.objects[name]), *_owners(history, request, source)}
+    if not pairs or any(pair <= {host for host, _ in parties} for pair in pairs):
+        return bool(pairs)
+    seekers = {request.ask["host"], *history.nodes_of(process_of(history.objects[source]), request.start, request.end)}
+    beyond = [{host for pair in pairs if seeker in pair for host in pair} - {seeker} for seeker in seekers]
+    is_beyond = all(may_all_be_on(history, source, far, request.end) for far in beyond)
+    return is_beyond and not can_be_recomputed(history, source, request.end)
+
+
+def _owners(history: History, request: Request, name: str) -> set[Process]:
+    """The object's owner and its heirs and, while it waits for an actor, that actor and the actor's owner."""
+    declared = history.objects[name]
+    owners = {process_of(declared), *history.heirs(name)}
+    actor = declared.get("actor") or declared.get("calls")
+    if actor and history.saved_at(name) > request.start:
+        births = [each for each in history.births[actor] if each["time"] <= request.end]
+        # Instances that had been replaced before the call was made have no part in it.
+        replaced = max(0, sum(each["time"] < declared["time"] for each in births) - 1)
+        owners |= set(map(process_of, [history.actors[actor], *births[replaced:]]))
+    return owners
