@@ -63,8 +63,10 @@ spec:
           # The node sizes its slots and its store from these.
           resources:
             limits: {cpu: "4", memory: 16Gi}
+          # A restarted pod is ready once the copies that went with the old one are replaced. Rolling updates and the
+          # disruption budget wait for that before they stop the next pod.
           readinessProbe:
-            httpGet: {path: /metrics, port: http}
+            httpGet: {path: /ready, port: http}
             timeoutSeconds: 5
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:

@@ -17,6 +17,8 @@ tests:
       - {series: 'treadle_spills_failed_total{instance="ill"}', values: 0+1x30}
       - {series: 'treadle_corrupt_copies_total{instance="well"}', values: 0x30}
       - {series: 'treadle_corrupt_copies_total{instance="ill"}', values: 0 1x29}
+      - {series: 'treadle_under_replicated_bytes{instance="well"}', values: 0x18 1000x2 0x9}
+      - {series: 'treadle_under_replicated_bytes{instance="ill"}', values: 1000x30}
       - {series: 'treadle_draining{instance="well"}', values: 0x30}
       - {series: 'treadle_draining{instance="ill"}', values: 1x30}
     promql_expr_test:
@@ -28,6 +30,7 @@ tests:
           - {labels: '{alertname="TreadleHeartbeatsSlow", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleSpillsFailing", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleCorruptCopies", instance="ill"}', value: 1}
+          - {labels: '{alertname="TreadleCopiesMissing", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleDrainStuck", instance="ill"}', value: 1}
 
   - name: a cluster with no targets is unreachable

@@ -46,6 +46,14 @@ groups:
         annotations:
           summary: "A copy on {{ $labels.instance }} failed its checksum. Drain it, and check its memory and disk."
 
+      - alert: TreadleCopiesMissing
+        # A cluster of one node has nowhere to put a second copy, and nothing can be done about that.
+        expr: treadle_under_replicated_bytes > 0 and on () (count(up{job="treadle"}) > 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has the only copy of some objects. The other nodes may be full or cut off."
+
       - alert: TreadleDrainStuck
         expr: treadle_draining == 1
         for: 15m

@@ -84,6 +84,11 @@ impl Channel {
         self.waiting.is_empty() && self.in_flight.is_empty()
     }
 
+    pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
+        let in_flight = self.in_flight.iter().flat_map(|(messages, _)| messages.iter());
+        in_flight.chain(self.waiting.iter().map(|(message, _)| message))
+    }
+
     pub fn needs_ticks(&self) -> bool {
         !self.is_delivered() || self.owed_bytes > 0
     }

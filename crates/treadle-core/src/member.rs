@@ -85,6 +85,14 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// A node raises its edition past this when it begins to drain. Every later listing of it then shows that it was
+    /// draining, including one in which another node calls it silent or dead.
+    pub const FIRST_DRAINING_EDITION: u32 = 1 << 31;
+
+    pub fn has_begun_to_drain(&self) -> bool {
+        self.edition >= Self::FIRST_DRAINING_EDITION
+    }
+
     /// Whether this is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub fn supersedes(&self, other: &Listing) -> bool {
         let rank = |listing: &Listing| (listing.standing == Standing::Dead, listing.edition, listing.standing);

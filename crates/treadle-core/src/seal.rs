@@ -45,6 +45,12 @@ impl Seal {
         start(stripe)..start(stripe + 1)
     }
 
+    /// The stripes that have any of these pieces.
+    pub fn stripes_with(&self, indices: Range<u32>) -> Range<u32> {
+        let end = indices.end.min(self.pieces);
+        if indices.start < end { self.stripe_of(indices.start)..self.stripe_of(end - 1) + 1 } else { 0..0 }
+    }
+
     /// Who was given this stripe, the best to read from first. Some may have died since.
     pub fn holders(&self, stripe: u32) -> Holders {
         if let Some((_, holders)) = self.moved.iter().find(|(moved, _)| *moved == stripe) {

@@ -78,6 +78,12 @@ impl Contents {
         self.ends.last().copied().unwrap_or(0)
     }
 
+    /// The bytes of the pieces in a range of indices.
+    pub fn bytes_within(&self, indices: Range<u32>) -> u64 {
+        let bytes_before = |index| self.rank(index).checked_sub(1).map_or(0, |last| self.ends[last]);
+        bytes_before(indices.end) - bytes_before(indices.start)
+    }
+
     /// How many pieces come before `index`.
     fn rank(&self, index: u32) -> usize {
         match &self.indices {

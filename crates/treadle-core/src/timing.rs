@@ -97,6 +97,22 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 
 // Repair and draining.
 
+/// How long a holder waits to try again after a replica could not be read, or no node had room for it.
+pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
+/// How long a draining sibling, or the disk, may make no progress with a repair before it is no longer counted on.
+pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
+/// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
+pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
+/// How long a drain waits for tasks, actors and workers, unless it is given a timeout.
+pub const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+// A repair is due within the promised limit, even if the first attempt fails.
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK, RETRY_REPAIR_AFTER, TICK], PROMISED_LIMIT));
+// A record may have to wait for the flush that is running, and then for its own.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, BEAT, FLUSH_REPORTS_WITHIN, TICK, TICK, FLUSH_REPORTS_WITHIN, TICK],
+    PROMISED_LIMIT
+));
+
 // Drivers, and silences that last.
 
 /// Silence after which a peer counts as dead, and what was kept for it is deleted.

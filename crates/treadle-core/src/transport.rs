@@ -120,6 +120,11 @@ impl Transport {
         self.unsettled.iter().chain(&self.stirred).filter(waiting).map(|&(peer, _)| peer)
     }
 
+    /// Every message, to any peer, that has not been acknowledged.
+    pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
+        self.channels.values().flat_map(Channel::undelivered_messages)
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = Party> {
         self.channels.keys().filter(|(_, lane)| *lane == Lane::Main).map(|&(peer, _)| peer)
     }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use treadle_core::Map;
 use treadle_core::ids::{JobId, NodeId};
 use treadle_core::job::{Origin, Score};
-use treadle_core::member::Listing;
+use treadle_core::member::{Listing, Standing};
 use treadle_core::node::{Counters, Incident};
 use treadle_core::resources::{Resources, UNIT};
 
@@ -48,6 +48,8 @@ pub struct Usage {
     pub stored_parts: usize,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// Bytes that should have two copies, of which this node has the only one within reach.
+    pub under_replicated_bytes: u64,
     pub subscriptions: usize,
     pub slowest_heartbeat_s: Option<f64>,
     pub counters: Counters,
@@ -88,12 +90,13 @@ impl Overview {
 }
 
 fn node(Listing { member, standing, .. }: &Listing, account: Option<&Account>) -> NodeRow {
+    let is_catching_up = *standing == Standing::Alive && account.is_some_and(|account| account.report.is_catching_up);
     NodeRow {
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
         alive: standing.is_running(),
-        state: standing.name(),
+        state: if is_catching_up { "catching up" } else { standing.name() },
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),
@@ -111,6 +114,7 @@ fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
         stored_parts: report.stored_parts,
         memory_bytes: report.memory_bytes,
         spilled_bytes: report.spilled_bytes,
+        under_replicated_bytes: report.under_replicated_bytes,
         subscriptions: report.subscriptions,
         slowest_heartbeat_s: slowest_heartbeat.map(|slowest| slowest.as_secs_f64()),
         counters: report.counters.clone(),

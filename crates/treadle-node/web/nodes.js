@@ -5,7 +5,7 @@ import { byId, bytes, count, element, milliseconds, percent, ratio, show, worker
 // The most nodes for each size of tile.
 const SIZES = [[24, "cards"], [150, "large"], [500, "medium"], [Infinity, "small"]];
 const MOST_NAMED = 12;
-const WORDS = { alive: "alive", draining: "draining", silent: "not answering", dead: "gone" };
+const WORDS = { alive: "alive", "catching up": "catching up", draining: "draining", silent: "not answering", dead: "gone" };
 const byAddress = new Intl.Collator("en", { numeric: true });
 
 let shown = [];
@@ -39,7 +39,7 @@ export function drawNodes(nodes) {
 }
 
 function tile(node, labelled) {
-  const made = element("div", `tile ${health(node)}`);
+  const made = element("div", `tile ${health(node).replace("catching up", "alive")}`);
   made.dataset.address = node.address;
   if (node.usage) {
     made.style.setProperty("--busy", percent(ratio(busy(node), cpus(node))));

@@ -13,7 +13,7 @@ mod work;
 use serde::{Deserialize, Serialize};
 
 pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
-pub use self::nodes::{Manner, NodeToNode, Reception, Referral, Rumour};
+pub use self::nodes::{Manner, NodeToNode, PushOrigin, Reception, Referral, RepairOrigin, Rumour};
 pub use self::notices::NodeToOwner;
 pub use self::owners::OwnerToOwner;
 pub use self::pieces::Pieces;
@@ -76,8 +76,10 @@ impl Message {
         4 * ENTRY + payload
     }
 
-    pub(crate) fn is_part_of_a_read(&self) -> bool {
-        matches!(self, Self::NodeToNode(NodeToNode::Fetch { .. } | NodeToNode::Fetched { .. }))
+    /// Whether two far nodes may exchange it through a relay. Any other message between nodes earns them a direct link.
+    pub(crate) fn may_be_relayed(&self) -> bool {
+        use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairsDone};
+        matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs(_) | RepairsDone))
     }
 
     /// Whether it may be overtaken by later messages, and so may take the bulk lane.

@@ -31,11 +31,32 @@ pub enum NodeToNode {
         job: Option<JobId>,
         indices: Range<u32>,
         segment: Segment,
+        origin: PushOrigin,
     },
     Pushed {
         id: RequestId,
         reception: Reception,
     },
+    /// The sender has taken a replica of a stripe that the receiver is thought to hold too.
+    ReplicaAdded {
+        version: Version,
+        indices: Range<u32>,
+        /// A node that the receiver counts as a holder, but which had no room for its own replica.
+        replaces: Option<NodeId>,
+    },
+    /// The sender has no good replica of this stripe.
+    ReplicaLost {
+        version: Version,
+        indices: Range<u32>,
+    },
+    /// From a node that is catching up. Answered by `RepairsDone`.
+    AwaitRepairs(Listing),
+    /// The sender has replaced every lost replica that it can.
+    RepairsDone,
+    /// From a draining node to each node that shares a stripe with it. Answered by `LeavingNoted`.
+    Leaving(Listing),
+    /// Carries the sender's own listing, since it may be draining too.
+    LeavingNoted(Listing),
     Fetch {
         id: RequestId,
         pieces: Vec<(Version, u32)>,
@@ -57,6 +78,23 @@ pub enum NodeToNode {
         id: RequestId,
         to: NodeId,
     },
+}
+
+/// Why a replica is pushed, which tells its receiver where the other replicas are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PushOrigin {
+    /// The second copy of a new result. The sender has the first, and will tell the owner of both.
+    Commit,
+    /// Any later copy. The receiver tells the owner and the other holders that it has it.
+    Repair(Box<RepairOrigin>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairOrigin {
+    /// The nodes that have a replica. If the sender is not among them, the new replica takes the place of its own.
+    pub holders: Holders,
+    /// Whether the stripe should have two replicas, and not just one.
+    pub second_copy: bool,
 }
 
 /// What became of a copy that was pushed.

@@ -47,10 +47,10 @@ pub enum NodeToOwner {
         id: RequestId,
         objects: Vec<ObjectId>,
     },
-    /// Which of these copies, stored by `stamp`, are unwanted? Finds what a crash left behind.
-    Audit {
+    /// The sender has these replicas, all stored by `stamp`. Answered by `Unwanted`, if any of them is.
+    Replicas {
         stamp: u64,
-        versions: Vec<Version>,
+        replicas: Vec<(Version, Range<u32>)>,
     },
     /// We were thought to have these pieces, and have no good copy of them.
     CopyLost {
@@ -60,10 +60,8 @@ pub enum NodeToOwner {
     /// These copies are on a disk that has finished nothing for as long as a reader would be kept trying.
     DiskStalled(Vec<(Version, Range<u32>)>),
     DiskStirred,
-    Copied {
-        id: RequestId,
-        holder: Option<NodeId>,
-    },
+    /// Answers `FlushReports`.
+    ReportsFlushed(RequestId),
     /// Who else must answer this call.
     Roll {
         id: RequestId,

@@ -9,7 +9,6 @@ use super::{Batch, Children, Ended, Order, Picks, RequestId, Runs, Sources};
 use crate::ids::{Attempt, FunctionId, JobId, RecordId, TableId, Ticket, Version};
 use crate::job::Score;
 use crate::resources::Resources;
-use crate::seal::Holders;
 use crate::segment::Segment;
 use crate::task::Job;
 use crate::time::Time;
@@ -64,18 +63,18 @@ pub enum OwnerToNode {
         version: Version,
         live: Vec<Range<u32>>,
     },
-    /// Answers `Audit`.
+    /// Answers `Replicas`.
     Unwanted {
         stamp: u64,
         versions: Vec<Version>,
     },
-    /// Copy these pieces to a node that is not among `holders`. Answered by `Copied`.
+    /// Give this stripe one more replica than it has. The node that takes it sends `Replicas`.
     Copy {
-        id: RequestId,
         version: Version,
         indices: Range<u32>,
-        holders: Holders,
     },
+    /// Answered at once by `ReportsFlushed`, which the channel delivers after any earlier report of a replica.
+    FlushReports(RequestId),
     /// Answers `Subscribe`.
     Outcomes(Sources),
     /// Answers `Fetch`. A piece that is gone is empty.

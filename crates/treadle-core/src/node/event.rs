@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::DrainReport;
 use crate::frame::{Frame, Lane};
 use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::link_quality::{LinkSample, StallNotice};
@@ -48,8 +50,10 @@ pub enum Event {
     MemoryPressure,
     /// End this job on every node, and tell its driver so.
     StopJob(JobId),
-    /// Take no more work, have the copies moved, and then leave.
+    /// The machine is shutting down: drain with the default timeout, and leave at once if no other node is staying.
     Drain,
+    /// Take no more work, give the work that is here this long, move the copies to other nodes, and then leave.
+    DrainWithin(Duration),
     /// Tell the neighbours that this node is going, now.
     Leave,
 }
@@ -135,6 +139,11 @@ pub struct Report {
     /// Copies and cached pieces in memory.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// Bytes that should have two copies, of which this node has the only one within reach.
+    pub under_replicated_bytes: u64,
+    /// The node has taken the place of a lost one, whose copies are still being replaced.
+    pub is_catching_up: bool,
+    pub drain: Option<DrainReport>,
     /// Records that local processes are waiting for.
     pub subscriptions: usize,
     pub counters: Counters,

@@ -1,6 +1,7 @@
 //! Which part of the node each message is for.
 
 use super::Node;
+use super::copying::replica_table::StripeId;
 use super::reading::gather::Purpose;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToNode, NodeToOwner, OwnerToNode};
@@ -33,7 +34,8 @@ impl Node {
             Drop(version) => self.store.remove(version),
             Keep { version, live } => self.compact(version, live),
             Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
-            Copy { id, version, indices, holders } => self.on_copy(id, version, indices, holders),
+            Copy { version, indices } => self.on_copy(version, indices),
+            FlushReports(id) => self.tell_owner(owner, NodeToOwner::ReportsFlushed(id)),
             Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
             Fetched { id, pieces } => self.on_fetched(id, pieces),
             CallRoll { id, job, first } => self.on_call_roll(owner, id, job, first),
@@ -67,11 +69,19 @@ impl Node {
             Unfriend => self.gossip.unfriended_by(node),
             Rumours(rumours) => self.on_rumours(node, rumours),
 
-            Push { id, version, job, indices, segment } => {
+            Push { id, version, job, indices, segment, origin } => {
                 self.note_job_of(version, job);
-                self.on_push(node, id, version, indices, segment);
+                self.on_push(node, id, StripeId { version, indices }, segment, origin);
             }
             Pushed { id, reception } => self.on_pushed(id, reception),
+            ReplicaAdded { version, indices, replaces } => {
+                self.on_replica_added(node, StripeId { version, indices }, replaces);
+            }
+            ReplicaLost { version, indices } => self.on_replica_lost(node, StripeId { version, indices }),
+            AwaitRepairs(listing) => self.on_await_repairs(listing),
+            RepairsDone => self.catch_up.answered(node),
+            Leaving(listing) => self.on_sibling_leaving(node, listing),
+            LeavingNoted(listing) => self.on_leaving_noted(node, listing),
             Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
             FetchFor { id, pieces, manner } => self.fetch_for(node, id, pieces, manner),
             Fetched { id, pieces } => self.on_fetched(id, pieces),

@@ -8,7 +8,7 @@
 //! - `routes`: the way to every other party.
 //! - `scheduling`: a task's wait for its inputs and a slot.
 //! - `running`: workers, and the tasks and actors in them.
-//! - `copying`: giving a result its second copy.
+//! - `copying`: giving a result its second copy, and replacing copies that are lost.
 //! - `storing`: keeping copies, in memory and on disk.
 //! - `reading`: finding pieces, for tasks, gets and other nodes.
 //! - `insight`: what people are told of jobs and faults.
@@ -29,6 +29,7 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::cluster::drain::DrainReport;
 pub(crate) use self::cluster::failure_detector::health_after;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
@@ -88,6 +89,10 @@ pub struct Node {
     grid: copying::grid::Grid,
     sealing: copying::sealing::Sealing,
     pushes: copying::replicate::Pushes,
+    replicas: copying::replica_table::ReplicaTable,
+    replicator: copying::replicator::Replicator,
+    catch_up: copying::catch_up::CatchUp,
+    repair_waiters: copying::catch_up::RepairWaiters,
     gathering: reading::gather::Gathering,
     errands: reading::errands::Errands,
     cache: reading::cache::Cache,
@@ -141,6 +146,10 @@ impl Node {
             grid: Default::default(),
             sealing: Default::default(),
             pushes: Default::default(),
+            replicas: Default::default(),
+            replicator: Default::default(),
+            catch_up: Default::default(),
+            repair_waiters: Default::default(),
             gathering: Default::default(),
             errands: Default::default(),
             cache: reading::cache::Cache::new(me.store_bytes / 4),
@@ -184,7 +193,8 @@ impl Node {
             Event::IoDone { id, results } => self.on_io_done(id, results),
             Event::MemoryPressure => self.relieve_memory(),
             Event::StopJob(job) => self.stop_job(job),
-            Event::Drain => self.start_draining(),
+            Event::Drain => self.drain_for_shutdown(),
+            Event::DrainWithin(timeout) => self.drain_within(timeout),
             Event::Leave => self.leave(),
         }
     }
@@ -198,12 +208,14 @@ impl Node {
         }
         self.act_on_verdicts();
         self.make_room();
+        self.start_repairs();
         let wakes = [
             self.send_convoys(),
             self.run_what_can_run(),
             self.send_rumours(),
             self.tend_subscriptions(),
             self.release_held_frames(),
+            self.replicator.has_work().then_some(self.now),
         ];
         self.send_errands();
         self.send_packets();
@@ -237,6 +249,8 @@ impl Node {
         self.tend_disk();
         self.tend_workers();
         self.tend_leases();
+        self.assess_replicas();
+        self.tend_catch_up();
         self.tend_drain();
         if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
             self.watch_known_owners();
@@ -268,6 +282,9 @@ impl Node {
             stored_parts: self.store.parts(),
             memory_bytes: self.store.memory_bytes + self.cache.bytes(),
             spilled_bytes: self.store.spilled_bytes,
+            under_replicated_bytes: self.replicator.shortfall().under_replicated,
+            is_catching_up: self.catch_up.is_under_way(),
+            drain: self.drain_report(),
             subscriptions: self.subscriptions.count(),
             counters: self.counters.clone(),
         }

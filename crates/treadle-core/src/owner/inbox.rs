@@ -83,11 +83,11 @@ impl Owner {
 
             Subscribe(records) => self.on_subscribe(node, records.unfold()),
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
-            Audit { stamp, versions } => self.on_audit(node, stamp, versions),
+            Replicas { stamp, replicas } => self.on_replicas(node, stamp, replicas),
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
             DiskStalled(copies) => self.on_disk_stalled(node, copies),
             DiskStirred => self.forget_stall(node),
-            Copied { id, holder } => self.on_copied(id, holder),
+            ReportsFlushed(id) => self.on_reports_flushed(node, id),
             Roll { id, parties } => self.on_roll(node, id, parties),
             Report(ticket, report) => self.on_report(ticket, *report),
             Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),

@@ -222,7 +222,6 @@ impl Owner {
             self.reseat();
             self.reconsider_attempts();
             self.tend_actors();
-            self.reconsider_repairs();
         }
         let waiters_affected = owners && (self.holds.borrowed_records() > 0 || self.has_no_node());
         if (nodes && self.repairs.has_copies()) || waiters_affected {

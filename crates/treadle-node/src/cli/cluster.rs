@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use treadle_core::ids::JobId;
 use treadle_core::member::{Listing, Member};
+use treadle_core::node::DrainReport;
+use treadle_core::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{Account, Reply, Request};
@@ -120,9 +122,29 @@ impl Admin {
         Ok(())
     }
 
-    pub fn drain(&mut self) -> Result<(), Error> {
-        let Reply::Accepted = self.ask(Request::Drain)? else { return Err(self.wrong_reply()) };
-        Ok(())
+    /// Has the node drain, and calls `on_progress` about once a second until it has left. Returns what ended with it.
+    pub fn drain(
+        &mut self,
+        timeout: Duration,
+        mut on_progress: impl FnMut(&DrainReport) -> Result<(), Error>,
+    ) -> Result<DrainReport, Error> {
+        let mut request = Request::Drain(timeout);
+        // A node that is paused for a while will go on draining.
+        self.patience = self.patience.max(PROMISED_LIMIT);
+        loop {
+            match self.ask(std::mem::replace(&mut request, Request::AwaitDeparture)) {
+                Ok(Reply::Accepted) => {}
+                Ok(Reply::Account(account)) => account.report.drain.iter().try_for_each(&mut on_progress)?,
+                Ok(Reply::Left(report)) => {
+                    // This is never answered. It fails when the daemon has ended.
+                    let _ = self.ask(Request::AwaitDeparture);
+                    return Ok(report);
+                }
+                Ok(_) => return Err(self.wrong_reply()),
+                Err(Error::Ask { address, cause }) => return Err(Error::DrainUnconfirmed { address, cause }),
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     fn ask(&mut self, request: Request) -> Result<Reply, Error> {

@@ -1,21 +1,23 @@
 //! `treadle drain`: takes a node out of its cluster without losing what it holds.
 
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use treadle_net::Error::{Closed, TimedOut};
+use bytesize::ByteSize;
+use treadle_core::node::DrainReport;
+use treadle_core::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 
 use super::cluster::{Admin, ClusterOptions, PATIENCE};
 use super::{Error, say};
 
-const POLL: Duration = Duration::from_millis(50);
+const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Drain {
     /// The node's address or id, as `treadle status` lists them
     node: String,
-    /// How long to wait for it to leave. It goes on draining afterwards
-    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    /// How long its running tasks and its actors are given before they are ended. Its copies are always moved first,
+    /// however long that takes
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_DRAIN_TIMEOUT.as_secs() as u32)]
     timeout: u32,
     #[command(flatten)]
     cluster: ClusterOptions,
@@ -25,16 +27,30 @@ impl Drain {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.connect()?;
         let address = node.member().address();
-        node.drain()?;
-        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        while Instant::now() < deadline {
-            match node.account() {
-                Ok(_) | Err(Error::Ask { cause: TimedOut, .. }) => sleep(POLL),
-                Err(Error::Ask { cause: Closed, .. }) => return say(format_args!("The node at {address} has left.")),
-                Err(error) => return Err(error),
+        let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
+        let ended = node.drain(Duration::from_secs(self.timeout.into()), |report| {
+            if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move {
+                moved_at = Instant::now();
             }
+            if report.time_left.is_zero() && bytes_left > 0 && moved_at.elapsed() > PROMISED_LIMIT {
+                return Err(Error::StillDraining { address: address.clone(), bytes: ByteSize(bytes_left) });
+            }
+            if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
+                said_at = Some(Instant::now());
+                say_what_is_awaited(report)?;
+            }
+            Ok(())
+        })?;
+
+        if let Some(work) = list(work(&ended)) {
+            eprintln!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
         }
-        Err(Error::StillDraining(address))
+        let only_copies =
+            (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));
+        match list(only_copies.into_iter().chain(needed_workers(&ended))) {
+            Some(lost) => Err(Error::LostInDrain { address, lost }),
+            None => say(format_args!("The node at {address} has left.")),
+        }
     }
 
     fn connect(&self) -> Result<Admin, Error> {
@@ -48,4 +64,36 @@ impl Drain {
         // Another node may have started at its address since.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(self.node.clone()))
     }
+}
+
+fn say_what_is_awaited(report: &DrainReport) -> Result<(), Error> {
+    if report.bytes_to_move > 0 {
+        say(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)))?;
+    }
+    match list(work(report).chain(needed_workers(report))).filter(|_| !report.time_left.is_zero()) {
+        Some(work) => say(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs())),
+        None => Ok(()),
+    }
+}
+
+fn work(report: &DrainReport) -> impl Iterator<Item = String> {
+    let kinds = [
+        counted(report.retryable_tasks, "task", " that can run again elsewhere at no cost in retries"),
+        counted(report.unretryable_tasks, "task", " that cannot be retried"),
+        counted(report.actors, "actor", " whose state has no copy"),
+        counted(report.undelivered_results, "result", " that a silent driver or worker has not received"),
+    ];
+    kinds.into_iter().flatten()
+}
+
+fn needed_workers(report: &DrainReport) -> Option<String> {
+    counted(report.needed_workers, "worker", " with futures that other processes still need")
+}
+
+fn counted(count: usize, noun: &str, rest: &str) -> Option<String> {
+    (count > 0).then(|| format!("{count} {noun}{}{rest}", if count == 1 { "" } else { "s" }))
+}
+
+fn list(items: impl Iterator<Item = String>) -> Option<String> {
+    items.reduce(|list, item| format!("{list}, and {item}"))
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bytesize::ByteSize;
 use treadle_net::discovery::DiscoveryError;
 use treadle_node::daemon;
 
@@ -44,8 +45,18 @@ pub enum Error {
     WrongReply(String),
     #[error("the cluster has no node {0}. `treadle status` lists those that it has")]
     NoSuchNode(String),
-    #[error("the node at {0} is still draining, and will leave when it is done. `treadle status` shows what it holds")]
-    StillDraining(String),
+    #[error(
+        "the node at {address} cannot move the last {bytes} of its copies. It goes on draining, and will leave once \
+         other nodes have taken them. Add a node, or check in `treadle status` that the others answer and have room"
+    )]
+    StillDraining { address: String, bytes: ByteSize },
+    #[error(
+        "lost touch with the node at {address} before it had finished draining: {cause}. Stop no other node until \
+         `treadle status` shows that no object is short of a copy"
+    )]
+    DrainUnconfirmed { address: String, cause: treadle_net::Error },
+    #[error("the node at {address} has left, and {lost} went with it. Jobs that need those will get errors")]
+    LostInDrain { address: String, lost: String },
     #[error("the node at {address} cannot read its log: {cause}")]
     Log { address: String, cause: String },
     #[error("the cluster has no job {0}. `treadle jobs` lists those that it has")]

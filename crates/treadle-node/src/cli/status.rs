@@ -8,7 +8,7 @@ use treadle_node::overview::{FailureRow, NodeRow, Overview, Usage};
 use super::cluster::ClusterOptions;
 use super::{Error, count_nodes, say, text};
 
-const HEADINGS: [&str; 11] = [
+const HEADINGS: [&str; 12] = [
     "NODE",
     "ADDRESS",
     "STATE",
@@ -18,6 +18,7 @@ const HEADINGS: [&str; 11] = [
     "QUEUED",
     "STORE",
     "SPILLED",
+    "ONE COPY",
     "HEARTBEAT",
     "OTHER RESOURCES",
 ];
@@ -55,6 +56,14 @@ impl Status {
             let rows = failures.iter().take(FAILURES_SHOWN).map(failure_cells);
             say(format_args!("\n{}", text::table(["AGO", "TIMES", "JOB", "RECENT FAILURE"], rows)))?;
         }
+        let at_risk: u64 = nodes.iter().filter_map(|row| row.usage.as_ref()).map(|it| it.under_replicated_bytes).sum();
+        if at_risk > 0 {
+            say(format_args!(
+                "\n{} of objects are short of their second copy. Stop no node until that has been made, which needs \
+                 another node with room.",
+                ByteSize(at_risk)
+            ))?;
+        }
         let alive = || nodes.iter().filter(|row| row.alive);
         let cpus: f64 = alive().filter_map(|row| row.resources.get(CPU)).sum();
         say(format_args!("\n{} alive. CPUs in all: {cpus}.", count_nodes(alive().count())))
@@ -82,6 +91,7 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
         known(&|usage| usage.tasks_queued.to_string()),
         format!("{} of {}", known(&|usage| ByteSize(usage.memory_bytes).to_string()), ByteSize(row.store_bytes)),
         known(&|usage| ByteSize(usage.spilled_bytes).to_string()),
+        known(&|usage| ByteSize(usage.under_replicated_bytes).to_string()),
         heartbeat.map_or("-".to_owned(), |seconds| format!("{:.1} ms", seconds * 1000.0)),
         others.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(","),
     ]

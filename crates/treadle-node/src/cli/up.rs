@@ -1,4 +1,5 @@
-//! `treadle up`: starts nodes side by side, and lets go of them only once they all know each other.
+//! `treadle up`: starts nodes side by side, and lets go of them only once they all know each other. It then waits until
+//! they have caught up, so that a script which restarts machines one after another loses nothing.
 
 use std::collections::HashSet;
 use std::process::{Child, Command, Stdio};
@@ -17,6 +18,7 @@ use super::tether::Tether;
 use super::{Error, count_nodes, down, say};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
@@ -37,7 +39,9 @@ impl Up {
             return Err(Error::TooFewPorts { first, nodes: self.nodes });
         }
         let mut launched = Vec::new();
-        let first = start_all(&options, self.nodes, &mut launched).inspect_err(|_| abandon(&home, &launched))?;
+        let entries = start_all(&options, self.nodes, &mut launched).inspect_err(|_| abandon(&home, &launched))?;
+        await_catching_up(&entries)?;
+        let first = &entries[0];
 
         let (resources, store) = (options.resources(), ByteSize(options.store_bytes()));
         let offer: String = resources.amounts().map(|(name, amount)| format!("{name}={amount}, ")).collect();
@@ -46,12 +50,12 @@ impl Up {
         if !first.listen.is_loopback() && options.key_file.is_none() && options.join.is_empty() {
             say(format_args!("Other machines join with a copy of {}.", first.key_file.display()))?;
         }
-        say(first.address)
+        say(&first.address)
     }
 }
 
-/// Returns the first node, which the others join through.
-fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<Entry, Error> {
+/// The others join through the first node that is returned.
+fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<Vec<Entry>, Error> {
     launched.push(Launched::spawn(options)?);
     let first = launched[0].await_start()?;
     for nth in 1..nodes {
@@ -71,7 +75,23 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     }
     await_rosters(&entries)?;
     launched.iter().try_for_each(|node| node.tether.release()).map_err(|_| Error::NodeSilent)?;
-    Ok(first)
+    Ok(entries)
+}
+
+/// This has no time limit, since the nodes wait only for copies that can be replaced. They stay up if it is interrupted.
+fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
+    let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
+    let mut explain_at = Some(Instant::now() + EXPLAIN_WAIT_AFTER);
+    for node in nodes {
+        let mut admin = directory.connect(&node.node_id, &node.address, PATIENCE)?;
+        while admin.account()?.report.is_catching_up {
+            if explain_at.take_if(|at| *at <= Instant::now()).is_some() {
+                say("Waiting until the copies that a lost node held are replaced. `treadle status` shows how many.")?;
+            }
+            sleep(POLL);
+        }
+    }
+    Ok(())
 }
 
 fn await_rosters(nodes: &[Entry]) -> Result<(), Error> {

@@ -107,7 +107,7 @@ impl Door {
             (Hello::Node { member, to: Some(wanted), .. }, _) => {
                 inbox.send(Event::WrongNumber { caller: Arc::new(member), wanted }).await;
             }
-            (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, inbox.clone()))),
+            (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, self.context.clone()))),
             _ => {}
         }
         Ok(())

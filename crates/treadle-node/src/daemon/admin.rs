@@ -1,17 +1,21 @@
 //! What a holder of the key may ask of a node: connect with `Hello::Admin`, then call `Connection::request`.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use treadle_core::ids::JobId;
 use treadle_core::job::Share;
 use treadle_core::member::Listing;
-use treadle_core::node::{Incident, Report};
+use treadle_core::node::{DrainReport, Incident, Report};
 use treadle_net::Link;
 
-use super::inbox::Inbox;
+use super::Context;
 use crate::logs::{Log, Mark, Tail};
+
+const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -21,8 +25,11 @@ pub enum Request {
     Log(Log, Option<Mark>),
     /// Any node will do: it tells the others.
     StopJob(JobId),
-    /// Move the copies away, and then leave. Also what SIGTERM does, the first time.
-    Drain,
+    /// Give the work that is here this long, move the copies away, and then leave.
+    Drain(Duration),
+    /// Answered by `Left` as soon as the node has left, or else after a second by its `Account`. A node that was asked
+    /// this does not exit until it has said `Left` on the same link, so a link that just closes means a crash.
+    AwaitDeparture,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,8 +37,10 @@ pub enum Reply {
     Roster(Vec<Listing>),
     Account(Box<Account>),
     Log(Result<Tail, String>),
-    /// The node has begun to do it. If it is leaving, the link closes when it has gone.
+    /// The node has begun to do it.
     Accepted,
+    /// What ended with the node.
+    Left(DrainReport),
 }
 
 /// All that a node can say of itself.
@@ -52,12 +61,26 @@ pub struct Recent {
     pub age: Duration,
 }
 
-pub(super) async fn serve(mut link: Link, inbox: Inbox) -> Option<()> {
-    let mut requests = Vec::new();
+pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
+    let (mut requests, mut departure) = (Vec::new(), None);
     loop {
         poll_fn(|cx| link.poll_receive(cx, &mut requests)).await.ok()?;
         for request in requests.drain(..) {
-            send(&mut link, &inbox.ask(request).await?).await?;
+            if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {
+                departure.get_or_insert_with(|| context.departure.subscribe());
+            }
+            if let (Request::AwaitDeparture, Some(departure)) = (request, &mut departure) {
+                let _ = timeout(BETWEEN_DRAIN_REPORTS, departure.wait_for(Option::is_some)).await;
+            }
+            let Some(reply) = context.inbox.ask(request).await else {
+                let departure = departure.take()?;
+                let report = departure.borrow().clone()?;
+                send(&mut link, &Reply::Left(report)).await?;
+                drop(departure);
+                // The link stays open until the daemon ends, so that the caller can tell when its ports are free.
+                return pending().await;
+            };
+            send(&mut link, &reply).await?;
         }
     }
 }

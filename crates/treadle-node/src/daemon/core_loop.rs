@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::ids::Party;
-use treadle_core::node::{Effect, Event, Node};
+use treadle_core::node::{DrainReport, Effect, Event, Node};
 use treadle_core::time::Time;
 use treadle_net::heartbeat::Slowest;
 use treadle_net::{now, random};
@@ -43,6 +43,7 @@ pub struct CoreLoop {
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
+    departure: watch::Sender<Option<DrainReport>>,
 }
 
 impl CoreLoop {
@@ -62,6 +63,7 @@ impl CoreLoop {
             logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
+            departure: context.departure.clone(),
         };
         Ok((core_loop, has_joined))
     }
@@ -75,9 +77,12 @@ impl CoreLoop {
             }
             rest.until_inputs(longest, &mut batch).await;
         }
+        self.departure.send_replace(self.node.report().drain);
         drop(rest); // Or whoever waits for room in the inbox would never finish.
         // Those who do not get their goodbye in time will find out from the silence.
-        let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
+        let goodbyes = timeout(TIME_FOR_GOODBYES, async {
+            tokio::join!(self.peers.close(), self.owners.close(), self.departure.closed())
+        });
         let _ = tokio::join!(goodbyes, self.zygote.stop());
         tracing::info!("left");
     }
@@ -123,7 +128,7 @@ impl CoreLoop {
     fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
         let (reply, event) = match request {
             Request::Roster => (Reply::Roster(self.node.roster()), None),
-            Request::Account => (Reply::Account(Box::new(self.account(now))), None),
+            Request::Account | Request::AwaitDeparture => (Reply::Account(Box::new(self.account(now))), None),
             Request::Log(log, after) => {
                 let folder = self.logs.clone();
                 let read = move || Tail::read(log, &folder, after).map_err(|error| error.to_string());
@@ -131,7 +136,7 @@ impl CoreLoop {
                 return None;
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
-            Request::Drain => (Reply::Accepted, Some(Event::Drain)),
+            Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
         };
         let _ = to.send(reply);
         event

@@ -49,7 +49,7 @@ pub fn log(event: &Event) {
         Event::Exited { owner, reason } => tracing::debug!(worker = %owner, reason, "worker exited"),
         Event::StopJob(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
         Event::LinkSample { node, lane, sample } => tracing::debug!(%node, ?lane, is_bad = sample.is_bad(), ?sample),
-        Event::Drain => tracing::info!("draining"),
+        Event::Drain | Event::DrainWithin(_) => tracing::info!("draining"),
         _ => {}
     }
 }

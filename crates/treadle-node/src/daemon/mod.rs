@@ -19,6 +19,7 @@ mod line;
 mod owners;
 mod peers;
 mod pump;
+mod readiness;
 mod rest;
 mod sampler;
 mod sockets;
@@ -28,6 +29,7 @@ mod zygote;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io, panic, process};
 
@@ -36,7 +38,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
-use treadle_core::node::Event;
+use treadle_core::node::{DrainReport, Event};
 use treadle_core::resources::UNIT;
 use treadle_net::{ClusterKey, Endpoint, heartbeat, host_name, memory, random};
 
@@ -63,6 +65,9 @@ struct Context {
     heartbeats: heartbeat::Metrics,
     inbox: Inbox,
     threads: Threads,
+    has_joined: AtomicBool,
+    /// What ended with the node, once it has left.
+    departure: tokio::sync::watch::Sender<Option<DrainReport>>,
 }
 
 impl Daemon {
@@ -102,7 +107,8 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     };
     let (inbox, inputs) = inbox::channel();
     let (endpoint, heartbeats) = (Endpoint::new(key.clone()), heartbeat::Metrics::default());
-    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads });
+    let (has_joined, departure) = Default::default();
+    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, has_joined, departure, threads });
     let watch = Watch::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
@@ -110,6 +116,8 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     accept::start(sockets.tcp, sockets.unix, context.clone());
     tokio::spawn(http::serve(sockets.http, context.clone()));
     join::join(config.join, &context, joined).await?;
+    context.has_joined.store(true, Ordering::Release);
+    tokio::spawn(readiness::notify_systemd(context.clone()));
     tracing::info!(node_id = %context.member.id, address = context.member.address(), "started");
     Ok((context, core_loop))
 }

@@ -276,7 +276,8 @@ mod tests {
         let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
         let (peer, endpoint, heartbeats) = (Arc::new(member.clone()), Endpoint::new(key.clone()), Default::default());
-        let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads });
+        let (has_joined, departure) = Default::default();
+        let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads, has_joined, departure });
         let (mut peers, [first, slow, later]) = (Peers::new(context.clone()), [1, 2, 3].map(NodeId::from_bits));
         let mut link_in_use_after = async |name: NodeId, called_at| {
             peers.adopt(&peer, Lane::Main, called_at, call(&context, name.into(), heard.clone()).await);

@@ -89,7 +89,7 @@ impl World {
 
     /// What `treadle up` and the readiness probe wait for.
     fn is_ready(&self, daemon: &Daemon) -> bool {
-        self.knows_everyone(daemon)
+        self.knows_everyone(daemon) && !daemon.node.report().is_catching_up
     }
 
     fn drain_next(&mut self, left: u32, awaited: Option<NodeId>) -> Option<(Duration, Operation)> {

@@ -1,49 +1,172 @@
-//! Leaving the cluster. A draining node says so in the roster; owners then move their copies, and drop them here.
+//! Leaving the cluster in good order.
+//!
+//! A draining node says so in the roster and takes no new tasks or replicas. It leaves once the work that it has is done
+//! or has run out of time, and every replica that it holds is safe on nodes that are staying. The replicator makes those
+//! copies, so no owner has to be awake for a drain to finish. The wait for copies has no time limit. The node keeps its
+//! own replicas to the end, and goes on serving reads from them.
 
 use std::time::Duration;
 
-use crate::member::Standing;
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+use crate::ids::NodeId;
+use crate::member::{Health, Listing, Standing};
+use crate::message::{Message, NodeToNode, NodeToOwner, Rumour};
+use crate::node::running::workers::Worker;
 use crate::node::{Effect, Node};
+use crate::task::Kind;
 use crate::time::Time;
+use crate::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
 
-/// How long a drain waits for tasks, actors and workers that own objects. It waits for copies without limit.
-const PATIENCE: Duration = Duration::from_secs(30);
-
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub(crate) enum Leaving {
     #[default]
     No,
-    DrainingSince(Time),
+    Draining(Drain),
     SayingGoodbye,
     Gone,
 }
 
+#[derive(Debug)]
+pub(crate) struct Drain {
+    started_at: Time,
+    /// When tasks, actors and workers stop being waited for.
+    deadline: Time,
+    /// The machine is shutting down, so if every other node is leaving too there is nothing to wait for.
+    is_shutdown: bool,
+    /// The siblings that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
+    /// that began to drain at the same moment could each leave on the strength of the other's replica.
+    siblings_told: Map<NodeId, bool>,
+}
+
+/// What a draining node is waiting for. Once the node has left, this is what ended with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainReport {
+    /// How much longer tasks, actors and workers are waited for.
+    pub time_left: Duration,
+    /// Tasks that their owners would run again elsewhere, without spending a retry.
+    pub retryable_tasks: usize,
+    /// Tasks that would fail, because they were submitted with no retries.
+    pub unretryable_tasks: usize,
+    pub actors: usize,
+    /// Workers that run nothing, but that stay because other processes still need something that they own.
+    pub needed_workers: usize,
+    /// Finished tasks whose owners have not yet acknowledged the result.
+    pub undelivered_results: usize,
+    /// Replicas that must still be copied to other nodes.
+    pub bytes_to_move: u64,
+    /// Those of them that no healthy node which is staying has at all.
+    pub last_copy_bytes: u64,
+}
+
 impl Node {
     pub(crate) fn is_leaving(&self) -> bool {
-        self.leaving != Leaving::No
+        !matches!(self.leaving, Leaving::No)
     }
 
-    pub(crate) fn start_draining(&mut self) {
-        if !self.is_leaving() {
-            self.leaving = Leaving::DrainingSince(self.now);
-            self.publish_own(Standing::Draining, self.roster.own().edition);
-            self.hand_back_queued_tasks();
+    /// Begins a drain, or gives one that is under way a new deadline.
+    pub(crate) fn drain_within(&mut self, timeout: Duration) {
+        let deadline = self.now + timeout;
+        match &mut self.leaving {
+            Leaving::No => {
+                let (started_at, siblings_told) = (self.now, Map::default());
+                self.leaving = Leaving::Draining(Drain { started_at, deadline, is_shutdown: false, siblings_told });
+                self.publish_own(Standing::Draining, self.roster.own().edition.max(Listing::FIRST_DRAINING_EDITION));
+                self.hand_back_queued_tasks();
+                self.assess_replicas();
+            }
+            Leaving::Draining(drain) => drain.deadline = deadline,
+            Leaving::SayingGoodbye | Leaving::Gone => {}
         }
     }
 
+    /// Begins a drain with the default timeout, or shortens a longer one to that.
+    pub(crate) fn drain_for_shutdown(&mut self) {
+        let time_left = self.drain_report().map(|report| report.time_left);
+        self.drain_within(time_left.map_or(DEFAULT_DRAIN_TIMEOUT, |left| left.min(DEFAULT_DRAIN_TIMEOUT)));
+        if let Leaving::Draining(drain) = &mut self.leaving {
+            drain.is_shutdown = true;
+        }
+    }
+
+    /// Call this after the replicas have been assessed.
     pub(crate) fn tend_drain(&mut self) {
-        let Leaving::DrainingSince(since) = self.leaving else { return };
+        let Leaving::Draining(Drain { started_at, deadline, is_shutdown, .. }) = self.leaving else { return };
         self.retire_idle_workers();
-        // A silent node may be behind a cut that heals, and our copies may be the only ones.
+        let siblings_know = self.tell_siblings_of_drain();
+        let is_idle = self.workers.count() == 0 && self.sealing.is_empty() && self.undelivered_results() == 0;
+        // However short the timeout, an idle worker is given a moment to hand over what it owns and exit.
+        let is_exiting = |worker: &Worker| self.now - worker.idle_since.max(started_at) < SUSPECT_AFTER;
+        let is_out_of_time = self.now >= deadline && !self.idle_workers().any(is_exiting);
+        let is_safe = siblings_know && self.replicator.shortfall().to_move == 0;
+        // A silent node counts as somewhere to go: it may be behind a partition that heals.
         let nowhere_to_go = self.roster.others().next().is_none();
-        let work_done = self.workers.count() == 0 && self.sealing.is_empty() || self.now - since > PATIENCE;
-        if nowhere_to_go || (work_done && self.store.parts() == 0) {
+        if (is_safe && (is_idle || is_out_of_time)) || (is_shutdown && nowhere_to_go) {
             self.leave();
         }
     }
 
+    /// Returns whether every healthy sibling has answered.
+    fn tell_siblings_of_drain(&mut self) -> bool {
+        let is_healthy = |&node: &NodeId| self.health(node.into()) == Health::Healthy && self.member(node).is_some();
+        let siblings: Vec<NodeId> = self.replicas.siblings().filter(is_healthy).collect();
+        let Leaving::Draining(Drain { siblings_told, .. }) = &mut self.leaving else { return false };
+        let mut all_have_answered = true;
+        for node in siblings {
+            all_have_answered &= *siblings_told.entry(node).or_insert_with(|| {
+                self.transport.send(node.into(), Message::NodeToNode(NodeToNode::Leaving(self.roster.own().clone())));
+                false
+            });
+        }
+        all_have_answered
+    }
+
+    pub(crate) fn on_sibling_leaving(&mut self, sibling: NodeId, listing: Listing) {
+        self.hear(Rumour::Node(listing), Some(sibling));
+        self.tell_node(sibling, NodeToNode::LeavingNoted(self.roster.own().clone()));
+    }
+
+    pub(crate) fn on_leaving_noted(&mut self, sibling: NodeId, listing: Listing) {
+        self.hear(Rumour::Node(listing), Some(sibling));
+        if let Leaving::Draining(drain) = &mut self.leaving {
+            drain.siblings_told.insert(sibling, true);
+        }
+    }
+
+    fn idle_workers(&self) -> impl Iterator<Item = &Worker> {
+        let has_work = |worker: &Worker| worker.actor.is_some() || !worker.sent.is_empty() || !worker.unsent.is_empty();
+        self.workers.all.values().filter(move |worker| worker.attached && !has_work(worker))
+    }
+
+    fn undelivered_results(&self) -> usize {
+        let is_result = |message: &&Message| matches!(message, Message::NodeToOwner(NodeToOwner::Ended(_)));
+        self.transport.undelivered_messages().filter(is_result).count()
+    }
+
+    /// `None` unless the node is draining or has left.
+    pub(crate) fn drain_report(&self) -> Option<DrainReport> {
+        let time_left = match &self.leaving {
+            Leaving::No => return None,
+            Leaving::Draining(drain) => drain.deadline - self.now,
+            Leaving::SayingGoodbye | Leaving::Gone => Duration::ZERO,
+        };
+        let templates = || self.tasks.values().map(|task| &task.batch.template).filter(|it| it.kind == Kind::Function);
+        let shortfall = self.replicator.shortfall();
+        Some(DrainReport {
+            time_left,
+            retryable_tasks: templates().filter(|template| template.retries > 0).count(),
+            unretryable_tasks: templates().filter(|template| template.retries == 0).count(),
+            actors: self.workers.all.values().filter(|worker| worker.actor.is_some()).count(),
+            needed_workers: self.idle_workers().count(),
+            undelivered_results: self.undelivered_results(),
+            bytes_to_move: shortfall.to_move,
+            last_copy_bytes: shortfall.last_copies,
+        })
+    }
+
     pub(crate) fn leave(&mut self) {
-        if self.leaving != Leaving::Gone {
+        if !matches!(self.leaving, Leaving::Gone) {
             self.leaving = Leaving::SayingGoodbye;
             self.publish_own(Standing::Dead, self.roster.own().edition);
         }
@@ -51,7 +174,7 @@ impl Node {
 
     /// Comes last in a poll, after the goodbye has been sent.
     pub(crate) fn finish_leaving(&mut self) {
-        if self.leaving == Leaving::SayingGoodbye {
+        if matches!(self.leaving, Leaving::SayingGoodbye) {
             self.leaving = Leaving::Gone;
             self.effects.push(Effect::Left);
         }

@@ -107,6 +107,11 @@ impl Node {
 
     pub(crate) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
         self.settle_in(node, rumours);
+        self.finish_joining();
+    }
+
+    fn finish_joining(&mut self) {
+        self.catch_up_if_a_node_was_lost();
         self.effects.push(Effect::Joined);
     }
 
@@ -132,7 +137,7 @@ impl Node {
         }
         rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(from)));
         if self.roster.len() > WELCOME_UP_TO / 2 && self.gossip.introduced_by.take().is_some() {
-            self.effects.push(Effect::Joined);
+            self.finish_joining();
         }
     }
 
@@ -155,6 +160,7 @@ impl Node {
             _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
             Rumour::Node(listing) => {
                 self.grid.invalidate(self.now);
+                self.catch_up_if_predecessor(&listing);
                 if listing.standing == Standing::Dead {
                     self.on_death(listing.member.id.into());
                 }

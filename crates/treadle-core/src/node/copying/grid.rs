@@ -37,8 +37,8 @@ impl Grid {
 }
 
 impl Node {
-    /// Empty if there is no other node.
-    pub(super) fn row_for(&mut self, pieces: u32) -> Row {
+    /// Brings the row up to date with the roster, if that is due.
+    pub(super) fn refresh_row(&mut self) {
         let Grid { row, stale_since, used_at, .. } = &self.grid;
         let may_change = |since| row.len() < 2 || self.now - *used_at > LULL || self.now - since > STALE_AT_MOST;
         if stale_since.is_some_and(may_change) {
@@ -47,6 +47,11 @@ impl Node {
                 self.grid.layout.row(|node| node == self.me.id || self.roster.standing(node) == Standing::Alive);
             self.grid.stale_since = None;
         }
+    }
+
+    /// Empty if there is no other node.
+    pub(super) fn row_for(&mut self, pieces: u32) -> Row {
+        self.refresh_row();
         self.grid.used_at = self.now;
 
         let (row, pieces) = (&self.grid.row, pieces as usize);

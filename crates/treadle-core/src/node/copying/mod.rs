@@ -1,8 +1,12 @@
-//! Giving a result its second copy.
+//! Giving each stored result two replicas, and keeping it that way.
 //!
-//! In the order to read them: `sealing`, `grid`, `replicate`, `repairs`.
+//! In the order to read them: `sealing`, `grid` and `replicate` make the first two replicas. `replica_table`,
+//! `replicator` and `repairs` replace those that are lost, and `catch_up` lets a restarted node wait for that.
 
+pub(super) mod catch_up;
 pub(super) mod grid;
 pub(super) mod repairs;
+pub(super) mod replica_table;
 pub(super) mod replicate;
+pub(super) mod replicator;
 pub(super) mod sealing;

@@ -1,68 +1,162 @@
-//! An owner asks for one more copy of a stripe that we hold: reading it, from disk if need be, for `replicate` to push.
+//! Replacing lost replicas, without the owner: connects the [`Replicator`](super::replicator::Replicator) to the store,
+//! the failure detector and the other holders.
+//!
+//! A node only ever reports on its own replicas. When it takes one in a repair it tells the other holders and the owner,
+//! and when it finds one corrupt it tells them that. Channels keep order, so everyone ends with the right list of
+//! holders, even if the owner is silent through a whole chain of repairs and the earlier holders have died by then.
 
 use std::ops::Range;
 
-use super::replicate::Replica;
-use crate::ids::Version;
-use crate::message::{NodeToOwner, RequestId};
+use super::replica_table::{ReplicaSet, StripeId};
+use super::replicator::{ClusterView, Goal, Sibling};
+use crate::ids::{NodeId, Version};
+use crate::member::{Health, Standing};
+use crate::message::{NodeToNode, NodeToOwner};
 use crate::node::storing::io::Pending;
-use crate::node::storing::store::Part;
-use crate::node::{Extent, FileId, IoError, IoJob, Node};
-use crate::seal::Holders;
-use crate::segment::Segment;
+use crate::node::storing::store::{Part, Store};
+use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
+use crate::segment::{Contents, Segment};
 
+/// How many possible targets are listed from this machine, and how many from others. It only has to exceed the number
+/// of a stripe's living siblings, for the list to show whether the stripe has anywhere to go.
+const TARGET_SAMPLE: usize = 8;
+
+/// A stripe that is being read from disk in order to be copied.
 #[derive(Debug)]
-pub(crate) struct Repair {
-    id: RequestId,
-    version: Version,
-    indices: Range<u32>,
-    holders: Holders,
-    /// The spill file that is being read. If compaction deletes it meanwhile, the copy is not to blame.
-    file: Option<FileId>,
+pub(crate) struct RepairLoad {
+    stripe: StripeId,
+    goal: Goal,
+    contents: Contents,
+    file: FileId,
 }
 
 impl Node {
-    pub(crate) fn on_copy(&mut self, id: RequestId, version: Version, indices: Range<u32>, holders: Holders) {
-        let part = self.store.parts_of(version).iter().find(|part| part.indices.contains(&indices.start));
-        let cut = part.map(|part| {
-            let (contents, place) = part.contents.cut(indices.clone());
-            (contents, part.extent(place))
-        });
-        let repair = Repair { id, version, indices, holders, file: part.and_then(Part::file) };
-        match cut {
-            Some((contents, Extent::Memory(data))) => {
-                self.start_repair(repair, Some(Segment { contents, data: data.into() }));
-            }
-            Some((contents, extent)) => {
-                self.start_io(IoJob::Pack(vec![extent]), Pending::Repair(repair.into(), contents));
-            }
-            None => {
-                let indices = repair.indices.clone();
-                self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices });
-                self.start_repair(repair, None);
-            }
+    /// Starts to look after a stripe that the store has kept.
+    pub(super) fn track_replica(&mut self, stripe: StripeId, set: ReplicaSet) {
+        let bytes = stored_bytes(&self.store, stripe.version, stripe.indices.clone());
+        self.replicas.insert(stripe, bytes, set);
+    }
+
+    /// Brings the replica table up to date with what the store has dropped or compacted.
+    pub(super) fn follow_store(&mut self) {
+        for version in self.store.take_changed() {
+            self.replicas.resize(version, |indices| stored_bytes(&self.store, version, indices));
         }
     }
 
-    /// A copy that has rotted on disk must not be passed on, least of all to replace a good one.
-    /// After a transient error the copy stays, and the owner asks again.
-    pub(crate) fn on_loaded_for_repair(&mut self, repair: Repair, loaded: Result<Segment, IoError>) {
-        let checked =
-            loaded.and_then(
-                |segment| if segment.is_intact(repair.version.record) { Ok(segment) } else { Err(IoError::Damaged) },
-            );
-        if checked == Err(IoError::Damaged) {
-            self.drop_corrupt_copy(repair.version, |part| {
-                part.indices.contains(&repair.indices.start) && part.file() == repair.file
-            });
+    /// Watches the siblings, and works out what needs copying.
+    pub(crate) fn assess_replicas(&mut self) {
+        self.follow_store();
+        let view = self.cluster_view();
+        for &node in view.siblings.keys() {
+            self.liveness.watch(self.now, node.into());
         }
-        self.start_repair(repair, checked.ok());
+        self.replicator.assess(self.now, &self.replicas, &view);
     }
 
-    fn start_repair(&mut self, Repair { id, version, indices, holders, .. }: Repair, segment: Option<Segment>) {
-        let Some(segment) = segment else {
-            return self.tell_owner(self.responsible_for(version), NodeToOwner::Copied { id, holder: None });
+    fn cluster_view(&self) -> ClusterView {
+        let describe = |node: NodeId| {
+            let (listing, health) = (self.roster.listing(node)?, self.health(node.into()));
+            (health != Health::Dead).then_some((node, Sibling { health, is_draining: listing.has_begun_to_drain() }))
         };
-        self.push_repair(Replica { version, indices, segment }, id, holders);
+        let sample = |on_this_machine: bool| {
+            let is_there = move |node: &NodeId| (node.machine() == self.me.id.machine()) == on_this_machine;
+            self.roster.others().filter(is_there).filter(|&node| self.may_push_to(node)).take(TARGET_SAMPLE)
+        };
+        let has_replicas = self.replicas.groups().next().is_some();
+        ClusterView {
+            me: self.me.id,
+            is_draining: self.is_leaving(),
+            siblings: self.replicas.siblings().filter_map(describe).collect(),
+            targets: if has_replicas { sample(false).chain(sample(true)).collect() } else { Vec::new() },
+        }
     }
+
+    pub(crate) fn start_repairs(&mut self) {
+        self.follow_store();
+        let is_on_disk = |stripe: &StripeId| part_with(&self.store, stripe).is_some_and(|it| it.file().is_some());
+        for (stripe, goal) in self.replicator.start(self.now, &self.replicas, is_on_disk) {
+            let part = part_with(&self.store, &stripe).expect("the table follows the store");
+            let (contents, place) = part.contents.cut(stripe.indices.clone());
+            match part.extent(place) {
+                Extent::Memory(data) => self.push_repair(stripe, Segment { contents, data: data.into() }, goal),
+                extent @ Extent::Disk { file, .. } => {
+                    let load = RepairLoad { stripe, goal, contents, file };
+                    self.start_io(IoJob::Pack(vec![extent]), Pending::Repair(load.into()));
+                }
+            }
+        }
+    }
+
+    /// A replica that has gone bad on disk must not be passed on, so what was loaded is verified first.
+    pub(crate) fn on_loaded_for_repair(&mut self, load: RepairLoad, data: IoResult) {
+        let RepairLoad { stripe, goal, contents, file } = load;
+        self.replicator.loaded(&stripe);
+        match data.map(|data| Segment { contents, data: data.into() }) {
+            Ok(segment) if segment.is_intact(stripe.version.record) => return self.push_repair(stripe, segment, goal),
+            Err(IoError::Transient) => return self.replicator.finished(self.now, &stripe, true),
+            Ok(_) | Err(IoError::Damaged) => {}
+        }
+        // The file may have been compacted away during the read, which is no fault of the replica.
+        let is_in_that_file = |part: &Part| part.file() == Some(file);
+        self.drop_corrupt_copy(stripe.version, is_in_that_file);
+        self.replicator.finished(self.now, &stripe, false);
+    }
+
+    /// An owner wants one more replica of a stripe, because a reader cannot reach those that there are.
+    pub(crate) fn on_copy(&mut self, version: Version, indices: Range<u32>) {
+        self.follow_store();
+        let stripe = StripeId { version, indices };
+        if self.replicas.get(&stripe).is_some() {
+            self.replicator.request(stripe);
+        } else {
+            self.report_lost_replica(version, stripe.indices);
+        }
+    }
+
+    /// Tells the other holders and the owner that this node has taken a replica in a repair.
+    pub(super) fn announce_replica(&mut self, stripe: StripeId, siblings: &[NodeId], replaces: Option<NodeId>) {
+        let StripeId { version, indices } = stripe;
+        for &node in siblings {
+            self.tell_node(node, NodeToNode::ReplicaAdded { version, indices: indices.clone(), replaces });
+        }
+        let report = NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas: vec![(version, indices)] };
+        self.tell_owner(self.responsible_for(version), report);
+    }
+
+    /// Tells the other holders and the owner that this node has no good replica of these pieces.
+    pub(crate) fn report_lost_replica(&mut self, version: Version, indices: Range<u32>) {
+        let is_lost = |it: &StripeId| indices.start <= it.indices.start && it.indices.end <= indices.end;
+        for stripe in self.replicas.stripes_of(version).into_iter().filter(is_lost) {
+            let (_, set) = self.replicas.remove(&stripe).expect("it was just listed");
+            for &node in set.siblings() {
+                self.tell_node(node, NodeToNode::ReplicaLost { version, indices: stripe.indices.clone() });
+            }
+        }
+        self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices });
+    }
+
+    pub(crate) fn on_replica_added(&mut self, holder: NodeId, stripe: StripeId, replaces: Option<NodeId>) {
+        self.follow_store();
+        if self.replicas.get(&stripe).is_none() {
+            // The new holder was told by its source that this node has a replica, and must not count on that.
+            let StripeId { version, indices } = stripe;
+            return self.tell_node(holder, NodeToNode::ReplicaLost { version, indices });
+        }
+        let keep = |node: NodeId| Some(node) != replaces && self.roster.standing(node) != Standing::Dead;
+        self.replicas.update_siblings(&stripe, Some(holder), keep);
+    }
+
+    pub(crate) fn on_replica_lost(&mut self, holder: NodeId, stripe: StripeId) {
+        self.replicas.update_siblings(&stripe, None, |node| node != holder);
+    }
+}
+
+fn part_with<'a>(store: &'a Store, stripe: &StripeId) -> Option<&'a Part> {
+    store.parts_of(stripe.version).iter().find(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
+}
+
+fn stored_bytes(store: &Store, version: Version, indices: Range<u32>) -> u64 {
+    let stripe = StripeId { version, indices };
+    part_with(store, &stripe).map_or(0, |part| part.contents.bytes_within(stripe.indices))
 }

@@ -1,12 +1,16 @@
-//! Getting a copy onto another node: a stripe of a new result, or a repair that an owner asked for. A node that is
-//! silent or full is passed over for another.
+//! Pushing one replica to another node, and receiving one. A target that is silent or full is passed over for another.
+//!
+//! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which replicas
+//! to push is decided by `sealing` for a new result, and by the `replicator` afterwards.
 
 use std::ops::Range;
 
+use super::replica_table::{ReplicaSet, StripeId};
+use super::replicator::Goal;
 use crate::Map;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
-use crate::message::{NodeToNode, NodeToOwner, Reception, RequestId};
+use crate::message::{NodeToNode, PushOrigin, Reception, RepairOrigin, RequestId};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::storing::upkeep::Depositor;
@@ -19,47 +23,41 @@ const REFUSALS: usize = 8;
 #[derive(Debug, Default)]
 pub(crate) struct Pushes {
     /// Each with the node that it was sent to, or `None` while it waits for one.
-    open: Map<RequestId, (Push, Option<NodeId>)>,
+    outgoing: Map<RequestId, (Push, Option<NodeId>)>,
+    /// Replicas that have arrived, and for which the store is making room.
+    incoming: Map<(NodeId, RequestId), (StripeId, PushOrigin)>,
 }
 
-/// These pieces of a version, less any that were freed.
+/// The pieces of one stripe, less any that were freed.
 #[derive(Debug)]
 pub(crate) struct Replica {
-    pub version: Version,
-    pub indices: Range<u32>,
-    pub segment: Segment,
+    stripe: StripeId,
+    segment: Segment,
 }
 
 impl Replica {
     pub fn cut(version: Version, whole: &Segment, indices: Range<u32>) -> Self {
-        Self { version, segment: whole.cut(indices.clone()), indices }
+        Self { segment: whole.cut(indices.clone()), stripe: StripeId { version, indices } }
     }
 }
 
 #[derive(Debug)]
 struct Push {
-    version: Version,
-    indices: Range<u32>,
-    segment: Segment,
+    replica: Replica,
     reason: Reason,
-    /// The nodes that have a copy, and then those that refused one.
+    origin: PushOrigin,
+    /// This node, the nodes that have a replica, and those that refused one.
     except: Holders,
     refusals: usize,
 }
 
-impl Push {
-    fn new(Replica { version, indices, segment }: Replica, reason: Reason, except: Holders) -> Self {
-        Self { version, indices, segment, reason, except, refusals: 0 }
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 enum Reason {
-    /// With the node that it is meant for.
-    Stripe(u32, NodeId),
-    /// A stripe of a first copy that found no room here. With the node that has the second, or else this one.
-    Rehome(u32, NodeId),
-    Repair(RequestId),
+    /// The second copy of a new result, with the number of its stripe and the node that it is meant for.
+    SecondCopy(u32, NodeId),
+    /// The first copy of a new result that found no room here, with the number of its stripe.
+    FirstCopy(u32),
+    Repair(Goal),
 }
 
 impl Node {
@@ -68,78 +66,103 @@ impl Node {
     }
 
     pub(super) fn push_stripe(&mut self, replica: Replica, stripe: u32, to: NodeId) {
-        let push = Push::new(replica, Reason::Stripe(stripe, to), Holders::from_elem(self.me.id, 1));
+        let (reason, except) = (Reason::SecondCopy(stripe, to), Holders::from_elem(self.me.id, 1));
+        let push = Push { replica, reason, origin: PushOrigin::Commit, except, refusals: 0 };
         if self.may_push_to(to) { self.send_push(push, Some(to)) } else { self.redirect(push) }
     }
 
-    pub(super) fn push_first_copy(&mut self, replica: Replica, stripe: u32, except: Holders) {
-        let twin = except.iter().copied().find(|&node| node != self.me.id).unwrap_or(self.me.id);
-        self.redirect(Push::new(replica, Reason::Rehome(stripe, twin), except));
+    pub(super) fn push_first_copy(&mut self, replica: Replica, stripe: u32, set: ReplicaSet) {
+        self.push_another(replica, Reason::FirstCopy(stripe), set.siblings().into(), &set);
     }
 
-    pub(super) fn push_repair(&mut self, replica: Replica, id: RequestId, except: Holders) {
-        self.redirect(Push::new(replica, Reason::Repair(id), except));
+    pub(super) fn push_repair(&mut self, stripe: StripeId, segment: Segment, goal: Goal) {
+        self.follow_store();
+        let Some(set) = self.replicas.get(&stripe).map(|(_, set)| set.clone()) else {
+            // It was freed while it was being read from disk.
+            return self.replicator.finished(self.now, &stripe, false);
+        };
+        // The new holder would take a sibling that has been given up on for a good one, until it had given up too.
+        let reachable = set.siblings().iter().copied().filter(|&node| self.health(node.into()) < Health::GivenUp);
+        let holders = reachable.chain([self.me.id]).collect();
+        self.refresh_row();
+        self.push_another(Replica { stripe, segment }, Reason::Repair(goal), holders, &set);
+    }
+
+    fn push_another(&mut self, replica: Replica, reason: Reason, holders: Holders, set: &ReplicaSet) {
+        let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy() }.into());
+        let except = set.siblings().iter().copied().chain([self.me.id]).collect();
+        self.redirect(Push { replica, reason, origin, except, refusals: 0 });
     }
 
     fn send_push(&mut self, push: Push, to: Option<NodeId>) {
         let id = self.new_request();
         if let Some(node) = to {
-            let (version, indices, segment) = (push.version, push.indices.clone(), push.segment.clone());
+            let StripeId { version, indices } = push.replica.stripe.clone();
+            let (segment, origin) = (push.replica.segment.clone(), push.origin.clone());
             self.counters.bytes_pushed += segment.contents.bytes();
             self.liveness.watch(self.now, node.into());
             let job = self.worker_jobs.job_of(version.record.owner);
-            self.tell_node(node, NodeToNode::Push { id, version, job, indices, segment });
+            self.tell_node(node, NodeToNode::Push { id, version, job, indices, segment, origin });
         }
-        self.pushes.open.insert(id, (push, to));
+        self.pushes.outgoing.insert(id, (push, to));
     }
 
     fn redirect(&mut self, push: Push) {
-        if push.refusals >= REFUSALS || self.is_abandoned(push.version) {
+        if push.refusals >= REFUSALS || self.is_abandoned(push.replica.stripe.version) {
             return self.finish_push(push, None);
         }
-        let (stand_in, twin) = match push.reason {
-            Reason::Stripe(_, node) => (self.stand_in(node, &push.except), self.me.id),
-            Reason::Rehome(_, twin) => (None, twin),
-            Reason::Repair(_) => (None, self.me.id),
+        let apart_from = self.staying_holder(&push);
+        let preferred = match push.reason {
+            Reason::SecondCopy(_, node) => self.stand_in(node, &push.except),
+            Reason::FirstCopy(_) => None,
+            Reason::Repair(_) => self.owners_node_as_target(&push),
         };
-        let to = stand_in.or_else(|| self.way_out(&push)).or_else(|| self.pick_holder(twin, &push.except));
-        if to.is_some() || self.awaits_any_but(&push.except) {
-            self.send_push(push, to);
-        } else {
-            self.finish_push(push, None);
+        let to = preferred.or_else(|| self.pick_holder(apart_from, &push.except));
+        match (push.reason, to) {
+            (Reason::Repair(goal), Some(node)) if goal.accepts(self.me.id, node) => self.send_push(push, to),
+            // A repair does not wait for a target: the replicator tries it again later.
+            (Reason::Repair(_), _) => self.finish_push(push, None),
+            _ if to.is_some() || self.awaits_any_but(&push.except) => self.send_push(push, to),
+            _ => self.finish_push(push, None),
         }
     }
 
-    /// A node that can reach few others is sure of one: that of the owner who has just asked it for a copy.
-    fn way_out(&self, push: &Push) -> Option<NodeId> {
-        let node = self.roster.node_of(self.responsible_for(push.version));
-        let is_needed = matches!(push.reason, Reason::Repair(_)) && self.local_health() >= LocalHealth::Degraded;
+    /// The holder that the new replica should not share a machine with.
+    fn staying_holder(&self, push: &Push) -> NodeId {
+        let PushOrigin::Repair(origin) = &push.origin else { return self.me.id };
+        let is_staying = |node: &NodeId| self.roster.listing(*node).is_some_and(|it| !it.has_begun_to_drain());
+        origin.holders.iter().copied().rfind(is_staying).unwrap_or(self.me.id)
+    }
+
+    /// A node that can reach few others prefers the owner's node, which the owner's readers can most likely reach too.
+    fn owners_node_as_target(&self, push: &Push) -> Option<NodeId> {
+        let node = self.roster.node_of(self.responsible_for(push.replica.stripe.version));
         let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
-        (is_needed && will_do).then_some(node)
+        (will_do && self.local_health() >= LocalHealth::Degraded).then_some(node)
     }
 
     /// One copy will do only when every other node is taken to be gone. A suspect one may be back in a moment.
     fn awaits_any_but(&self, except: &[NodeId]) -> bool {
-        let all_afar_are_gone = self.local_health() == LocalHealth::LongIsolated;
-        let within_reach = |node: &NodeId| !all_afar_are_gone || node.machine() == self.me.id.machine();
+        let is_isolated = self.local_health() == LocalHealth::LongIsolated;
+        let within_reach = |node: &NodeId| !is_isolated || node.machine() == self.me.id.machine();
         let may_return = |node: NodeId| !except.contains(&node) && self.health(node.into()) < Health::GivenUp;
         self.roster.others().filter(within_reach).any(may_return)
     }
 
     fn finish_push(&mut self, push: Push, holder: Option<NodeId>) {
+        let id = push.replica.stripe;
         match push.reason {
-            Reason::Stripe(stripe, _) => {
-                self.on_stripe_placed(push.version, stripe, holder, holder.is_none() && push.refusals > 0);
+            Reason::SecondCopy(stripe, _) => {
+                self.on_stripe_placed(id.version, stripe, holder, holder.is_none() && push.refusals > 0);
             }
-            Reason::Rehome(stripe, _) => self.on_rehomed(push.version, stripe, holder),
-            Reason::Repair(id) => {
-                self.tell_owner(self.responsible_for(push.version), NodeToOwner::Copied { id, holder })
-            }
+            Reason::FirstCopy(stripe) => self.on_rehomed(id.version, stripe, holder),
+            // The new holder has already announced itself, on the same channel as its acknowledgement.
+            Reason::Repair(_) => self.replicator.finished(self.now, &id, holder.is_none()),
         }
     }
 
     pub(crate) fn on_pushed(&mut self, id: RequestId, reception: Reception) {
-        let Some((mut push, Some(node))) = self.pushes.open.remove(&id) else { return };
+        let Some((mut push, Some(node))) = self.pushes.outgoing.remove(&id) else { return };
         if reception == Reception::Kept {
             return self.finish_push(push, Some(node));
         }
@@ -150,7 +173,7 @@ impl Node {
 
     pub(crate) fn tend_pushes(&mut self) {
         let mut stuck = Vec::new();
-        for (&id, (_, to)) in &self.pushes.open {
+        for (&id, (_, to)) in &self.pushes.outgoing {
             match *to {
                 Some(node) if self.health(node.into()) == Health::Healthy => self.liveness.watch(self.now, node.into()),
                 _ => stuck.push(id),
@@ -160,16 +183,45 @@ impl Node {
             self.sample_other_nodes();
         }
         for id in stuck {
-            let (push, _) = self.pushes.open.remove(&id).expect("it was just listed");
+            let (push, _) = self.pushes.outgoing.remove(&id).expect("it was just listed");
             self.redirect(push);
         }
     }
 
-    pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, version: Version, indices: Range<u32>, cut: Segment) {
-        if self.is_leaving() || self.is_abandoned(version) {
-            self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
-        } else {
-            self.deposit(version, indices, cut, Depositor::Peer(from, id));
+    pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, stripe: StripeId, data: Segment, origin: PushOrigin) {
+        if self.is_leaving() || self.is_abandoned(stripe.version) {
+            return self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
         }
+        self.follow_store();
+        let is_held_already = self.replicas.get(&stripe).is_some();
+        self.pushes.incoming.insert((from, id), (stripe.clone(), origin));
+        if is_held_already {
+            self.answer_push(from, id, true);
+        } else {
+            self.deposit(stripe.version, stripe.indices, data, Depositor::Peer(from, id));
+        }
+    }
+
+    /// The store has kept a replica that `from` pushed, or has had no room for it.
+    pub(crate) fn answer_push(&mut self, from: NodeId, id: RequestId, kept: bool) {
+        let (stripe, origin) = self.pushes.incoming.remove(&(from, id)).expect("each push is answered once");
+        // A node that began to drain meanwhile may be about to leave, and must not be counted on.
+        let reception = match kept {
+            true if self.is_leaving() => Reception::Declined,
+            true => Reception::Kept,
+            false => Reception::NoRoom,
+        };
+        if reception == Reception::Kept {
+            let (holders, second_copy) = match &origin {
+                PushOrigin::Commit => (&[from][..], true),
+                PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
+            };
+            let known = self.replicas.get(&stripe).map_or(&[][..], |(_, set)| set.siblings());
+            self.track_replica(stripe.clone(), ReplicaSet::new(holders.iter().chain(known).copied(), second_copy));
+            if matches!(origin, PushOrigin::Repair(_)) {
+                self.announce_replica(stripe, holders, Some(from).filter(|from| !holders.contains(from)));
+            }
+        }
+        self.tell_node(from, NodeToNode::Pushed { id, reception });
     }
 }

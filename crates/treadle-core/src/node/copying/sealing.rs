@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::replica_table::{ReplicaSet, StripeId};
 use super::replicate::Replica;
 use crate::Map;
 use crate::failure::Failure;
@@ -30,6 +31,7 @@ struct Unsealed {
     /// Until the first copy is kept here, or is sent elsewhere.
     homeless: Option<Segment>,
     no_room: bool,
+    second_copy: bool,
     job: Option<JobId>,
 }
 
@@ -86,12 +88,16 @@ impl Node {
 
         self.count_unsealed(storage.job, bytes as i64);
         let (copies_awaited, homeless) = (1 + stripes.len() as u32, Some(segment.clone()));
-        let unsealed = Unsealed { seal, copies_awaited, homeless, no_room: false, job: storage.job };
+        let Storage { second_copy, job, .. } = storage;
+        let unsealed = Unsealed { seal, copies_awaited, homeless, no_room: false, second_copy, job };
         self.sealing.unsealed.insert(version, unsealed);
+        self.deposit(version, 0..pieces, segment.clone(), Depositor::Ourselves);
+        if stripes.is_empty() {
+            self.track_replica(StripeId { version, indices: 0..pieces }, ReplicaSet::new([], storage.second_copy));
+        }
         for (stripe, indices, holder) in stripes {
             self.push_stripe(Replica::cut(version, &segment, indices), stripe, holder);
         }
-        self.deposit(version, 0..pieces, segment, Depositor::Ourselves);
     }
 
     pub(crate) fn on_first_copy(&mut self, version: Version, kept: bool) {
@@ -107,6 +113,8 @@ impl Node {
         if holder != seal.second_holder(stripe) {
             seal.set_holders(stripe, holder.into_iter().chain([seal.home]).collect::<Holders>());
         }
+        let indices = seal.indices_of(stripe);
+        self.track_replica(StripeId { version, indices }, ReplicaSet::new(holder, true));
         self.count_copy(version, no_room);
     }
 
@@ -137,14 +145,16 @@ impl Node {
     /// Sends the first copy elsewhere. The second has been placed by now, so the two can be kept apart.
     fn rehome(&mut self, version: Version, segment: &Segment) {
         let unsealed = self.unsealed(version);
-        let seal = unsealed.seal.clone();
+        let (seal, second_copy) = (unsealed.seal.clone(), unsealed.second_copy);
         if !seal.row.is_empty() && (0..seal.stripes()).any(|stripe| seal.holders(stripe).len() < 2) {
             unsealed.no_room = true;
             return self.finish_sealing(version);
         }
         unsealed.copies_awaited = seal.stripes();
         for stripe in 0..seal.stripes() {
-            self.push_first_copy(Replica::cut(version, segment, seal.indices_of(stripe)), stripe, seal.holders(stripe));
+            let second = seal.holders(stripe).into_iter().find(|&node| node != seal.home);
+            let replica = Replica::cut(version, segment, seal.indices_of(stripe));
+            self.push_first_copy(replica, stripe, ReplicaSet::new(second, second_copy));
         }
     }
 

@@ -192,8 +192,8 @@ impl Node {
         if let Some((stamp, indices)) = spoiled.map(|part| (part.stamp, part.indices.clone())) {
             self.counters.corrupt_copies += 1;
             self.note(crate::node::Incident::CorruptCopy);
+            self.report_lost_replica(version, indices);
             self.store.remove_part(version, stamp);
-            self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices });
         }
     }
 

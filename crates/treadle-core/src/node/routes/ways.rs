@@ -92,7 +92,7 @@ impl Node {
     /// from each of hundreds would have its node dial them all, and be dialled and probed by them all.
     pub(super) fn note_business(&mut self, peer: Party, packet: &Packet) {
         let (Party::Node(node), Some(messages)) = (peer, &packet.messages) else { return };
-        if !messages.iter().all(Message::is_part_of_a_read) || packet.weight() >= LARGE_READ_BYTES {
+        if !messages.iter().all(Message::may_be_relayed) || packet.weight() >= LARGE_READ_BYTES {
             self.keep_direct(node);
         }
         // If our link to it is cut, it must meet the cut too, and not wait while a crossing says that we are well.

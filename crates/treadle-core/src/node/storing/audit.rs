@@ -1,4 +1,7 @@
-//! Finding the copies that a crash has left behind, by asking their owners which they still want.
+//! Reporting every copy to its owner now and then. The owner answers with those that a crash has left behind and that
+//! it does not want, and adds this node to its list of holders if it was missing.
+
+use std::ops::Range;
 
 use crate::Map;
 use crate::ids::{OwnerId, Version};
@@ -15,18 +18,18 @@ impl Node {
             return;
         }
         let (round, round_length) = (self.ticks / AUDIT_TICKS, TICK * AUDIT_TICKS as u32);
-        let mut due = Map::<OwnerId, Vec<Version>>::default();
+        let mut due = Map::<OwnerId, Vec<(Version, Range<u32>)>>::default();
         for (version, part) in self.store.iter() {
             let age = (self.now - part.stored_at).as_secs() / round_length.as_secs();
             if age > 0 && (self.is_leaving() || round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
-                due.entry(self.responsible_for(version)).or_default().push(version);
+                due.entry(self.responsible_for(version)).or_default().push((version, part.indices.clone()));
             }
         }
         due.retain(|&owner, _| self.transport.has_credit(owner.into()));
         let stamp = self.store.last_stamp();
-        for (owner, versions) in due {
-            for versions in versions.chunks(LIST_LIMIT) {
-                self.tell_owner(owner, NodeToOwner::Audit { stamp, versions: versions.to_vec() });
+        for (owner, replicas) in due {
+            for replicas in replicas.chunks(LIST_LIMIT) {
+                self.tell_owner(owner, NodeToOwner::Replicas { stamp, replicas: replicas.to_vec() });
             }
         }
     }

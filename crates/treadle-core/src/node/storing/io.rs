@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::store::Stamp;
 use crate::ids::Version;
 use crate::message::RequestId;
-use crate::node::copying::repairs::Repair;
+use crate::node::copying::repairs::RepairLoad;
 use crate::node::{Effect, FileId, IoJob, IoJobId, IoResult, Node};
-use crate::segment::{Contents, Segment};
+use crate::segment::Contents;
 
 /// Of spills, and of compactions.
 pub(super) const IO_JOBS_AT_ONCE: usize = 16;
@@ -18,7 +18,7 @@ pub(crate) enum Pending {
     Compact(Rewrite),
     Errand(RequestId),
     Probe,
-    Repair(Box<Repair>, Contents),
+    Repair(Box<RepairLoad>),
 }
 
 /// A stored part that is being written anew, with these contents. It may be changed or dropped meanwhile.
@@ -50,9 +50,7 @@ impl Node {
             Pending::Compact(rewrite) => self.on_compacted(rewrite, only(results).ok()),
             Pending::Errand(id) => self.on_loaded(id, results),
             Pending::Probe => {}
-            Pending::Repair(repair, contents) => {
-                self.on_loaded_for_repair(*repair, only(results).map(|data| Segment { contents, data: data.into() }));
-            }
+            Pending::Repair(load) => self.on_loaded_for_repair(*load, only(results)),
         }
     }
 }

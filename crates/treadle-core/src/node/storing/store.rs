@@ -25,6 +25,8 @@ pub(crate) struct Store {
     in_memory: BTreeMap<Stamp, Version>,
     last_stamp: Stamp,
     dead_files: Vec<FileId>,
+    /// The versions of which a part has been removed or rewritten since `take_changed` was last called.
+    changed: Vec<Version>,
     pub shelves: Shelves,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
@@ -138,6 +140,10 @@ impl Store {
         mem::take(&mut self.dead_files)
     }
 
+    pub fn take_changed(&mut self) -> Vec<Version> {
+        mem::take(&mut self.changed)
+    }
+
     fn put(&mut self, version: Version, part: Part) {
         match part.place {
             Place::Memory(_) => {
@@ -159,6 +165,7 @@ impl Store {
         if self.parts.is_empty() {
             self.parts.shrink_to(1024);
         }
+        self.changed.push(version);
         self.shelves.remove_those_with(version);
         match part.place {
             Place::Memory(_) => {

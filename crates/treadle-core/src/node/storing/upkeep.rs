@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite, disk_patience};
 use super::store::{Place, Stamp};
 use crate::ids::{NodeId, Version};
-use crate::message::{NodeToNode, Reception, RequestId};
+use crate::message::RequestId;
 use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
 use crate::segment::Segment;
 use crate::time::Time;
@@ -66,10 +66,7 @@ impl Node {
             let kept = self.store.part(version, stamp).is_some();
             match depositor {
                 Depositor::Ourselves => self.on_first_copy(version, kept),
-                Depositor::Peer(node, id) => {
-                    let reception = if kept { Reception::Kept } else { Reception::NoRoom };
-                    self.tell_node(node, NodeToNode::Pushed { id, reception });
-                }
+                Depositor::Peer(node, id) => self.answer_push(node, id, kept),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::failure::Failure;
 use crate::ids::{NodeId, Version};
-use crate::member::{Health, Standing};
+use crate::member::{Health, Listing, Standing};
 use crate::message::{Body, Fate, Product};
 use crate::owner::{Owner, Target};
 use crate::task::Kind;
@@ -21,6 +21,8 @@ impl Owner {
             let version = flight.version(self.own_record(serial));
             let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
             let may_not_have_arrived = !self.transport.has_acknowledged_since(flight.node.into(), flight.sent_at);
+            let was_drained = self.view.listings.get(&flight.node).is_some_and(Listing::has_begun_to_drain);
+            let may_run_twice = task.template.retries > 0;
             match (self.health(flight.node), task.template.kind) {
                 // Calls are written off together, by their caller.
                 (_, Kind::Method) => {}
@@ -28,6 +30,11 @@ impl Owner {
                 (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
                 // An owner that is itself cut off would spend every retry that way. A task that hangs its machine still pays.
                 (Health::GivenUp, Kind::Function) if flight.backed_up && !task.cancelled && may_not_have_arrived => {
+                    self.abandon(version);
+                    self.try_again(version.record);
+                }
+                // An operator's drain is no fault of the task's, so a task that may run twice at all spends no retry.
+                (Health::GivenUp | Health::Dead, Kind::Function) if was_drained && may_run_twice && !task.cancelled => {
                     self.abandon(version);
                     self.try_again(version.record);
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::Map;
 use crate::ids::{NodeId, ObjectId, RecordId};
 use crate::member::Health;
-use crate::message::Miss;
+use crate::message::{Miss, OwnerToNode};
 use crate::owner::Owner;
 use crate::time::Time;
 use crate::timing::GIVE_UP_AFTER;
@@ -28,23 +28,11 @@ pub(crate) struct Detours {
 struct ExtraCopy {
     asked_at: Time,
     missed_at: Time,
-    /// A holder has made it, or has tried to. Until then a repair that is put off or forgotten must be started again.
-    answered: bool,
 }
 
 impl Detours {
     pub fn tick(&mut self, now: Time) {
         self.copies.retain(|_, copy| now - copy.missed_at <= GIVE_UP_AFTER);
-    }
-
-    pub fn awaits_copy(&self, id: RecordId, stripe: u32) -> bool {
-        !self.copies.is_empty() && self.copies.get(&(id, stripe)).is_some_and(|copy| !copy.answered)
-    }
-
-    pub fn note_answer(&mut self, id: RecordId, stripe: u32) {
-        if let Some(copy) = self.copies.get_mut(&(id, stripe)) {
-            copy.answered = true;
-        }
     }
 }
 
@@ -86,70 +74,10 @@ impl Owner {
         let seal = record.seal().cloned().expect("it has a stripe");
         let stripe = seal.stripe_of(object.index);
         let holders = seal.holders(stripe);
-        let has_source = holders.iter().any(|&node| self.health(node) == Health::Healthy);
-        if !record.wants_one_copy() && holders.len() < MOST_HOLDERS && has_source {
-            self.detours
-                .copies
-                .insert((id, stripe), ExtraCopy { asked_at: self.now, missed_at: self.now, answered: false });
-            self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
+        let source = holders.iter().copied().find(|&node| self.health(node) == Health::Healthy);
+        if let Some(source) = source.filter(|_| !record.wants_one_copy() && holders.len() < MOST_HOLDERS) {
+            self.detours.copies.insert((id, stripe), ExtraCopy { asked_at: self.now, missed_at: self.now });
+            self.tell_node(source, OwnerToNode::Copy { version: seal.version(id), indices: seal.indices_of(stripe) });
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::super::repair::REPAIRS_AT_ONCE;
-    use crate::Set;
-    use crate::frame::Frame;
-    use crate::ids::{Attempt, NodeId, OwnerId, RecordId};
-    use crate::member::{Listing, Member, Standing};
-    use crate::message::{Message, OwnerToNode, RequestId};
-    use crate::owner::objects::record::State;
-    use crate::owner::{Effect, Owner};
-    use crate::seal::Seal;
-    use crate::time::Time;
-
-    fn listing(id: NodeId) -> Listing {
-        Listing { member: Member::sample(id), edition: 0, standing: Standing::Alive }
-    }
-
-    fn copies_asked_for(owner: &mut Owner) -> Vec<(RequestId, RecordId)> {
-        let mut effects = Vec::new();
-        owner.poll(Time(0), &mut effects);
-        let sent = effects.into_iter().filter_map(|effect| match effect {
-            Effect::Send(Frame::Packet(packet)) => packet.messages,
-            _ => None,
-        });
-        let copy = |message| match message {
-            Message::OwnerToNode(OwnerToNode::Copy { id, version, .. }) => Some((id, version.record)),
-            _ => None,
-        };
-        sent.flat_map(Arc::unwrap_or_clone).filter_map(copy).collect()
-    }
-
-    #[test]
-    fn every_extra_copy_is_made_once_though_more_are_wanted_than_can_be_made_at_a_time() {
-        let nodes @ [here, first, second, _] = [1, 2, 3, 4].map(|machine| NodeId::new(machine, 0));
-        let mut owner = Owner::worker(OwnerId::worker(here, 1), listing(here).member, 0, Time(0));
-        owner.on_roster(nodes.map(listing).into());
-        let seal =
-            Seal { attempt: Attempt(0), pieces: 1, bytes: 1, home: first, row: [second].into(), moved: Vec::new() };
-        let mut uncopied = Set::default();
-        for _ in 0..3 * REPAIRS_AT_ONCE {
-            let id = owner.new_record_id();
-            owner.create(id, 1);
-            owner.resolve(id, State::Stored(seal.clone().into()));
-            owner.copy_across(id.object(0));
-            uncopied.insert(id);
-        }
-        while let asked @ [_, ..] = &copies_asked_for(&mut owner)[..] {
-            for &(request, record) in asked {
-                assert!(uncopied.remove(&record), "{record:?} was copied twice");
-                owner.on_copied(request, Some(here));
-            }
-        }
-        assert_eq!(uncopied.len(), 0);
     }
 }

@@ -125,6 +125,11 @@ impl Owner {
     pub(super) fn examine(&mut self, id: RecordId) {
         let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty()) else { return };
         let Some(health) = self.health_of_copies(record) else { return };
+        if self.awaits_replica_reports(id, health) {
+            self.recovery.trouble(self.now, id);
+            return;
+        }
+        let record = &self.records[&id];
         // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun fails, and
         // the pieces that were kept are as readable as ever.
         let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !self.recovery.is_overdue(self.now, id);
@@ -134,7 +139,7 @@ impl Owner {
             } else if self.recovery.loss(id) != Some(Loss::Unreachable) {
                 self.declare_lost(id, Loss::Unreachable);
             }
-            return self.repair(id);
+            return;
         }
         let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));
         self.recovery.trouble(self.now, id);

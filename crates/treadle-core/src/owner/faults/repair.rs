@@ -1,39 +1,48 @@
-//! Keeping two good copies of every stripe that anyone holds, and no copy of anything else.
+//! Keeping the owner's lists of holders true, while the holders replace lost replicas by themselves (`node/copying`).
+//!
+//! Each node reports its own replicas, at once when it takes one in a repair and again in every audit. The owner lists
+//! any node that has a replica of the attempt that counts, and tells a node to drop a replica of anything else. It never
+//! has a replica of a wanted attempt dropped, since other holders may be counting on that one.
+//!
+//! Reports can lag behind the news of a death, above all when the owner has been paused. So before the owner concludes
+//! that a record has no holder left, it makes one round trip to every node, which flushes out any reports on their way.
 
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
-
+use crate::Set;
 use crate::ids::{NodeId, RecordId, Version};
-use crate::member::{Health, Standing};
+use crate::member::Health;
 use crate::message::{OwnerToNode, RequestId};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
 use crate::seal::{Holders, Seal};
-use crate::{Map, Set};
-
-/// Repair runs beside the job that it protects, so it takes a little at a time.
-pub(super) const REPAIRS_AT_ONCE: usize = 128;
+use crate::time::Time;
+use crate::timing::FLUSH_REPORTS_WITHIN;
 
 #[derive(Debug, Default)]
 pub(crate) struct Repairs {
     stored_records: usize,
     /// Every node that has had a copy of ours since we last had none.
     holders: Set<NodeId>,
-    running: Map<RequestId, Repair>,
-    /// Records that wait for their turn, and records whose repair failed and is tried again at the next tick.
-    queued: IndexSet<RecordId, FxBuildHasher>,
-    failed: Vec<RecordId>,
+    /// Reports that overtook the result which they are about. They are applied once that result has arrived.
+    early_reports: Set<(NodeId, Version, Range<u32>)>,
+    flush: Option<Flush>,
+    /// Records with no known holder that were noticed after the running flush began, and so need the next one.
+    awaiting_flush: Set<RecordId>,
+    /// Records that had no known holder throughout a flush.
+    flushed: Set<RecordId>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Repair {
-    version: Version,
-    stripe: u32,
-    source: NodeId,
+/// One round trip to every node.
+#[derive(Debug)]
+struct Flush {
+    id: RequestId,
+    records: Set<RecordId>,
+    asked: Set<NodeId>,
+    answered: Set<NodeId>,
+    ends_at: Time,
 }
 
 impl Repairs {
@@ -43,8 +52,9 @@ impl Repairs {
         self.holders.extend(seal.row.iter().chain(moved).chain([&seal.home]));
     }
 
-    pub fn count_out(&mut self) {
+    pub fn count_out(&mut self, id: RecordId) {
         self.stored_records -= 1;
+        self.forget_flush_of(id);
         if self.stored_records == 0 {
             self.holders.clear();
         }
@@ -56,6 +66,12 @@ impl Repairs {
 
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.holders.iter().copied()
+    }
+
+    fn forget_flush_of(&mut self, id: RecordId) {
+        if !self.flushed.is_empty() {
+            self.flushed.remove(&id);
+        }
     }
 }
 
@@ -70,120 +86,121 @@ impl Owner {
         if let State::Stored(seal) = &mut self.records[&id].state {
             Arc::make_mut(seal).set_holders(stripe, holders);
         }
+        self.recovery.examine_soon(id);
     }
 
-    /// Every stripe that is wanted has a healthy holder.
-    pub(super) fn repair(&mut self, id: RecordId) {
-        let record = &self.records[&id];
-        let Some(seal) = record.seal().cloned() else { return };
-        let copies = if record.wants_one_copy() { 1 } else { 2 };
-        let draining = |owner: &Owner, node: NodeId| owner.view.standing(node) == Some(Standing::Draining);
-        let mut leavers = Vec::new();
-        for stripe in 0..seal.stripes() {
+    /// Whether this attempt's result has yet to arrive, and may still be accepted.
+    fn is_expected(&self, version: Version) -> bool {
+        self.puts.is_storing(version) || self.flights.is_out(version)
+    }
+
+    pub(crate) fn on_replicas(&mut self, node: NodeId, stamp: u64, replicas: Vec<(Version, Range<u32>)>) {
+        let mut versions = Vec::new();
+        for (version, indices) in replicas {
+            if self.seal_of(version).is_some() {
+                self.list_holder(node, version, indices);
+            } else if self.is_expected(version) {
+                self.repairs.early_reports.insert((node, version, indices));
+            } else {
+                versions.push(version);
+            }
+        }
+        if !versions.is_empty() {
+            self.tell_node(node, OwnerToNode::Unwanted { stamp, versions });
+        }
+    }
+
+    fn list_holder(&mut self, node: NodeId, version: Version, indices: Range<u32>) {
+        let Some(seal) = self.seal_of(version).filter(|seal| node != seal.home || !seal.moved.is_empty()) else {
+            return;
+        };
+        let unlisted = |stripe| Some((stripe, seal.holders(stripe))).filter(|(_, holders)| !holders.contains(&node));
+        for (stripe, mut holders) in seal.stripes_with(indices).filter_map(unlisted).collect::<Vec<_>>() {
+            holders.retain(|&mut holder| self.health(holder) != Health::Dead);
+            holders.push(node);
+            self.set_holders(version.record, stripe, holders);
+            // The new holder was not among those who were told to drop the pieces that have been freed.
+            if self.records[&version.record].rare.as_ref().is_some_and(|rare| !rare.trimmed.is_empty()) {
+                self.lifetimes.thinned.insert(version.record);
+            }
+        }
+    }
+
+    pub(crate) fn on_copy_lost(&mut self, node: NodeId, version: Version, indices: Range<u32>) {
+        let Some(seal) = self.seal_of(version).cloned() else {
+            return self.repairs.early_reports.retain(|report| (report.0, report.1) != (node, version));
+        };
+        if self.records[&version.record].rare.as_ref().is_some_and(|rare| rare.trimmed.covers(indices.clone())) {
+            return;
+        }
+        for stripe in seal.stripes_with(indices) {
             let holders = seal.holders(stripe);
-            let good = |node: &NodeId| self.health(*node) < Health::GivenUp && !draining(self, *node);
-            let good: Holders = holders.iter().copied().filter(good).collect();
-            let wanted = self.records[&id].refs.overlaps(seal.indices_of(stripe));
-            if wanted && (self.could_be_safer(&holders, &good, copies) || self.detours.awaits_copy(id, stripe)) {
-                self.start_repair(seal.version(id), stripe, seal.indices_of(stripe), holders);
-            } else if (!wanted || good.iter().any(|&node| self.health(node) == Health::Healthy))
-                && holders.iter().any(|&node| draining(self, node))
-            {
-                let (leaving, staying): (Holders, Holders) =
-                    holders.into_iter().partition(|&node| draining(self, node));
-                self.set_holders(id, stripe, staying);
-                leavers.extend(leaving);
-            }
-        }
-        leavers.dedup();
-        for node in leavers {
-            if !self.records[&id].seal().is_some_and(|seal| seal.is_held_by(node)) {
-                self.tell_node(node, OwnerToNode::Drop(seal.version(id)));
+            if holders.contains(&node) {
+                self.set_holders(version.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
             }
         }
     }
 
-    /// Whether there are too few good copies, or they would fail together, and some other node could put that right.
-    fn could_be_safer(&self, holders: &Holders, good: &Holders, copies: usize) -> bool {
-        let mut spare = self.view.listings.keys().filter(|node| !holders.contains(node) && self.is_usable(**node));
-        let is_apart = |node: &NodeId| node.machine() != good[0].machine();
-        match good.len() {
-            count if count < copies => spare.next().is_some(),
-            _ => copies > 1 && self.view.spans_machines && !good.iter().any(is_apart) && spare.any(is_apart),
+    /// Whether it is too early to conclude that a record has no holder within reach. `health` is that of the holders
+    /// which are listed. If it is too early, the record is examined again when the nodes have been asked.
+    pub(super) fn awaits_replica_reports(&mut self, id: RecordId, health: Health) -> bool {
+        if health < Health::GivenUp || self.has_no_node() || self.records[&id].seal().is_none() {
+            self.repairs.forget_flush_of(id);
+            return false;
         }
+        let Repairs { flush, awaiting_flush, flushed, .. } = &mut self.repairs;
+        if flushed.contains(&id) {
+            return false;
+        }
+        if flush.as_ref().is_none_or(|flush| !flush.records.contains(&id)) {
+            awaiting_flush.insert(id);
+        }
+        true
     }
 
-    pub(super) fn start_repair(&mut self, version: Version, stripe: u32, indices: Range<u32>, holders: Holders) {
-        if self.repairs.running.len() >= REPAIRS_AT_ONCE {
-            self.repairs.queued.insert(version.record);
-        } else if !self.repairs.running.values().any(|repair| repair.version == version && repair.stripe == stripe)
-            && let Some(&source) = holders.iter().find(|&&node| self.health(node) == Health::Healthy)
-        {
-            let id = self.new_request();
-            self.repairs.running.insert(id, Repair { version, stripe, source });
-            self.tell_node(source, OwnerToNode::Copy { id, version, indices, holders });
-        }
-    }
-
-    pub(crate) fn on_copied(&mut self, id: RequestId, holder: Option<NodeId>) {
-        let Some(Repair { version, stripe, .. }) = self.repairs.running.remove(&id) else { return };
-        self.detours.note_answer(version.record, stripe);
-        match (self.seal_of(version), holder) {
-            (Some(seal), Some(holder)) => {
-                let mut holders = seal.holders(stripe);
-                holders.retain(|&mut node| node != holder && self.health(node) != Health::Dead);
-                holders.push(holder);
-                self.set_holders(version.record, stripe, holders);
-                self.recovery.examine_soon(version.record);
-            }
-            (Some(_), None) => self.repairs.failed.push(version.record),
-            (None, Some(holder)) => self.tell_node(holder, OwnerToNode::Drop(version)),
-            (None, None) => {}
-        }
-        self.resume_queued_repairs();
-    }
-
-    fn resume_queued_repairs(&mut self) {
-        if self.repairs.running.len() <= REPAIRS_AT_ONCE / 2 {
-            let first = self.repairs.queued.len().saturating_sub(REPAIRS_AT_ONCE / 2);
-            self.repairs.queued.drain(first..).for_each(|id| self.recovery.examine_soon(id));
+    pub(crate) fn on_reports_flushed(&mut self, node: NodeId, id: RequestId) {
+        if let Some(flush) = self.repairs.flush.as_mut().filter(|flush| flush.id == id) {
+            flush.answered.insert(node);
         }
     }
 
     pub(crate) fn tend_repairs(&mut self) {
-        self.repairs.queued.extend(mem::take(&mut self.repairs.failed));
-        self.resume_queued_repairs();
-    }
-
-    /// A repair whose source is silent is forgotten. The scan that follows any news of nodes starts another.
-    pub(crate) fn reconsider_repairs(&mut self) {
-        let mut running = mem::take(&mut self.repairs.running);
-        running.retain(|_, repair| self.health(repair.source) == Health::Healthy);
-        self.repairs.running = running;
-    }
-
-    pub(crate) fn on_copy_lost(&mut self, node: NodeId, version: Version, indices: Range<u32>) {
-        let Some(seal) = self.seal_of(version).cloned().filter(|seal| indices.end <= seal.pieces) else { return };
-        if self.records[&version.record].rare.as_ref().is_some_and(|rare| rare.trimmed.covers(indices.clone())) {
-            return;
-        }
-        for stripe in seal.stripe_of(indices.start)..=seal.stripe_of(indices.end - 1) {
-            let holders = seal.holders(stripe);
-            if holders.contains(&node) {
-                self.set_holders(version.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
-                self.recovery.examine_soon(version.record);
+        for (node, version, indices) in mem::take(&mut self.repairs.early_reports) {
+            if self.seal_of(version).is_some() {
+                self.list_holder(node, version, indices);
+            } else if self.is_expected(version) {
+                self.repairs.early_reports.insert((node, version, indices));
             }
         }
+        if self.repairs.flush.is_none() && !self.repairs.awaiting_flush.is_empty() {
+            self.follow_roster();
+            let (id, records) = (self.new_request(), mem::take(&mut self.repairs.awaiting_flush));
+            let (asked, answered, ends_at) = (Set::default(), Set::default(), self.now + FLUSH_REPORTS_WITHIN);
+            self.repairs.flush = Some(Flush { id, records, asked, answered, ends_at });
+        }
+        self.advance_flush();
     }
 
-    pub(crate) fn on_audit(&mut self, node: NodeId, stamp: u64, mut versions: Vec<Version>) {
-        let repairing: Set<Version> = self.repairs.running.values().map(|repair| repair.version).collect();
-        versions.retain(|&version| {
-            let counts = self.seal_of(version).is_some_and(|seal| seal.is_held_by(node));
-            !counts && !repairing.contains(&version) && !self.puts.is_storing(version) && !self.flights.is_out(version)
-        });
-        if !versions.is_empty() {
-            self.tell_node(node, OwnerToNode::Unwanted { stamp, versions });
+    /// A node that is learnt of during the flush is asked too: after a pause, the roster itself may be out of date.
+    fn advance_flush(&mut self) {
+        let Some(mut flush) = self.repairs.flush.take() else { return };
+        let may_answer = |&node: &NodeId| {
+            self.view.standing(node).is_some_and(|it| it.is_running()) && self.health(node) == Health::Healthy
+        };
+        let awaited = self.view.listings.keys().copied().filter(may_answer).filter(|it| !flush.answered.contains(it));
+        let awaited: Vec<NodeId> = awaited.collect();
+        if awaited.is_empty() || self.now >= flush.ends_at {
+            for id in flush.records {
+                if self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
+                    self.repairs.flushed.insert(id);
+                    self.recovery.examine_soon(id);
+                }
+            }
+            return;
         }
+        for node in awaited.into_iter().filter(|&node| flush.asked.insert(node)) {
+            self.tell_node(node, OwnerToNode::FlushReports(flush.id));
+        }
+        self.repairs.flush = Some(flush);
     }
 }

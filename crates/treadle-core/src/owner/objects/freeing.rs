@@ -63,7 +63,7 @@ impl Owner {
         let old = mem::replace(&mut self.records[&id].state, state);
         self.lifetimes.held_bytes -= old.bytes();
         if let State::Stored(seal) = old {
-            self.repairs.count_out();
+            self.repairs.count_out(id);
             self.drop_copies(id, seal);
         }
     }

@@ -58,6 +58,7 @@ fn gauges(report: &Report) -> Vec<Sample> {
             "1 while its transfers with most other nodes fail",
             u64::from(report.listing.standing == Standing::Degraded),
         ),
+        ("catching_up", "1 until the copies that a lost predecessor held are replaced", report.is_catching_up.into()),
         ("workers", "Worker processes", report.workers as u64),
         ("jobs", "Jobs that have something here", report.jobs.len() as u64),
         ("tasks_queued", "Tasks waiting for inputs or a slot", report.tasks_queued as u64),
@@ -66,6 +67,7 @@ fn gauges(report: &Report) -> Vec<Sample> {
         ("store_capacity_bytes", "Memory that the store may use", report.listing.member.store_bytes),
         ("store_memory_bytes", "Copies and cached pieces in memory", report.memory_bytes),
         ("store_spilled_bytes", "Copies on disk", report.spilled_bytes),
+        ("under_replicated_bytes", "Bytes held here that are short of a second copy", report.under_replicated_bytes),
         ("subscriptions", "Records that local processes are waiting for", report.subscriptions as u64),
     ]
 }

@@ -1,4 +1,5 @@
-//! What a node serves over HTTP: its metrics, the list of nodes for Prometheus, and the dashboard. It only reads.
+//! What a node serves over HTTP: its metrics, its readiness, the list of nodes for Prometheus, and the dashboard. It
+//! only reads.
 //!
 //! Anyone may connect, so each caller has a bounded time, a bounded buffer and a place in a bounded line.
 
@@ -33,6 +34,7 @@ const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
 pub async fn serve(listener: TcpListener, context: Arc<Context>) {
     let routes = Router::new()
         .route("/metrics", get(metrics::scrape))
+        .route("/ready", get(super::readiness::probe))
         .route("/targets", get(targets::list))
         .with_state(context.clone())
         .merge(dashboard::routes(context))

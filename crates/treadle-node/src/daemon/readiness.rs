@@ -1,0 +1,60 @@
+//! Telling whatever restarts nodes one by one, such as Kubernetes or systemd, when it may go on to the next.
+//!
+//! A node is ready once it has joined its cluster and the copies that were lost with its predecessor have been replaced.
+//! It runs tasks and accepts copies before that, so nothing but a restart should wait for it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use sd_notify::NotifyState;
+use tokio::time::sleep;
+
+use super::Context;
+
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Readiness {
+    Joining,
+    CatchingUp,
+    Ready,
+    Leaving,
+}
+
+async fn readiness(context: &Context) -> Readiness {
+    if !context.has_joined.load(Ordering::Acquire) {
+        return Readiness::Joining;
+    }
+    match context.inbox.account().await.map(|account| account.report) {
+        Some(report) if report.drain.is_none() && report.is_catching_up => Readiness::CatchingUp,
+        Some(report) if report.drain.is_none() => Readiness::Ready,
+        _ => Readiness::Leaving,
+    }
+}
+
+/// Serves `/ready`, which needs no key.
+pub async fn probe(State(context): State<Arc<Context>>) -> (StatusCode, &'static str) {
+    let reason = match readiness(&context).await {
+        Readiness::Ready => return (StatusCode::OK, "This node is ready.\n"),
+        Readiness::Joining => "This node is joining its cluster.\n",
+        Readiness::CatchingUp => "This node is catching up: the copies that a lost node held are being replaced.\n",
+        Readiness::Leaving => "This node is leaving.\n",
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, reason)
+}
+
+/// Lets `systemctl start` return once the node is ready. It does nothing unless the node runs as a `Type=notify` unit.
+pub async fn notify_systemd(context: Arc<Context>) {
+    if std::env::var_os("NOTIFY_SOCKET").is_none() {
+        return;
+    }
+    while readiness(&context).await == Readiness::CatchingUp {
+        sleep(POLL).await;
+    }
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that the node is ready");
+    }
+}

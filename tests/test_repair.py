@@ -1,0 +1,160 @@
+"""Lost copies are replaced without their owner, a restarted node waits for that, and a drain loses nothing."""
+
+import os
+import time
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.command import alive, ask, run, up
+from support.needs import need
+from support.signals import Gate, Log
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from drills import repair
+from drills.waiters import pinned
+from faultkit import Fleet
+
+
+@pytest.fixture
+def fleet():
+    with Fleet() as fleet:
+        try:
+            yield fleet
+        finally:
+            treadle.shutdown()
+
+
+def readiness(row):
+    try:
+        return urllib.request.urlopen(row["metrics_url"].replace("/metrics", "/ready")).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+@pytest.mark.parametrize("store", ["512MiB", "4MiB"])
+def test_holders_repair_between_kills_while_the_driver_is_paused(fleet, store):
+    fleet.start(6, object_store_memory=store)
+    assert repair.kill_behind_a_paused_driver(fleet, count=120, size=256 * KIB, kills=4, gap_s=4) == {"lost": 0}
+
+
+def test_nodes_drain_while_the_driver_is_paused(fleet):
+    fleet.start(5)
+    assert repair.drain_behind_a_paused_driver(fleet, count=100, size=256 * KIB, drains=3)["lost"] == 0
+
+
+def test_a_rolling_restart_that_waits_for_status_loses_nothing():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        fleet.start(5)
+        assert repair.restart_each(fleet, count=100, size=MIB, mbit_s=100, gap_s=0)["lost"] == 0
+
+
+def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_status_counts():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, second = fleet.start(2)
+        with repair.holding(fleet, count=20) as holder:
+            fleet.kill(second)
+            eventually(lambda: first.metrics()["under_replicated_bytes"] >= 20 * MIB)
+            assert "short of their second copy" in run("status", "--address", first.address)
+
+            fleet.network.throttle(second.host, 20)
+            second = fleet.restart(second)
+            row = repair.status(first)[second.node_id]
+            assert (row["state"], readiness(row), second.metrics()["catching_up"]) == ("catching up", 503, 1)
+            eventually(lambda: readiness(row) == 200)
+            assert repair.status(first)[first.node_id]["usage"]["under_replicated_bytes"] == 0
+            fleet.kill(first)
+            assert repair.count_lost(holder) == 0
+
+
+def test_a_restarted_node_does_not_wait_for_copies_that_it_has_no_room_for():
+    need(disk=True)
+    with Fleet() as fleet:
+        first, second = fleet.start(2)
+        with repair.holding(fleet, count=40):
+            fleet.kill(second)
+            fleet.start(dir=fleet.add_disk(16 * MIB).path / "node", object_store_memory="2MiB")
+            eventually(lambda: repair.all_are_alive(fleet))
+            assert first.metrics()["under_replicated_bytes"] > 0
+
+
+def test_a_restarted_node_does_not_wait_for_ever_for_a_silent_one(fleet):
+    _, frozen, killed = fleet.start(3)
+    frozen.freeze()
+    restarted = fleet.restart(killed)
+    assert repair.status(restarted)[restarted.node_id]["state"] == "catching up"
+    eventually(lambda: repair.all_are_alive(fleet), within_s=30)
+
+
+@pytest.mark.usefixtures("down")
+def test_up_returns_only_when_the_copies_of_a_lost_node_are_replaced():
+    first = up()
+    second = up("--join", first)
+    treadle.init(address=first)
+    try:
+        _held = [treadle.put(os.urandom(MIB)) for _ in range(200)]
+        treadle.wait(_held, num_returns=len(_held))
+        run("down", "--node", second)
+        eventually(lambda: len(alive(first)) == 1)
+        up("--join", first)
+        rows = [row for row in ask("status", "--address", first)["nodes"] if row["alive"]]
+        assert [(row["state"], row["usage"]["stored_parts"]) for row in rows] == [("alive", 200)] * 2
+    finally:
+        treadle.shutdown()
+
+
+def test_a_task_spends_no_retry_on_four_drains(fleet, tmp_path):
+    treadle.init(address=fleet.start(5)[0].address)
+    assert repair.chase_a_task(fleet, tmp_path, 8, "--timeout=0") == {"answer": 42, "attempts": 5}
+
+
+def test_a_task_gets_the_whole_of_a_timeout_that_is_longer_than_the_default(fleet, tmp_path):
+    first, second = fleet.start(2)
+    treadle.init(address=first.address)
+    log = Log(tmp_path / "attempts")
+    ref = pinned(repair.slow, second, max_retries=0).remote(log, 35)
+    log.wait_for(1)
+    done = repair.drain(second, "--timeout=90")
+    assert (done.returncode, done.stderr, treadle.get(ref)) == (0, "", 42)
+    assert "1 task that cannot be retried" in done.stdout
+
+
+def test_a_drain_says_which_work_it_ended(fleet, tmp_path):
+    first, second = fleet.start(2)
+    treadle.init(address=first.address)
+    gate = Gate(tmp_path / "gate")
+    actor = pinned(treadle.remote(Gate), second).remote(gate.path)
+    held = [actor.hold.remote(), pinned(treadle.remote(Gate.hold), second, max_retries=0).remote(gate)]
+    gate.wait_for(2)
+    done = repair.drain(second, "--timeout=1")
+    assert "ended 1 task that cannot be retried, and 1 actor" in done.stderr
+    with pytest.raises(treadle.exceptions.NodeDiedError):
+        treadle.get(held[1])
+
+
+def test_the_last_node_keeps_its_copies_until_another_joins(fleet):
+    [first] = fleet.start(1)
+    with repair.holding(fleet, count=5) as holder, ThreadPoolExecutor() as pool:
+        draining = pool.submit(repair.drain, first, "--timeout=0")
+        time.sleep(4)
+        assert not draining.done()
+        fleet.start(1)
+        assert draining.result().returncode == 0
+        assert repair.count_lost(holder) == 0
+
+
+def test_drain_fails_if_the_node_dies_before_it_has_finished(fleet):
+    [first] = fleet.start(1)
+    with repair.holding(fleet, count=5), ThreadPoolExecutor() as pool:
+        draining = pool.submit(repair.drain, first)
+        eventually(lambda: draining.done() or first.roster()[0]["state"] == "draining")
+        fleet.kill(first)
+        assert draining.result().returncode == 1
