@@ -68,7 +68,8 @@ fn runs(seeds: Range<u64>, weather: Option<Weather>) -> impl IndexedParallelIter
 fn replay(seed: u64) -> bool {
     let run = treadle_sim::run(seed, true);
     // A pager may stop reading early.
-    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {:?}", run.trace, run.verdict);
+    let verdict = run.verdict.as_ref().map_or_else(String::clone, |tally| format!("passed, {tally:?}"));
+    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", run.trace);
     run.verdict.is_ok()
 }
 
@@ -96,7 +97,11 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
         alike.sort_by_key(|(_, faults, _)| faults.len());
         println!("{} x {headline}", alike.len());
         for (seed, faults, why) in alike.iter().take(8) {
-            println!("    seed {seed} ({:?}, {faults:?}){:.240}", Weather::of(*seed), &why[headline.len()..]);
+            println!(
+                "    seed {seed} ({:?}, {faults:?}){:.240}",
+                Weather::of(*seed),
+                why[headline.len()..].lines().next().unwrap_or_default()
+            );
         }
     }
     let failed: usize = failures.values().map(Vec::len).sum();

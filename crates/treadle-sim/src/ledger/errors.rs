@@ -51,7 +51,8 @@ impl Ledger {
                 }
                 None => {
                     let ErrorSeen { reader, object, failure } = &error;
-                    panic!("{}: {reader:?} read {object:?} as {failure:?}", self.describe(&error));
+                    let (headline, truth) = (self.describe(&error), self.truth_about(*object));
+                    panic!("{headline}: {reader:?} read {object:?} as {failure:?}\n{truth}");
                 }
             }
         }

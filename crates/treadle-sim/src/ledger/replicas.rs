@@ -165,6 +165,19 @@ impl Ledger {
         history.is_some_and(|history| history.was_damaged)
     }
 
+    /// What the ledger knows of an object, for whoever has to work out why a seed failed.
+    pub(super) fn truth_about(&self, object: ObjectId) -> String {
+        let replicas = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        let task = self
+            .tasks
+            .get(&object.record.task())
+            .map(|it| (it.template.kind, it.template.retries, it.raises, &it.inputs, &it.attempts));
+        format!(
+            "{:?}\n{replicas:?}\nkind, retries, raises, inputs and attempts: {task:?}",
+            self.records.get(&object.record)
+        )
+    }
+
     /// Whether a fault has destroyed the last replica, or else the runtime deleted it or it is still there.
     pub(super) fn was_destroyed(&self, object: ObjectId) -> bool {
         let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
