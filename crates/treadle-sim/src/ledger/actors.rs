@@ -48,7 +48,7 @@ impl Ledger {
         let latest = actor.current.map(|(_, worker)| worker);
         assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
         // A call that is retried after this instance ran it, or after it raised, has had its turn.
-        if actor.taken.insert(call) && task.raises == 0 {
+        if actor.taken.insert(call) && task.raises == 0 && task.interrupted_by.is_empty() {
             let earlier = actor.latest_calls.get(&call.owner).copied();
             let may_be_late = task.template.may_be_passed && !task.inputs.is_empty();
             assert!(may_be_late || earlier < Some(task.rank), "an actor took calls out of order: {call:?} on {id:?}");

@@ -101,7 +101,7 @@ impl Ledger {
         replicas.is_some_and(|all| all.iter().all(|it| is_cut_off(it.node.into()))) && !self.was_ever_damaged(object)
     }
 
-    fn is_unreadable(&self, reader: OwnerId, object: ObjectId, time: Time) -> bool {
+    pub(super) fn is_unreadable(&self, reader: OwnerId, object: ObjectId, time: Time) -> bool {
         match self.replicas(object, time) {
             Some(replicas) => replicas.iter().all(|replica| self.is_out_of_reach(reader.into(), replica, time)),
             None => self.obstructed(reader.into(), object.record.owner.into(), time),

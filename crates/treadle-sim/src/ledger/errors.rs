@@ -52,6 +52,12 @@ impl Ledger {
                 None => {
                     let ErrorSeen { reader, object, failure } = &error;
                     let (headline, truth) = (self.describe(&error), self.truth_about(*object));
+                    let named = match **failure {
+                        Failure::Lost { object, .. } => object,
+                        Failure::ActorDied { actor, .. } => actor.object(0),
+                        _ => *object,
+                    };
+                    let truth = if named == *object { truth } else { format!("{truth}\n{}", self.truth_about(named)) };
                     panic!("{headline}: {reader:?} read {object:?} as {failure:?}\n{truth}");
                 }
             }
@@ -59,11 +65,15 @@ impl Ledger {
     }
 
     /// A headline under which a search can group the seeds that failed alike.
-    fn describe(&self, ErrorSeen { object, failure, .. }: &ErrorSeen) -> String {
+    fn describe(&self, ErrorSeen { reader, object, failure }: &ErrorSeen) -> String {
         let Failure::Lost { object: named, cause } = **failure else {
             let kind: String = format!("{failure:?}").chars().take_while(char::is_ascii_alphabetic).collect();
             return format!("nothing excuses {kind}");
         };
+        let kind: String = format!("{cause:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+        let has_lost_sibling =
+            |index| index != object.index && self.is_unreadable(*reader, object.record.object(index), self.now);
+        let pieces = self.tasks.get(&object.record).map_or(1, |task| task.template.returns.pieces());
         let circumstance = if self.heirs(named).next().is_some() && !self.is_alive(named.record.owner.into()) {
             "an object that a living caller had acknowledged"
         } else if cause == Loss::Freed && self.revived.contains(&named.record) {
@@ -72,10 +82,12 @@ impl Ledger {
             "a task that may be retried"
         } else if self.was_destroyed(*object) {
             "an object whose last replica was destroyed"
+        } else if (0..pieces).any(has_lost_sibling) {
+            "a piece whose sibling has no replica in reach"
         } else {
             "a saved object"
         };
-        format!("nothing excuses {cause:?} for {circumstance}")
+        format!("nothing excuses {kind} for {circumstance}")
     }
 
     /// An owner has freed an object to which `holder` still had a ref.
@@ -103,14 +115,19 @@ impl Ledger {
             return Some(Allowed(Exception::JobEnded));
         }
         // A task passes on the failure of its input, so the cause may lie with any task that the object depends on.
-        let ancestry = self.ancestry(object);
+        let ancestry = if failure.is_transient() { self.waited_for_by(object) } else { self.ancestry(object) };
         let ids = || ancestry.iter().map(|object| object.record.task());
         let mut tasks = ids().filter_map(|id| Some((id, self.tasks.get(&id)?)));
         let depends_on = |record: RecordId| ids().any(|id| id == record.task());
         match **failure {
             Failure::Raised(ref error) => {
                 let raiser: RecordId = wire::from_bytes(error).expect("an exception arrives as it was raised");
-                let (id, task) = tasks.find(|&(id, task)| id == raiser && task.raises > 0)?;
+                let (id, task) = tasks.find(|&(id, _)| id == raiser)?;
+                if task.raises == 0 {
+                    // All that it raised was an error that is not final, which is not its outcome while it may be retried.
+                    let is_last = !self.has_retry_left(id) || self.cancels_of(id).next().is_some();
+                    return (is_last && !task.interrupted_by.is_empty()).then_some(Allowed(Exception::NoRetryLeft));
+                }
                 let is_due_a_retry =
                     task.is_flaky && self.cancels_of(id).next().is_none() && !self.used_every_retry(id);
                 (!is_due_a_retry).then_some(ProgramAskedForIt)
@@ -142,6 +159,11 @@ impl Ledger {
             }
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
+                let is_tied_to_the_dead =
+                    |task: &Task| matches!(cause, Loss::NodeSilent(_)) && self.lost_its_node(task);
+                if self.tasks.get(&named.record.task()).is_some_and(is_tied_to_the_dead) {
+                    return Some(ProgramAskedForIt);
+                }
                 let freed = || (cause == Loss::Freed).then(|| self.justify_freeing(reader, named))?;
                 self.excuse_loss(Reader::Process(reader), object, Period::leading_to(self.now))
                     .map(Allowed)
@@ -195,12 +217,16 @@ impl Ledger {
 
     /// Whether this node, or one of its workers, was silent to the observer for long enough to be given up on.
     fn may_have_been_given_up_on(&self, observer: OwnerId, node: NodeId, period: Period) -> bool {
+        // A worker takes its node's verdicts, which may be older than the worker.
+        let is_driver = observer.is_driver();
+        let observer = if is_driver { Party::from(observer) } else { observer.home.into() };
         let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
         let has_frozen_worker =
             |outage: &Outage| matches!(outage, Outage::Pause(parties) if parties.iter().any(is_its_worker));
         let is_silent = |time| {
-            let both_live = self.was_alive(node.into(), time) && self.was_alive(observer.into(), time);
-            let is_cut = !self.was_paused(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
+            let both_live = self.was_alive(node.into(), time) && self.was_alive(observer, time);
+            let is_cut =
+                self.obstructed(observer, node.into(), time) && !(is_driver && self.was_paused(observer, time));
             both_live && (is_cut || self.outages_at(time).any(has_frozen_worker))
         };
         // The node may have been silent for some time already when the attempt was sent.
@@ -257,22 +283,28 @@ impl Ledger {
             task.inputs.iter().any(is_outcome)
         };
         if self.actors.get(&id).is_some_and(|actor| actor.dismissed || actor.abandoned)
-            || constructor.is_some_and(|task| task.raises > 0 || has_failed_input(task))
+            || constructor.is_some_and(|task| {
+                task.raises > 0
+                    || has_failed_input(task)
+                    || task.template.retries == 0 && !task.interrupted_by.is_empty()
+            })
         {
             return Some(ProgramAskedForIt);
         }
-        let last_process_died = |task: &Task| {
-            let died = |last: &Dispatch| {
-                let period = Period { from: last.sent_at.earlier_by(HEALING_TIME), until: self.now };
-                !self.is_alive(last.node.into()) || self.process_may_have_died(last.node, period)
-            };
-            task.attempts.last().is_some_and(died) && self.used_every_retry(id)
-        };
-        if self.owner_died_without_heir(id.object(0)) || constructor.is_some_and(last_process_died) {
+        if self.owner_died_without_heir(id.object(0)) || self.actor_died_for_good(id) {
             return Some(Allowed(Exception::ActorStateHasNoCopy));
         }
         let by_input = self.excuse_lost_input(id).filter(|exception| exception.is_final()).map(Allowed);
         by_input.or_else(|| self.justify_freeing(id.owner, id.object(0)))
+    }
+
+    /// Whether the actor's latest process has died, with no restart left.
+    pub(super) fn actor_died_for_good(&self, id: RecordId) -> bool {
+        let died = |last: &Dispatch| {
+            let period = Period { from: last.sent_at.earlier_by(HEALING_TIME), until: self.now };
+            !self.is_alive(last.node.into()) || self.process_may_have_died(last.node, period)
+        };
+        self.tasks.get(&id).and_then(|task| task.attempts.last()).is_some_and(died) && self.used_every_retry(id)
     }
 
     fn could_be_a_loss(&self, object: ObjectId) -> bool {

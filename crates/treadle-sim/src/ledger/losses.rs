@@ -40,7 +40,23 @@ impl Ledger {
         let is_actor = self.tasks.get(&object.record).is_some_and(|task| task.template.kind == Kind::Actor);
         let needs_inputs = is_actor || !self.was_saved(object.record, period.from);
         let own = || self.excuse_final_loss(object).or_else(|| self.excuse_passing_loss(reader, object, period));
-        own().or_else(|| needs_inputs.then(|| self.search_inputs(object.record.task(), period, visited))?)
+        let host = || is_actor.then(|| self.excuse_silent_actor(reader, object.record, period))?;
+        own()
+            .or_else(host)
+            .or_else(|| needs_inputs.then(|| self.search_inputs(object.record.task(), period, visited))?)
+    }
+
+    /// An actor's process is the only copy of its state, and it takes calls only while its node reaches its owner.
+    fn excuse_silent_actor(&self, reader: Reader, actor: RecordId, period: Period) -> Option<Exception> {
+        if self.actor_died_for_good(actor) {
+            return Some(Exception::ActorStateHasNoCopy);
+        }
+        let is_silent = |time| {
+            let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
+            let mut parties = self.parties_reading(reader, time).into_iter().chain([actor.owner.into()]);
+            host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
+        };
+        self.moments(period).any(is_silent).then_some(Exception::CopiesOutOfReach)
     }
 
     /// The exception under which a task could not run because one of its inputs was lost.
@@ -60,7 +76,10 @@ impl Ledger {
             };
             (!self.has_retry_left(id)).then_some(period)
         };
-        search(period).or_else(|| search(kept()?).map(|_| Exception::NoRetryLeft))
+        let by_input = search(period).or_else(|| search(kept()?).map(|_| Exception::NoRetryLeft));
+        // These hold a task up only for as long as they are themselves held up, and never become its outcome.
+        let mut others = self.earlier_calls(id).map(|call| call.object(0)).chain(task.interrupted_by.iter().copied());
+        by_input.or_else(|| others.find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited)))
     }
 
     fn excuse_final_loss(&self, object: ObjectId) -> Option<Exception> {

@@ -30,6 +30,8 @@ pub(super) struct Task {
     pub is_flaky: bool,
     pub starts: u32,
     pub raises: u32,
+    /// For each attempt whose code let an error that was not final escape, the object that it had asked for.
+    pub interrupted_by: Vec<ObjectId>,
     /// For a stream that has run to its end or raised, how many items it yielded first.
     pub items: Option<u32>,
     pub cancel: Option<Cancel>,
@@ -72,6 +74,7 @@ impl Ledger {
             is_flaky: false,
             starts: 0,
             raises: 0,
+            interrupted_by: Vec::new(),
             items: None,
             cancel: None,
         };
@@ -109,8 +112,12 @@ impl Ledger {
         let task = self.task_mut(id);
         task.starts += 1;
         // Backups and reruns use up no retries, but only a function that has some gets either.
+        let free = if task.template.retries > 0 { task.interrupted_by.len() as u32 } else { 0 };
         let unlimited = task.template.kind == Kind::Function && task.template.retries > 0;
-        assert!(unlimited || task.starts <= 1 + task.template.retries, "a task ran more often than it may: {id:?}");
+        assert!(
+            unlimited || task.starts <= 1 + task.template.retries + free,
+            "a task ran more often than it may: {id:?}"
+        );
     }
 
     /// Whether the task has finished before. Its owner has held nothing for it since, so its refs may have been freed.
@@ -135,6 +142,10 @@ impl Ledger {
 
     pub fn raised(&mut self, id: RecordId) {
         self.task_mut(id).raises += 1;
+    }
+
+    pub fn interrupted(&mut self, id: RecordId, by: ObjectId) {
+        self.task_mut(id).interrupted_by.push(by);
     }
 
     pub fn stream_ended(&mut self, id: RecordId, items: u32) {
@@ -181,20 +192,27 @@ impl Ledger {
         found
     }
 
-    /// The object's ancestry, with that of each call that must run before one of those because calls keep their order.
+    /// The object's ancestry, with that of each call that must run first and of each object that interrupted a task.
     pub(super) fn waited_for_by(&self, object: ObjectId) -> Vec<ObjectId> {
         let (mut found, mut next) = (self.ancestry(object), 0);
         while let Some(id) = found.get(next).map(|object| object.record.task()) {
             next += 1;
-            let Some(actor) = self.tasks.get(&id).and_then(|task| task.actor) else { continue };
-            for (&other, task) in &self.tasks {
-                let is_earlier = task.actor == Some(actor) && other.owner == id.owner && other.serial < id.serial;
-                if is_earlier && !found.contains(&other.object(0)) {
-                    found.extend(self.ancestry(other.object(0)));
+            let interrupted_by = self.tasks.get(&id).into_iter().flat_map(|task| task.interrupted_by.iter().copied());
+            for other in self.earlier_calls(id).map(|call| call.object(0)).chain(interrupted_by) {
+                if !found.contains(&other) {
+                    found.extend(self.ancestry(other));
                 }
             }
         }
         found
+    }
+
+    /// The calls that must run before this one, because one caller's calls to one actor keep their order.
+    pub(super) fn earlier_calls(&self, id: RecordId) -> impl Iterator<Item = RecordId> {
+        let actor = self.tasks.get(&id).and_then(|task| task.actor);
+        let calls =
+            actor.into_iter().flat_map(|actor| self.tasks.iter().filter(move |(_, it)| it.actor == Some(actor)));
+        calls.map(|(&other, _)| other).filter(move |other| other.owner == id.owner && other.serial < id.serial)
     }
 
     fn task_mut(&mut self, id: RecordId) -> &mut Task {

@@ -165,6 +165,7 @@ impl Script {
             (Question::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
                 cx.ledger.saw_failure(cx.owner.id(), waiter.since, object, &failure);
+                self.may_raise(cx, object, &failure);
             }
             (question, answer) => panic!("an answer does not fit its question: {question:?} {answer:?}"),
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use treadle_core::failure::{Failure, Interruption};
 use treadle_core::ids::{ObjectId, RecordId};
 use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
 use treadle_core::segment::Segment;
@@ -24,6 +25,8 @@ pub struct Running {
     /// The records that this attempt has made.
     pub created: Vec<RecordId>,
     pub interrupted: bool,
+    /// An error that is not final, which its code did not catch.
+    uncaught: Option<Interruption>,
     actor: Option<RecordId>,
     inputs: Vec<ObjectId>,
     began: Time,
@@ -35,7 +38,11 @@ pub struct Running {
 impl Running {
     pub fn has_items_left(&self) -> bool {
         let streams = self.template.returns == Returns::Stream;
-        streams && self.yielded < self.call.items && self.stamp.is_some() && !self.interrupted
+        streams
+            && self.yielded < self.call.items
+            && self.stamp.is_some()
+            && !self.interrupted
+            && self.uncaught.is_none()
     }
 }
 
@@ -65,8 +72,19 @@ impl Script {
         assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
         let (created, began) = (Vec::new(), cx.now);
-        let running =
-            Running { id, template, call, created, interrupted: false, actor, inputs, began, stamp: None, yielded: 0 };
+        let running = Running {
+            id,
+            template,
+            call,
+            created,
+            interrupted: false,
+            uncaught: None,
+            actor,
+            inputs,
+            began,
+            stamp: None,
+            yielded: 0,
+        };
         let mut script = Self::new(Role::Task(Box::new(running)), steps, None);
         if cx.ledger.is_rerun(id) {
             cx.ledger.revived(refs.iter().map(|held| held.object()).chain(script.inputs()));
@@ -92,6 +110,18 @@ impl Script {
         let until = cx.now + running.call.sleep;
         cx.ledger.task_active_until(until);
         self.asleep_until = Some(until);
+    }
+
+    /// Half of all tasks do not catch an error that is not final, as most users' code does not.
+    pub(super) fn may_raise(&mut self, cx: &mut Context, asked_for: ObjectId, failure: &Failure) {
+        let Failure::Lost { object, cause } = *failure else { return };
+        if let Some(running) =
+            self.running_mut().filter(|it| cx.ledger.strict && failure.is_transient() && it.id.serial % 2 == 0)
+        {
+            cx.ledger.interrupted(running.id, asked_for);
+            running.uncaught = Some(Interruption { object, cause, occurrence: cx.chance.bits() });
+            self.abandon(cx);
+        }
     }
 
     pub fn interrupt(&mut self, task: RecordId) {
@@ -144,6 +174,9 @@ impl Script {
             return Ending::Unreadable;
         }
         cx.ledger.stream_ended(id, running.yielded);
+        if let Some(by) = running.uncaught {
+            return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by };
+        }
         match (running.call.end, running.actor) {
             (CallEnd::ExitActor, Some(actor)) => {
                 cx.ledger.dismissed(actor);

@@ -3,11 +3,11 @@
 //! Nothing here changes any party or draws a random number, so looking more often never changes how a seed goes.
 
 use treadle_core::frame::{Frame, Packet};
-use treadle_core::ids::{Party, RecordId};
+use treadle_core::ids::{Party, RecordId, Version};
 use treadle_core::message::{Message, OwnerToNode};
 use treadle_core::node::Extent;
 use treadle_core::outcome::Outcome;
-use treadle_core::{Map, piece};
+use treadle_core::{Map, Set, piece};
 
 use super::World;
 use crate::ledger::{Inventory, Replica};
@@ -31,9 +31,15 @@ impl World {
         let may_be_damaged = self.struck.contains(&Fault::FlipByte);
         let mut inventory = Inventory::default();
         for (&node, daemon) in &self.daemons {
+            // The pieces of one result that a node holds are one replica, which is damaged if any of them is.
+            let is_damaged = |(version, index, extent): &(Version, u32, Extent)| {
+                let bytes = daemon.disk.read(extent).expect("a store lists only files that it has written");
+                piece::open(&bytes, version.record.object(*index)).is_none()
+            };
+            let suspects = daemon.node.stored_pieces().filter(|_| may_be_damaged);
+            let damaged: Set<Version> = suspects.filter(is_damaged).map(|(version, ..)| version).collect();
             for (version, index, extent) in daemon.node.stored_pieces() {
-                let bytes = daemon.disk.read(&extent).expect("a store lists only files that it has written");
-                let intact = !may_be_damaged || piece::open(&bytes, version.record.object(index)).is_some();
+                let intact = !damaged.contains(&version);
                 let listed = seals.get(&version).is_none_or(|seal| seal.holders(seal.stripe_of(index)).contains(&node));
                 let replica = Replica { node, listed, on_disk: matches!(extent, Extent::Disk { .. }), intact };
                 inventory.entry((version, index)).or_default().push(replica);
