@@ -27,6 +27,9 @@ pub enum Frame {
     /// Either way between a process and its node, at most once a beat: your bytes are arriving. On a slow link or a
     /// starved machine, a ping or an answer can be stuck behind a long frame for minutes, and this stands in for it.
     Receiving,
+    /// From a node to its drivers, once a tick while it cannot reach the rest of the cluster properly. They move to
+    /// another node if they can.
+    CutOff,
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
     /// From one node to another, which is to pass it on to `node`.

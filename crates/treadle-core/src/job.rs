@@ -43,8 +43,9 @@ impl AddAssign for Score {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub job: JobId,
-    /// Only from the node that the driver is attached to.
+    /// Only from the node that the driver is attached to, or from every node while the driver is silent.
     pub origin: Option<Origin>,
+    pub driver_is_silent: bool,
     /// Of the tasks that this node's processes submitted, wherever they ran.
     pub score: Score,
     /// In [`crate::resources::UNIT`]s.

@@ -54,6 +54,8 @@ pub enum Standing {
     Draining,
     /// A neighbour gave up on it. The node itself refutes this if it can.
     Silent,
+    /// It has been silent for an hour, and no longer counts as a member. It rejoins by refuting this.
+    Expired,
     /// It said that it was leaving, or its death was proved. Final.
     Dead,
 }
@@ -71,6 +73,7 @@ impl Standing {
             Self::Degraded => "degraded",
             Self::Draining => "draining",
             Self::Silent => "silent",
+            Self::Expired => "expired",
             Self::Dead => "dead",
         }
     }
@@ -106,6 +109,6 @@ pub enum Health {
     Healthy,
     Suspect,
     GivenUp,
-    /// Proved, or silent for an hour. The only state with no way back.
+    /// Its death was proved, or its job has ended. The only state with no way back.
     Dead,
 }

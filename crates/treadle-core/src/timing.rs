@@ -115,8 +115,17 @@ const _: () = assert!(fit_within(
 
 // Drivers, and silences that last.
 
-/// Silence after which a peer counts as dead, and what was kept for it is deleted.
+/// Silence after which a driver's job ends, a node leaves the membership, and a borrower's references are released.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// How often a node works out which drivers and nodes are silent, and for how long they have been.
+pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
+/// How often a driver that needs another node is offered candidates.
+pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
+/// How long a driver waits for one candidate to answer.
+pub const FAILOVER_DIAL_LIMIT: Duration = Duration::from_secs(1);
+// A driver whose machine is powered off has moved within 6 s, though it first tries another node of that machine.
+const _: () =
+    assert!(fit_within(&[BEAT, SUSPECT_AFTER, TICK, FAILOVER_DIAL_LIMIT, FAILOVER_DIAL_LIMIT], Duration::from_secs(6)));
 
 // Actors.
 

@@ -62,6 +62,8 @@ pub struct JobRow {
     pub job_id: String,
     /// None if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
     pub driver: Option<Origin>,
+    /// The driver has stopped answering. Its job keeps its objects and actors, in case it comes back.
+    pub driver_is_silent: bool,
     pub age_s: Option<u64>,
     pub tasks: Score,
     pub tasks_running: usize,
@@ -139,6 +141,7 @@ fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
             job_id: id.driver.to_string(),
             age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
             driver,
+            driver_is_silent: shares.iter().any(|share| share.driver_is_silent),
             tasks,
             tasks_running: shares.iter().map(|share| share.tasks_running).sum(),
             workers: shares.iter().map(|share| share.workers).sum(),

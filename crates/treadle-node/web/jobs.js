@@ -10,13 +10,13 @@ export function drawJobs(jobs) {
   show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [element("tr", "", none)]);
 }
 
-function jobRow({ job_id, driver, age_s, tasks, tasks_running, share }) {
+function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, share }) {
   const { submitted, succeeded, failed } = tasks;
   return element(
     "tr",
     "",
     cell("name", element("b", "", driver?.name ?? "(its node is not answering)"), element("code", "", job_id)),
-    cell("name", driver ? `${driver.user}@${driver.host}` : ""),
+    cell("name", driver ? `${driver.user}@${driver.host}${driver_is_silent ? " (silent)" : ""}` : ""),
     cell("number", driver ? duration(age_s) : ""),
     cell("progress", bar(["done", ratio(succeeded, submitted)], ["failed", ratio(failed, submitted)])),
     cell("amount", `${count(succeeded + failed)} of ${count(submitted)}`),

@@ -56,8 +56,7 @@ fn only_its_grave_is_left_of_a_dead_node_that_a_living_driver_dealt_with() {
 #[test]
 fn a_driver_that_slept_for_hours_is_still_told_that_its_job_has_ended() {
     let driver = OwnerId::driver(member(0).id, 0);
-    let mut node =
-        long_after([Event::Attached { owner: driver, moves: 0 }, Event::Detached { owner: driver, closed: true }]);
+    let mut node = long_after([Event::Attached { owner: driver, moves: 0 }, Event::Detached(driver)]);
     let mut effects = Vec::new();
     node.handle(Time(0) + HOURS, Event::Attached { owner: driver, moves: 1 });
     node.poll(Time(0) + HOURS, &mut effects);

@@ -13,7 +13,9 @@ mod work;
 use serde::{Deserialize, Serialize};
 
 pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
-pub use self::nodes::{Manner, NodeToNode, PushOrigin, Reception, Referral, RepairOrigin, Rumour};
+pub use self::nodes::{
+    DriverState, DriverStatus, Manner, NodeToNode, PushOrigin, Reception, Referral, RepairOrigin, Rumour,
+};
 pub use self::notices::NodeToOwner;
 pub use self::owners::OwnerToOwner;
 pub use self::pieces::Pieces;

@@ -136,10 +136,46 @@ pub enum Referral {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Rumour {
     Node(Listing),
-    /// Where a driver that left its first node is now, or `None` once it has ended.
-    Driver {
-        owner: OwnerId,
-        moves: u32,
-        at: Option<NodeId>,
-    },
+    Driver(DriverState),
+}
+
+/// What the membership says of a driver. One that has never moved or fallen silent is not listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriverState {
+    pub owner: OwnerId,
+    /// How often it has tried to attach to a node since its first.
+    pub moves: u32,
+    /// Raised by its node each time that the status changes without a move.
+    pub incarnation: u32,
+    pub status: DriverStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriverStatus {
+    At(NodeId),
+    /// This node, which it was last attached to, has given up on it.
+    SilentAt(NodeId),
+    /// It exited, or was silent for an hour.
+    Ended,
+    /// Someone stopped its job.
+    Stopped,
+}
+
+impl DriverState {
+    pub(crate) fn ended(owner: OwnerId, status: DriverStatus) -> Self {
+        Self { owner, moves: u32::MAX, incarnation: u32::from(status == DriverStatus::Stopped), status }
+    }
+
+    /// The node through which the driver is reached, unless its job is over.
+    pub(crate) fn node(&self) -> Option<NodeId> {
+        match self.status {
+            DriverStatus::At(node) | DriverStatus::SilentAt(node) => Some(node),
+            DriverStatus::Ended | DriverStatus::Stopped => None,
+        }
+    }
+
+    /// Whether this is later news than `other`. Every node picks the same winner, in any order of arrival.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        (self.moves, self.incarnation) > (other.moves, other.incarnation)
+    }
 }

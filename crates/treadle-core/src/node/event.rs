@@ -38,8 +38,8 @@ pub enum Event {
     Attached { owner: OwnerId, moves: u32 },
     /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
     MidFrame(OwnerId),
-    /// A driver's link ended. `closed` if its end closed or reset it; otherwise it timed out.
-    Detached { owner: OwnerId, closed: bool },
+    /// A driver's link ended. That is only silence: a proxy or a firewall can close the link of a driver that lives.
+    Detached(OwnerId),
     /// The operating system says that a signal has stopped this worker.
     WorkerStopped(OwnerId),
     /// The process is gone, or could not be started. Comes after the last frame that it sent.
@@ -64,6 +64,8 @@ pub enum Effect {
     Send { link: Party, frame: Frame },
     /// This node is dead: close its links, and stop dialling it.
     Forget(NodeId),
+    /// This node has left the membership, but may call again: close its links, and drop what is queued for it.
+    Disconnect(NodeId),
     /// From now on, send heartbeats to exactly these nodes.
     Watch(Vec<Arc<Member>>),
     /// From now on, the heartbeats to exactly these nodes carry these notices.

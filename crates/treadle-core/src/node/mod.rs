@@ -37,7 +37,7 @@ pub use self::routes::layout::ONE_ROW_UP_TO;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::link_quality::StallNotice;
-use crate::member::{Listing, Member};
+use crate::member::{Listing, Member, Standing};
 use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
 use crate::serial_map::SerialMap;
 use crate::time::{RunningClock, Time};
@@ -78,6 +78,7 @@ pub struct Node {
     transfers: cluster::transfer_monitor::TransferMonitor,
     /// What the heartbeats were last told to carry.
     stall_notices: Vec<(NodeId, StallNotice)>,
+    expiry: cluster::expiry::Expiry,
     leaving: cluster::drain::Leaving,
 
     store: storing::store::Store,
@@ -136,6 +137,7 @@ impl Node {
             liveness: cluster::failure_detector::FailureDetector::new(me.id),
             transfers: Default::default(),
             stall_notices: Vec::new(),
+            expiry: Default::default(),
             leaving: Default::default(),
             store: Default::default(),
             worker_jobs: Default::default(),
@@ -187,7 +189,7 @@ impl Node {
             Event::LinkSample { node, lane, sample } => self.on_link_sample(node, lane, &sample),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
             Event::MidFrame(owner) => self.on_mid_frame(owner),
-            Event::Detached { owner, closed } => self.on_detached(owner, closed),
+            Event::Detached(owner) => self.links.detach(owner),
             Event::WorkerStopped(worker) => self.on_worker_stopped(worker),
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
             Event::IoDone { id, results } => self.on_io_done(id, results),
@@ -237,7 +239,8 @@ impl Node {
     fn tick(&mut self) {
         self.ticks += 1;
         self.transport.tick(self.now);
-        self.tend_links();
+        self.tell_drivers_if_cut_off();
+        self.review_silences();
         self.tend_ways();
         self.tend_transit();
         self.call_back();
@@ -254,10 +257,13 @@ impl Node {
         self.tend_drain();
         if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
             self.watch_known_owners();
-            self.forget_long_silent_parties();
             self.forget_dead_contacts();
             self.transport.forget_old_tombstones(self.now);
-            self.roster.forget_old_deaths(self.now);
+            self.prune_membership();
+            self.subscriptions.remove_dead_watchers(
+                |watcher| self.transport.is_dead(watcher.into()),
+                |owner| !self.roster.standing(self.roster.node_of(owner)).is_running(),
+            );
         }
         self.tend_liveness();
     }
@@ -266,8 +272,9 @@ impl Node {
         self.roster.listing(node).map(|listing| &listing.member)
     }
 
+    /// Every node, less those that have expired.
     pub fn roster(&self) -> Vec<Listing> {
-        self.roster.listings().cloned().collect()
+        self.roster.listings().filter(|listing| listing.standing != Standing::Expired).cloned().collect()
     }
 
     pub fn report(&self) -> Report {

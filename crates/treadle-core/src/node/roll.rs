@@ -9,7 +9,7 @@ impl Node {
     /// A ref may be on its way to or from a node that is out of touch, so while there is one the call goes unanswered.
     pub(super) fn on_call_roll(&mut self, caller: OwnerId, id: RequestId, job: JobId, first: bool) {
         let counts =
-            |&node: &NodeId| !self.transport.is_dead(node.into()) && !self.roster.is_long_silent(self.now, node);
+            |&node: &NodeId| !self.transport.is_dead(node.into()) && self.roster.standing(node) != Standing::Expired;
         let others = self.roster.listings().map(|listing| listing.member.id).filter(|&node| node != self.me.id);
         let others: Vec<NodeId> = others.filter(counts).collect();
         let is_in_touch = |&node: &NodeId| {

@@ -33,6 +33,16 @@ impl Subscriptions {
         self.by_owner.retain(|owner, _| owner.is_driver() || owner.home != node);
     }
 
+    /// A silent owner answers no subscription, so those that only dead processes were waiting for must go without it.
+    pub fn remove_dead_watchers(&mut self, is_dead: impl Fn(OwnerId) -> bool, is_silent: impl Fn(OwnerId) -> bool) {
+        self.by_owner.retain(|&owner, watchers| {
+            if is_silent(owner) {
+                watchers.retain(|_, waiting| !waiting.iter().copied().all(&is_dead));
+            }
+            !watchers.is_empty()
+        });
+    }
+
     /// The watchers learn of the death from their pulses.
     pub fn remove_owner(&mut self, owner: OwnerId) {
         self.by_owner.remove(&owner);

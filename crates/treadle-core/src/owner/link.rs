@@ -5,26 +5,22 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::failover::{Candidate, Reason};
 use super::{Effect, Owner};
 use crate::Set;
 use crate::frame::Frame;
 use crate::ids::Party;
-use crate::member::{Health, Member};
+use crate::member::{Health, Member, Standing};
 use crate::node::health_after;
 use crate::time::Time;
 use crate::timing::{BEAT, SUSPECT_AFTER};
 
-/// How many nodes a driver is offered to move to at a time.
-const CANDIDATES: usize = 4;
-const ASK_TO_MOVE_EVERY: Duration = Duration::from_secs(1);
 /// A holder's death is announced, and delays nobody, so holders are asked after only on every so many pulses.
 const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
 
 #[derive(Debug)]
 pub(super) struct Link {
     node: Arc<Member>,
-    /// The node that this process began at.
-    first: Arc<Member>,
     pub health: Health,
     broken: bool,
     /// The cluster has ended this driver's job, so no node will have it.
@@ -37,14 +33,12 @@ pub(super) struct Link {
     receiving_at: Time,
     pulsed_at: Option<Time>,
     pulses: u64,
-    asked_to_move_at: Option<Time>,
 }
 
 impl Link {
     pub fn new(node: Arc<Member>) -> Self {
-        let (unanswered_since, heard_at, receiving_at, pulsed_at, asked_to_move_at) = Default::default();
+        let (unanswered_since, heard_at, receiving_at, pulsed_at) = Default::default();
         Self {
-            first: node.clone(),
             node,
             health: Health::Healthy,
             broken: false,
@@ -55,7 +49,6 @@ impl Link {
             receiving_at,
             pulsed_at,
             pulses: 0,
-            asked_to_move_at,
         }
     }
 
@@ -104,9 +97,10 @@ impl Owner {
 
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
         self.now = self.clock.advance(now);
-        let link = Link { first: self.link.first.clone(), ..Link::new(node) };
-        let left = mem::replace(&mut self.link, link).node.id;
-        self.view.moved_from(self.now, Some(left).filter(|&left| left != self.link.node.id));
+        let left = mem::replace(&mut self.link, Link::new(node)).node.id;
+        self.failover.on_attached();
+        self.view.moved(self.now, left, self.link.node.id);
+        self.view.nodes_just_left().for_each(|node| self.transport.probe(self.now, node.into()));
         self.transport.resend(|_| true);
         self.view.following = false;
         self.follow_roster();
@@ -165,26 +159,30 @@ impl Owner {
         if mem::replace(&mut self.link.health, health) != health {
             self.view.note_change_in_everyone();
         }
-        let may_ask = self.link.asked_to_move_at.is_none_or(|at| self.now - at >= ASK_TO_MOVE_EVERY);
-        if health != Health::Healthy && self.id.is_driver() && may_ask && !self.link.disowned {
-            self.link.asked_to_move_at = Some(self.now);
-            let candidates = self.nodes_to_move_to();
-            self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
+        let has_left = self.view.standing(self.link.node.id) == Some(Standing::Dead);
+        match health {
+            Health::Healthy => {}
+            _ if self.link.broken && !has_left => self.look_for_another_node(Reason::LinkClosed),
+            _ => self.look_for_another_node(Reason::NodeLost),
         }
     }
 
-    fn nodes_to_move_to(&mut self) -> Vec<Arc<Member>> {
-        let (here, mut others) = (self.link.node.clone(), self.view.members());
-        others.retain(|member| member.id != here.id);
-        self.rng.shuffle(&mut others);
-        others.sort_by_key(|member| (!self.view.looks_well(member.id), member.id.machine() != here.id.machine()));
-        others.truncate(CANDIDATES);
-        others.extend(self.link.broken.then_some(here));
-        // Every node that we know of may be dead. The address that the user gave is the likeliest to have a new one.
-        if self.has_no_node() && others.iter().chain([&self.link.node]).all(|member| member.id != self.link.first.id) {
-            others.push(self.link.first.clone());
+    /// Asks the shell to move a driver, unless it has only just been asked to.
+    pub(super) fn look_for_another_node(&mut self, reason: Reason) {
+        if !self.id.is_driver() || self.link.disowned || !self.failover.take_turn(self.now) {
+            return;
         }
-        others
+        let others = self.view.members().into_iter().filter(|member| member.id != self.link.node.id);
+        // A node that is cut off suspects everyone, so its verdicts say nothing about the others.
+        let looks_healthy = |node| match reason {
+            Reason::NodeCutOff => self.view.standing(node) == Some(Standing::Alive),
+            Reason::LinkClosed | Reason::NodeLost => self.view.looks_well(node),
+        };
+        let mut others: Vec<Candidate> =
+            others.map(|member| Candidate { looks_healthy: looks_healthy(member.id), member }).collect();
+        self.rng.shuffle(&mut others);
+        let candidates = self.failover.choose(self.now, reason, &self.link.node, others);
+        self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
     }
 
     fn pulse(&mut self) {
@@ -192,7 +190,7 @@ impl Owner {
         watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
         watching.extend(self.lenders_to_watch().map(Party::Owner));
-        watching.extend(self.loans.borrowers());
+        watching.extend(self.loans.borrowers().chain(self.view.nodes_just_left().map(Party::Node)));
         watching.extend(self.tickets.awaited().into_iter().chain(self.cuts.holders_ahead().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {

@@ -4,7 +4,7 @@
 //! Calls and frames only change state and fill worklists. `poll` works them off, a bounded amount at a time, so a
 //! cascade of any size, be it results, errors or frees, never recurses and never holds up anything else for long.
 //!
-//! The machine itself is `api`, `poll`, `inbox`, `tray`, `link` and `view`. Each folder lists its own modules.
+//! The machine itself is `api`, `poll`, `inbox`, `tray`, `link`, `failover` and `view`. Each folder lists its own modules.
 //!
 //! - `objects`: records, and how long each lives.
 //! - `borrowing`: keeping an object alive while refs to it are in other processes, or on their way there.
@@ -21,6 +21,7 @@ mod actors;
 mod api;
 mod attempts;
 mod borrowing;
+mod failover;
 mod faults;
 mod inbox;
 mod insight;
@@ -67,6 +68,7 @@ pub struct Owner {
     /// What this owner has said to itself: its own actors and names work like anyone else's.
     to_self: VecDeque<OwnerToOwner>,
     link: link::Link,
+    failover: failover::Failover,
     view: view::View,
 
     records: objects::records::Records,
@@ -130,6 +132,7 @@ impl Owner {
             tray: Default::default(),
             to_self: VecDeque::new(),
             view: view::View::new(node.clone()),
+            failover: failover::Failover::new(node.clone()),
             link: link::Link::new(node),
             records: Default::default(),
             lifetimes: Default::default(),

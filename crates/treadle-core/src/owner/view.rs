@@ -22,8 +22,9 @@ pub(super) struct View {
     pub has_node_to_itself: bool,
     /// The parties that are not healthy, each with the time when it was last known to be good.
     verdicts: Map<Party, (Health, Time)>,
-    /// The node that a driver has just left stays suspect until it is heard from, or the new node has had time to judge.
-    left: Option<(NodeId, Time)>,
+    /// The node that a driver has just left, and that node's neighbours on the same machine if it has left the machine.
+    /// Each stays suspect until it is heard from, or the new node has had time to judge it.
+    left: Map<NodeId, Time>,
     /// Who has just been called silent, and may yet refute it. As a cut heals, each side brings stale news of the other.
     newly_accused: Map<NodeId, Time>,
     /// Called silent, but they still answer our node.
@@ -74,9 +75,9 @@ impl View {
         !self.newly_accused.is_empty()
     }
 
-    /// Every node not known to be dead.
+    /// Every node that is not known to be dead, and has not expired.
     pub fn members(&self) -> Vec<Arc<Member>> {
-        let living = self.listings.values().filter(|listing| listing.standing != Standing::Dead);
+        let living = self.listings.values().filter(|listing| listing.standing < Standing::Expired);
         living.map(|listing| listing.member.clone()).collect()
     }
 
@@ -85,18 +86,35 @@ impl View {
     }
 
     fn verdict(&self, party: Party) -> Health {
-        let just_left = self.left.is_some_and(|(node, _)| party == node.into());
+        let just_left = self.left_at(party).is_some();
         let otherwise = if just_left { Health::Suspect } else { Health::Healthy };
         self.verdicts.get(&party).map_or(otherwise, |&(health, _)| health)
     }
 
     fn last_known_good(&self, party: Party) -> Option<Time> {
-        let left_at = self.left.filter(|&(node, _)| party == node.into()).map(|(_, at)| at);
-        self.verdicts.get(&party).map(|&(_, at)| at).or(left_at)
+        self.verdicts.get(&party).map(|&(_, at)| at).or(self.left_at(party))
     }
 
-    pub fn moved_from(&mut self, now: Time, node: Option<NodeId>) {
-        self.left = node.map(|node| (node, now));
+    fn left_at(&self, party: Party) -> Option<Time> {
+        if let Party::Node(node) = party { self.left.get(&node).copied() } else { None }
+    }
+
+    pub fn nodes_just_left(&self) -> impl Iterator<Item = NodeId> {
+        self.left.keys().copied()
+    }
+
+    pub fn moved(&mut self, now: Time, from: NodeId, to: NodeId) {
+        let has_left_the_machine = from.machine() != to.machine();
+        let is_left =
+            |&node: &NodeId| node != to && (node == from || has_left_the_machine && node.machine() == from.machine());
+        self.left = self
+            .members()
+            .iter()
+            .map(|member| member.id)
+            .chain([from])
+            .filter(is_left)
+            .map(|node| (node, now))
+            .collect();
         // Who is silent was the old node's hearsay. The new one may never have heard it, and so would never refute it.
         for listing in self.listings.values_mut().filter(|listing| listing.standing == Standing::Silent) {
             listing.standing = Standing::Alive;
@@ -107,12 +125,12 @@ impl View {
 
     /// To reach us here it must have learnt of our move, so it hears as well as speaks.
     pub fn heard_from(&mut self, party: Party) {
-        self.nodes_changed |= self.left.take_if(|(node, _)| party == (*node).into()).is_some();
+        self.nodes_changed |= matches!(party, Party::Node(node) if self.left.remove(&node).is_some());
     }
 
     pub fn tick(&mut self, now: Time) {
         self.newly_accused.retain(|_, at| now - *at < SUSPECT_AFTER);
-        self.nodes_changed |= self.left.take_if(|(_, at)| now - *at > SUSPECT_AFTER * 3 / 2).is_some();
+        self.nodes_changed |= self.left.extract_if(|_, at| now - *at > SUSPECT_AFTER * 3 / 2).count() > 0;
     }
 
     pub fn note_change_in_everyone(&mut self) {

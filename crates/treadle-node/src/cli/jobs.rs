@@ -35,10 +35,11 @@ impl Jobs {
 
 fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
     let unknown = || "-".to_owned();
+    let silent = if job.driver_is_silent { " (silent)" } else { "" };
     [
         job.job_id.clone(),
         job.driver.as_ref().map_or_else(unknown, |driver| driver.name.clone()),
-        job.driver.as_ref().map_or_else(unknown, |it| format!("{}@{} pid {}", it.user, it.host, it.pid)),
+        job.driver.as_ref().map_or_else(unknown, |it| format!("{}@{} pid {}{silent}", it.user, it.host, it.pid)),
         job.age_s.map_or_else(unknown, text::duration),
         format!("{} of {}", job.tasks.ended(), job.tasks.submitted),
         job.tasks.failed.to_string(),

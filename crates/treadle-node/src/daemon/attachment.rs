@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
 use treadle_core::timing::GIVE_UP_AFTER;
-use treadle_net::Error;
 
 use super::inbox::{Inbox, Input};
 use super::pump::{Outgoing, Pump};
@@ -31,7 +30,7 @@ enum Ending {
     /// The process exited, for this reason, and the link has been read to its end.
     Exited(String),
     /// The link ended first.
-    Broke(Error),
+    Broke,
 }
 
 impl Attachment {
@@ -42,9 +41,10 @@ impl Attachment {
         let reason = match self.carry(exit.as_mut()).await {
             Ending::Dropped => return,
             Ending::Exited(reason) => reason,
-            Ending::Broke(error) => {
-                inbox.send(Input::DriverUnlinked { owner, moves, closed: matches!(error, Error::Closed) }).await;
-                // The process may go on to start any number of jobs. By this time, silence has told the node enough.
+            Ending::Broke => {
+                inbox.send(Input::DriverUnlinked { owner, moves }).await;
+                // A link ends a moment before its process does. A process that lives on may start any number of other
+                // jobs, so it is not watched for ever.
                 let Ok(reason) = timeout(GIVE_UP_AFTER, exit).await else { return };
                 reason
             }
@@ -58,8 +58,8 @@ impl Attachment {
         let ending = self.carry(pin!(or_never(async { (&mut ended).await.ok() }))).await;
         let reason = match ending {
             Ending::Exited(reason) => Some(reason),
-            Ending::Broke(_) if !ended.is_terminated() => ended.await.ok(),
-            Ending::Broke(_) | Ending::Dropped => None,
+            Ending::Broke if !ended.is_terminated() => ended.await.ok(),
+            Ending::Broke | Ending::Dropped => None,
         };
         if let Some(reason) = reason {
             inbox.send(Event::Exited { owner, reason }).await;
@@ -71,7 +71,7 @@ impl Attachment {
         let reason = tokio::select! {
             biased;
             ending = self.pump.run(Some(&mut self.outgoing)) => {
-                return ending.map_or_else(Ending::Broke, |()| Ending::Dropped);
+                return ending.map_or(Ending::Broke, |()| Ending::Dropped);
             }
             reason = exit => reason,
         };

@@ -112,7 +112,7 @@ impl CoreLoop {
                 Some(Event::Met(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
-            Input::DriverUnlinked { owner, moves, closed } => self.owners.detach(owner, moves, closed),
+            Input::DriverUnlinked { owner, moves } => self.owners.detach(owner, moves),
             Input::WorkerEnded { owner, reason } => self.owners.worker_ended(owner, reason),
             Input::Admin(request, reply) => self.answer(now, request, reply),
         };
@@ -155,7 +155,7 @@ impl CoreLoop {
         match effect {
             Effect::Send { link: Party::Node(node), frame } => self.peers.send(node, frame, || self.node.member(node)),
             Effect::Send { link: Party::Owner(owner), frame } => self.owners.send(owner, frame),
-            Effect::Forget(node) => self.peers.forget(node),
+            Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),
             Effect::Watch(members) => self.watch.set(members),
             Effect::StallNotices(notices) => self.watch.set_notices(notices),
             Effect::StartWorker(worker) => {

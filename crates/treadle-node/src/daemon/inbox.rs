@@ -39,7 +39,6 @@ pub enum Input {
     DriverUnlinked {
         owner: OwnerId,
         moves: u32,
-        closed: bool,
     },
     /// From the zygote. The worker's last frames may still be in its link.
     WorkerEnded {

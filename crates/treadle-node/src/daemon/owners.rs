@@ -70,10 +70,10 @@ impl Owners {
         }
     }
 
-    pub fn detach(&mut self, owner: OwnerId, moves: u32, closed: bool) -> Option<Event> {
+    pub fn detach(&mut self, owner: OwnerId, moves: u32) -> Option<Event> {
         self.handles.get(&owner).filter(|handle| handle.moves == moves)?;
         self.forget(owner);
-        Some(Event::Detached { owner, closed })
+        Some(Event::Detached(owner))
     }
 
     /// If the worker has a link, its task passes the news on once that is empty.

@@ -54,7 +54,9 @@ pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, 
     let driver = connection.welcome.owner.ok_or_else(|| explain(address, &Error::NotTreadle))?;
     let job = Job { id: JobId { driver }, origin: origin::of_this_process(py), setup: setup.into() };
     let owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
-    start(owner, connection, key)
+    let given_address = (address != "auto").then(|| address.to_owned());
+    let reattachment = Reattachment::new(key.clone(), given_address, connection.welcome.member.id);
+    start(owner, connection, &key, Some(reattachment))
 }
 
 #[pyfunction]
@@ -67,7 +69,7 @@ pub fn connect_worker(socket: &str, key_file: PathBuf, node_id: &str, number: u3
     if connection.welcome.owner != Some(id) {
         return Err(Problem::Refused.error("The node that asked for this worker is gone, and another has its socket."));
     }
-    start(Owner::worker(id, Arc::new(connection.welcome.member.clone()), seed(), clock::now()), connection, key)
+    start(Owner::worker(id, Arc::new(connection.welcome.member.clone()), seed(), clock::now()), connection, &key, None)
 }
 
 fn seed() -> u64 {
@@ -86,7 +88,12 @@ fn explain(address: &str, error: &Error) -> PyErr {
     problem.error(format_args!("Cannot connect to {address}: {error}."))
 }
 
-fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: ClusterKey) -> PyResult<()> {
+fn start(
+    owner: Owner,
+    Connection { sender, receiver, .. }: Connection,
+    key: &ClusterKey,
+    reattachment: Option<Reattachment>,
+) -> PyResult<()> {
     if existing().is_some() {
         return Err(PyRuntimeError::new_err("Treadle is already connected. Call shutdown() first."));
     }
@@ -104,7 +111,7 @@ fn start(owner: Owner, Connection { sender, receiver, .. }: Connection, key: Clu
         printed: Condvar::new(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
-        reattachment: (!is_worker).then(|| Reattachment::new(key)),
+        reattachment,
     });
     background::start(Arc::clone(&session))?;
     *lock(&CURRENT) = Some(session);

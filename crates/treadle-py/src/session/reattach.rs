@@ -1,24 +1,24 @@
 //! Moving a driver to another node. Dialling can take seconds, so it has a thread of its own while it lasts.
 
-use std::collections::VecDeque;
-use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
 
+use treadle_core::ids::NodeId;
 use treadle_core::member::Member;
+use treadle_core::timing::FAILOVER_DIAL_LIMIT;
 use treadle_net::discovery::Home;
 use treadle_net::{ClusterKey, Connection, Hello};
 
 use super::{Session, warn};
 use crate::{clock, lock};
 
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-const MOST_ABANDONED: usize = 64;
-
 #[derive(Debug)]
 pub struct Reattachment {
     key: ClusterKey,
+    /// The address that the user gave, unless that was "auto". It may be a proxy's, and the only way in.
+    given_address: Option<String>,
+    /// The node that answered there first.
+    first: NodeId,
     moves: Mutex<Moves>,
 }
 
@@ -28,13 +28,13 @@ struct Moves {
     dialling: bool,
     /// Tries as well as successes: a node that was paused may yet read the greeting of a try that timed out.
     count: u32,
-    /// A node takes the closing of a driver's socket as proof of its death, so the sockets it has left stay open.
-    abandoned: VecDeque<Arc<UnixStream>>,
+    /// The node that has answered at the given address since the first one did.
+    at_given_address: Option<NodeId>,
 }
 
 impl Reattachment {
-    pub fn new(key: ClusterKey) -> Self {
-        Self { key, moves: Mutex::default() }
+    pub fn new(key: ClusterKey, given_address: Option<String>, first: NodeId) -> Self {
+        Self { key, given_address, first, moves: Mutex::default() }
     }
 
     /// The owner repeats its request, so one that comes while we dial is dropped.
@@ -46,33 +46,38 @@ impl Reattachment {
         }
     }
 
-    fn dial(&self, session: &Session, node: &Member) -> treadle_net::Result<Connection> {
+    /// Tries the given address if it has led to this node before, and then the address that the node advertises.
+    fn reach(&self, session: &Session, node: &Member) -> Option<Connection> {
+        let was_there = node.id == self.first || Some(node.id) == lock(&self.moves).at_given_address;
+        let given = self.given_address.as_ref().filter(|&given| was_there && *given != node.address());
+        let through_given = given.and_then(|address| self.dial(session, address).ok());
+        through_given
+            .inspect(|connection| lock(&self.moves).at_given_address = Some(connection.welcome.member.id))
+            .or_else(|| self.dial(session, &node.address()).ok())
+    }
+
+    fn dial(&self, session: &Session, address: &str) -> treadle_net::Result<Connection> {
         let count = {
             let mut moves = lock(&self.moves);
             moves.count += 1;
             moves.count
         };
         let hello = Hello::Driver { returning: Some((session.state.lock().owner.id(), count)) };
-        match Home::open()?.find(&node.address())? {
-            Some(local) => treadle_net::connect_unix(&local.socket, &self.key, hello, DIAL_TIMEOUT),
-            None => treadle_net::connect_tls(&node.address(), &self.key, hello, DIAL_TIMEOUT),
+        match Home::open()?.find(address)? {
+            Some(local) => treadle_net::connect_unix(&local.socket, &self.key, hello, FAILOVER_DIAL_LIMIT),
+            None => treadle_net::connect_tls(address, &self.key, hello, FAILOVER_DIAL_LIMIT),
         }
     }
 
     fn move_to_first_of(&self, session: &Session, nodes: &[Arc<Member>]) {
         let mut worth_trying = nodes.iter().take_while(|_| session.ledger.is_open());
-        let connection = worth_trying.find_map(|node| self.dial(session, node).ok());
+        let connection = worth_trying.find_map(|node| self.reach(session, node));
         let Some(Connection { welcome, sender, receiver }) = connection.filter(|_| session.ledger.is_open()) else {
             return;
         };
         let tell_owner = || session.state.lock().owner.reattached(clock::now(), Arc::new(welcome.member));
-        let old = session.link.replace(sender, receiver, tell_owner);
+        session.link.replace(sender, receiver, tell_owner);
         session.flush();
-        let mut moves = lock(&self.moves);
-        moves.abandoned.extend(old);
-        if moves.abandoned.len() > MOST_ABANDONED {
-            moves.abandoned.pop_front();
-        }
     }
 }
 

@@ -180,9 +180,11 @@ impl World {
         let Some(daemon) = self.daemons.get_mut(&id) else { return };
         match effect {
             Effect::Send { link, frame } => self.send(id.into(), link, frame),
-            Effect::Forget(peer) => {
-                daemon.forgotten.insert(peer);
-                self.ledger.check_dead(peer.into());
+            Effect::Forget(peer) | Effect::Disconnect(peer) => {
+                if matches!(effect, Effect::Forget(_)) {
+                    daemon.forgotten.insert(peer);
+                    self.ledger.check_dead(peer.into());
+                }
                 for wire in self.links.wires_from(id.into()).into_iter().filter(|wire| wire.to == peer.into()) {
                     self.links.disconnect(wire);
                 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use treadle_core::ids::JobId;
 use treadle_core::member::{Listing, Standing};
+use treadle_core::node::Event;
 use treadle_core::owner::Census;
 use treadle_core::time::Time;
 use treadle_core::timing::FORGET_AFTER;
@@ -136,8 +138,18 @@ impl World {
         self.struck.contains(&Fault::PowerOffForGood) && daemon.node.roster().iter().any(has_vanished)
     }
 
-    fn is_clear(&self, since: Time) -> bool {
+    fn is_clear(&mut self, since: Time) -> bool {
         let Some(leak) = self.find_leak() else { return true };
+        if self.some_node_has_vanished() && self.is_waiting_out_the_hour() {
+            // What a process on such a node owned is kept until its job ends, and only an operator can end its driver's.
+            if matches!(self.phase, Phase::Releasing { .. }) {
+                return true;
+            }
+            for driver in self.ledger.drivers().collect::<Vec<_>>() {
+                let nodes: Vec<_> = self.daemons.keys().copied().collect();
+                nodes.into_iter().for_each(|node| self.tell(node, Event::StopJob(JobId { driver })));
+            }
+        }
         let limit = CLEARING_LIMIT + if self.some_death_is_unproved() { FORGET_AFTER } else { Duration::ZERO };
         assert!(self.now() - since.max(self.ledger.last_activity) < limit, "{leak}, in {:?}", self.phase);
         false
@@ -145,12 +157,14 @@ impl World {
 
     /// What is kept for a silent party is kept for an hour, by design.
     fn some_death_is_unproved(&self) -> bool {
+        self.some_node_has_vanished() || self.ledger.a_driver_ended_unseen()
+    }
+
+    fn some_node_has_vanished(&self) -> bool {
         let vacant = |site| self.geography.tenant(site).is_some_and(|node| !self.daemons.contains_key(&node));
         // A node that died as it joined may be known only to a driver, and then nobody has an address to try.
         let unheard_of = |node| self.daemons.values().all(|daemon| daemon.node.member(node).is_none());
-        self.ledger.nodes().any(unheard_of)
-            || !self.plan.loopback && self.geography.sites().any(vacant)
-            || self.ledger.a_driver_ended_unseen()
+        self.ledger.nodes().any(unheard_of) || !self.plan.loopback && self.geography.sites().any(vacant)
     }
 
     fn find_leak(&self) -> Option<String> {

@@ -161,7 +161,7 @@ impl World {
                 if let Party::Owner(driver) = wire.to {
                     self.ledger.link_was_reset(driver);
                 }
-                self.break_link(wire, true);
+                self.break_link(wire);
             }
         }
     }
@@ -287,7 +287,7 @@ impl World {
         process.offline_until = process.offline_until.max(self.agenda.now() + lasts);
         self.record_harm(HarmKind::Silence, self.site_of(driver.into()).into(), lasts, false);
         self.ledger.outage(Outage::DriverOffline(driver), lasts);
-        self.links.wires_from(driver.into()).into_iter().for_each(|wire| self.break_link(wire, true));
+        self.links.wires_from(driver.into()).into_iter().for_each(|wire| self.break_link(wire));
         lasts
     }
 

@@ -129,7 +129,7 @@ impl World {
         // An entry on the agenda may be left over from an earlier link between the same two parties.
         let Some(&(due, _)) = queue.front().filter(|(due, _)| *due <= now) else { return };
         if !clear && now - due > LINK_TIMEOUT {
-            return self.break_link(wire, false);
+            return self.break_link(wire);
         } else if !clear {
             return self.agenda.after(self.chance.millis(200..1_000), Happening::Arrive(wire));
         }
@@ -140,7 +140,7 @@ impl World {
         match (cargo, wire.to) {
             (Cargo::Frame(frame), Party::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
             (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, wire.from, frame),
-            (Cargo::Hangup, _) => self.break_link(wire, true),
+            (Cargo::Hangup, _) => self.break_link(wire),
         }
     }
 
@@ -177,7 +177,7 @@ impl World {
         delay > Duration::ZERO
     }
 
-    pub(super) fn break_link(&mut self, wire: Wire, closed: bool) {
+    pub(super) fn break_link(&mut self, wire: Wire) {
         if !self.links.disconnect(wire) {
             return;
         }
@@ -189,15 +189,18 @@ impl World {
                 self.start_dialling(Wire::main(other, one));
             }
             (Party::Owner(owner), Party::Node(node)) | (Party::Node(node), Party::Owner(owner)) => {
-                self.owner_link_ended(owner, node, closed);
+                self.owner_link_ended(owner, node);
             }
             (Party::Owner(_), Party::Owner(_)) => unreachable!("owners have no links to each other"),
         }
     }
 
-    pub(super) fn owner_link_ended(&mut self, owner: OwnerId, node: NodeId, closed: bool) {
-        if owner.is_driver() {
-            self.tell(node, Event::Detached { owner, closed });
+    pub(super) fn owner_link_ended(&mut self, owner: OwnerId, node: NodeId) {
+        // A node sees a driver exit only if the two share a machine.
+        let is_seen_to_exit =
+            !self.processes.contains_key(&owner) && self.site_of(owner.into()) == self.site_of(node.into());
+        if owner.is_driver() && !is_seen_to_exit {
+            self.tell(node, Event::Detached(owner));
             self.driver_lost_link(owner, node);
         } else {
             self.tell(node, Event::Exited { owner, reason: "exited".to_owned() });

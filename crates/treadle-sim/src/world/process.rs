@@ -206,7 +206,7 @@ impl World {
         process.moves += 1;
         process.owner.reattached(now + self.geography.uptime(site), member);
         let attached = Event::Attached { owner: id, moves: process.moves };
-        // The link that it leaves stays open and unread, since a closed one would say that it had ended.
+        // The link that it leaves is not read any more. Its node may be slow to find that out.
         self.links.disconnect(Wire::main(id, new));
         self.links.connect(Wire::main(id, new));
         self.tell(new, attached);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Health, Listing, Member, Standing};
+use crate::message::{DriverState, DriverStatus};
 use crate::message::{NodeToNode, NodeToOwner, Rumour};
 use crate::node::{Effect, Incident, Node};
 use crate::time::Time;
@@ -153,7 +154,9 @@ impl Node {
         match rumour {
             Rumour::Node(listing) if listing.member.id == self.me.id => {
                 // Only we can say how we are.
-                if listing.standing == Standing::Silent && listing.supersedes(self.roster.own()) {
+                if matches!(listing.standing, Standing::Silent | Standing::Expired)
+                    && listing.supersedes(self.roster.own())
+                {
                     self.publish_own(self.roster.own().standing, listing.edition);
                 }
             }
@@ -165,17 +168,21 @@ impl Node {
                     self.on_death(listing.member.id.into());
                 }
             }
-            Rumour::Driver { owner, moves, at: None } => {
-                if moves == Rumour::STOPPED && self.links.is_attached(owner) {
+            Rumour::Driver(DriverState {
+                owner,
+                status: status @ (DriverStatus::Ended | DriverStatus::Stopped),
+                ..
+            }) => {
+                if status == DriverStatus::Stopped && self.links.is_attached(owner) {
                     self.dismiss_driver(owner);
                 }
                 self.on_death(owner.into());
             }
-            Rumour::Driver { owner, moves, at } => {
+            Rumour::Driver(state @ DriverState { owner, moves, .. }) => {
                 if self.links.moved_on(owner, moves) {
                     self.liveness.driver_moved(owner);
                 }
-                if at != Some(self.me.id) {
+                if state.node() != Some(self.me.id) {
                     self.gossip.forget(owner.into());
                 }
                 self.transport.resend(|peer| peer == owner.into());
@@ -189,7 +196,7 @@ impl Node {
         self.gossip.quiet_until = Time(0);
     }
 
-    fn publish_standing(&mut self, node: NodeId, standing: Standing) {
+    pub(super) fn publish_standing(&mut self, node: NodeId, standing: Standing) {
         if let Some(listing) = self.roster.listing(node) {
             self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
         }
@@ -202,7 +209,7 @@ impl Node {
 
     /// Keeps enough neighbours that answer. One that does not is kept as well: it is the bridge when a cut heals.
     pub(crate) fn tend_neighbours(&mut self) {
-        let answering = |node: &NodeId| self.health((*node).into()) < Health::GivenUp;
+        let answering = |node: &NodeId| self.member(*node).is_some() && self.health((*node).into()) < Health::GivenUp;
         let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
         if working.len() < NEIGHBOURS && !self.gossip.awaiting_welcome {
             // A newcomer knows few nodes, and one of them is known to every newcomer.
@@ -219,7 +226,8 @@ impl Node {
             self.gossip.update_cursor(node);
             self.tell_node(node, NodeToNode::Unfriend);
         }
-        for node in self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied().collect::<Vec<_>>() {
+        let neighbours = self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied();
+        for node in neighbours.filter(|&node| self.member(node).is_some()).collect::<Vec<_>>() {
             self.keep_direct(node);
             self.liveness.watch(self.now, node.into());
         }
@@ -251,7 +259,10 @@ impl Node {
 
     fn bring_up_to_date(&mut self, whom: impl Fn(Party) -> bool) {
         let last_change = self.roster.last_change();
-        let behind = self.gossip.cursors.iter().filter(|(listener, cursor)| **cursor < last_change && whom(**listener));
+        // A neighbour that has left the membership keeps its cursor, and is brought up to date if it returns.
+        let is_listed = |listener| !matches!(listener, Party::Node(node) if self.member(node).is_none());
+        let is_behind = |listener: Party, cursor: u64| cursor < last_change && whom(listener) && is_listed(listener);
+        let behind = self.gossip.cursors.iter().filter(|(listener, cursor)| is_behind(**listener, **cursor));
         for (listener, cursor) in behind.map(|(listener, cursor)| (*listener, *cursor)).collect::<Vec<_>>() {
             self.gossip.cursors.insert(listener, last_change);
             match listener {

@@ -1,9 +1,10 @@
 //! Who is in the cluster, and who is answering.
 //!
 //! In the order to read them: `roster`, `gossip`, `reunion`, `failure_detector`, `process_monitor`, `local_health`,
-//! `transfer_monitor`, `transfers`, `verdicts`, `witness`, `drain`.
+//! `transfer_monitor`, `transfers`, `verdicts`, `witness`, `expiry`, `drain`.
 
 pub(super) mod drain;
+pub(super) mod expiry;
 pub(super) mod failure_detector;
 pub(super) mod gossip;
 pub(super) mod local_health;

@@ -7,6 +7,7 @@ use crate::Map;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Listing, Member, Standing};
 use crate::message::Rumour;
+use crate::message::{DriverState, DriverStatus};
 use crate::time::Time;
 use crate::timing::FORGET_AFTER;
 
@@ -38,12 +39,12 @@ impl Roster {
     pub fn merge(&mut self, now: Time, rumour: Rumour, heard_from: Option<NodeId>) -> bool {
         let subject = match &rumour {
             Rumour::Node(listing) => listing.member.id.into(),
-            Rumour::Driver { owner, .. } => Party::Owner(*owner),
+            Rumour::Driver(state) => state.owner.into(),
         };
         if let Some(known) = self.entries.get(&subject) {
             match (&rumour, &known.rumour) {
                 (Rumour::Node(new), Rumour::Node(old)) if new.supersedes(old) => {}
-                (Rumour::Driver { moves: new, .. }, Rumour::Driver { moves: old, .. }) if new > old => {}
+                (Rumour::Driver(new), Rumour::Driver(old)) if new.supersedes(old) => {}
                 _ => return false,
             }
             self.changes.remove(&known.change);
@@ -90,11 +91,6 @@ impl Roster {
         self.listing(node).map_or(Standing::Silent, |listing| listing.standing)
     }
 
-    pub fn is_long_silent(&self, now: Time, node: NodeId) -> bool {
-        let is_old = |entry: &Entry| now - entry.heard_at >= FORGET_AFTER;
-        self.standing(node) == Standing::Silent && self.entries.get(&node.into()).is_some_and(is_old)
-    }
-
     /// Every other node that has neither died nor begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
         let staying =
@@ -102,17 +98,20 @@ impl Roster {
         staying.map(|listing| listing.member.id).filter(|&node| node != self.me)
     }
 
-    pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
-        let known = self.entries.get(&owner.into()).map(|entry| &entry.rumour);
-        matches!(known, Some(Rumour::Driver { moves: later, .. }) if *later > moves)
-    }
-
-    /// Where a driver that has moved is now.
-    pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
-        match self.entries.get(&owner.into())?.rumour {
-            Rumour::Driver { at, .. } => at,
+    pub fn driver_state(&self, driver: OwnerId) -> Option<&DriverState> {
+        match &self.entries.get(&driver.into())?.rumour {
+            Rumour::Driver(state) => Some(state),
             Rumour::Node(_) => None,
         }
+    }
+
+    pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
+        self.driver_state(owner).is_some_and(|state| state.moves > moves)
+    }
+
+    /// Where a driver that is listed is now.
+    pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
+        self.driver_state(owner)?.node()
     }
 
     /// The node through which a process is reached.
@@ -121,32 +120,33 @@ impl Roster {
     }
 
     pub fn was_stopped(&self, driver: OwnerId) -> bool {
-        self.entries
-            .get(&driver.into())
-            .is_some_and(|entry| matches!(entry.rumour, Rumour::Driver { moves: Rumour::STOPPED, .. }))
+        self.driver_state(driver).is_some_and(|state| state.status == DriverStatus::Stopped)
     }
 
-    pub fn forget_old_deaths(&mut self, now: Time) {
-        self.entries.retain(|&subject, entry| {
-            let dead = match &entry.rumour {
-                Rumour::Node(listing) => listing.standing == Standing::Dead && subject != self.me.into(),
-                Rumour::Driver { at, .. } => at.is_none(),
+    /// Removes what has been listed as over for long enough for every node to have heard. Returns the expired nodes
+    /// among those.
+    pub fn prune(&mut self, now: Time) -> Vec<NodeId> {
+        let is_prunable = |subject: &Party, entry: &mut Entry| {
+            let is_over = match &entry.rumour {
+                Rumour::Node(listing) => listing.standing >= Standing::Expired && *subject != self.me.into(),
+                Rumour::Driver(state) => state.node().is_none(),
             };
-            !(dead && now - entry.heard_at > FORGET_AFTER)
-        });
-        self.changes.retain(|_, subject| self.entries.contains_key(subject));
+            is_over && now - entry.heard_at > FORGET_AFTER
+        };
+        let mut expired = Vec::new();
+        for (_, entry) in self.entries.extract_if(is_prunable) {
+            self.changes.remove(&entry.change);
+            expired.extend(entry.rumour.listing().filter(|it| it.standing == Standing::Expired).map(|it| it.member.id));
+        }
+        expired
     }
 }
 
 impl Rumour {
-    /// A driver's last two counts of moves, which supersede any other.
-    pub(crate) const ENDED: u32 = u32::MAX - 1;
-    pub(crate) const STOPPED: u32 = u32::MAX;
-
     pub(crate) fn listing(&self) -> Option<&Listing> {
         match self {
             Rumour::Node(listing) => Some(listing),
-            Rumour::Driver { .. } => None,
+            Rumour::Driver(_) => None,
         }
     }
 }

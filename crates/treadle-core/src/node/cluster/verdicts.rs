@@ -10,7 +10,6 @@ use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
 use crate::node::{Effect, Incident, Node};
 use crate::time::Time;
-use crate::timing::FORGET_AFTER;
 
 impl Node {
     pub(crate) fn health(&self, party: Party) -> Health {
@@ -108,17 +107,10 @@ impl Node {
     /// Watches, until its node has reported on it once, every process that this node may be keeping something for. The
     /// news of a process's death can be lost, and a machine that vanishes sends none.
     pub(crate) fn watch_known_owners(&mut self) {
-        for party in self.transport.peers().filter(|party| matches!(party, Party::Owner(_))) {
+        let is_on_a_member =
+            |&party: &Party| matches!(party, Party::Owner(_)) && self.member(self.node_of(party)).is_some();
+        for party in self.transport.peers().filter(is_on_a_member).collect::<Vec<_>>() {
             self.liveness.watch(self.now, party);
-        }
-    }
-
-    /// An hour's silence is not proof, so it is not published: we may be the ones who were cut off.
-    pub(crate) fn forget_long_silent_parties(&mut self) {
-        let is_own_worker = |party| matches!(party, Party::Owner(owner) if self.workers.exists(owner));
-        let is_old = |&party: &Party| self.now - self.last_known_good(party) >= FORGET_AFTER && !is_own_worker(party);
-        for party in self.liveness.unhealthy().map(|(party, _)| party).filter(is_old).collect::<Vec<_>>() {
-            self.on_death(party);
         }
     }
 
@@ -198,6 +190,7 @@ impl Node {
             self.drop_client(owner);
             if owner.is_driver() {
                 self.end_job(JobId { driver: owner });
+                self.forget_unreachable_workers_of(JobId { driver: owner });
                 self.remove_copies_of_job(JobId { driver: owner });
             }
         }

@@ -5,6 +5,7 @@ use crate::frame::Frame;
 use crate::ids::{JobId, OwnerId};
 use crate::job::{Score, Share};
 use crate::message::Rumour;
+use crate::message::{DriverState, DriverStatus};
 use crate::node::scheduling::tasks::Stage;
 use crate::node::{Effect, Node};
 
@@ -40,8 +41,12 @@ impl Node {
             let present = queues.scores.living.iter().filter(|(owner, _)| self.links.is_attached(**owner));
             let mut score = queues.scores.dead;
             present.for_each(|(_, more)| score += *more);
-            let origin = self.links.is_attached(job.driver).then(|| queues.job.origin.clone());
-            shares.insert(job, Share { job, origin, score, cpu: queues.cpu_used, workers: 0, tasks_running: 0 });
+            let driver_is_silent = queues.driver_is_silent;
+            let origin = (driver_is_silent || self.links.is_attached(job.driver)).then(|| queues.job.origin.clone());
+            shares.insert(
+                job,
+                Share { job, origin, driver_is_silent, score, cpu: queues.cpu_used, workers: 0, tasks_running: 0 },
+            );
         }
         for worker in self.workers.all.values() {
             shares.entry(worker.job).and_modify(|share| share.workers += 1);
@@ -54,7 +59,7 @@ impl Node {
 
     /// Every node hears that the driver has ended, and acts as if it had. So a job stops even if its driver is frozen.
     pub(crate) fn stop_job(&mut self, job: JobId) {
-        self.hear(Rumour::Driver { owner: job.driver, moves: Rumour::STOPPED, at: None }, None);
+        self.hear(Rumour::Driver(DriverState::ended(job.driver, DriverStatus::Stopped)), None);
     }
 
     /// For a driver that is still running, though its job was stopped.

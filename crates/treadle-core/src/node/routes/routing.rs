@@ -1,16 +1,12 @@
 //! Frames in and out: our own, and those that we relay for the processes attached to us.
 
-use std::time::Duration;
-
 use crate::frame::{Frame, Packet, Parcel};
 use crate::ids::{NodeId, OwnerId, Party};
-use crate::message::Rumour;
+use crate::member::{Health, Standing};
+use crate::message::{DriverState, DriverStatus, Rumour};
 use crate::node::{Effect, Node};
-use crate::time::Time;
+use crate::timing::SUSPECT_AFTER;
 use crate::{Map, Set};
-
-/// A driver that closed its link has ended, unless it turns up somewhere within this long.
-const RETURN_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Links {
@@ -22,7 +18,6 @@ pub(crate) struct Links {
 struct Guest {
     moves: u32,
     attached: bool,
-    closed_at: Option<Time>,
     /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
     worried: bool,
     /// Everyone it has exchanged packets with. They are told when it dies.
@@ -40,6 +35,15 @@ impl Links {
 
     pub fn drivers(&self) -> usize {
         self.guests.iter().filter(|(id, guest)| id.is_driver() && guest.attached).count()
+    }
+
+    /// The drivers that are attached here, or were last attached here, each with its count of moves.
+    pub fn drivers_last_here(&self) -> impl Iterator<Item = (OwnerId, u32)> {
+        self.guests.iter().filter(|(id, _)| id.is_driver()).map(|(id, guest)| (*id, guest.moves))
+    }
+
+    pub fn detach(&mut self, owner: OwnerId) {
+        self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.attached = false);
     }
 
     pub fn set_worried(&mut self, owner: OwnerId, worried: bool) {
@@ -212,27 +216,23 @@ impl Node {
             return;
         }
         let guest = self.links.guests.entry(owner).or_default();
-        (guest.moves, guest.attached, guest.closed_at) = (moves, true, None);
+        (guest.moves, guest.attached) = (moves, true);
         self.liveness.monitor(self.now, owner);
         self.liveness.round_trip(self.now, owner.into());
         if !owner.is_driver() {
             self.on_worker_attached(owner);
         } else if moves > 0 {
-            self.hear(Rumour::Driver { owner, moves, at: Some(self.me.id) }, None);
-        }
-    }
-
-    pub(crate) fn on_detached(&mut self, owner: OwnerId, closed: bool) {
-        if let Some(guest) = self.links.guests.get_mut(&owner) {
-            guest.attached = false;
-            guest.closed_at = closed.then_some(self.now);
+            self.hear(
+                Rumour::Driver(DriverState { owner, moves, incarnation: 0, status: DriverStatus::At(self.me.id) }),
+                None,
+            );
         }
     }
 
     pub(crate) fn on_exited(&mut self, owner: OwnerId, reason: &str) {
         self.on_worker_exited(owner, reason);
         if self.roster.driver(owner).is_some() {
-            self.hear(Rumour::Driver { owner, moves: Rumour::ENDED, at: None }, None);
+            self.hear(Rumour::Driver(DriverState::ended(owner, DriverStatus::Ended)), None);
         }
         self.on_death(owner.into());
     }
@@ -251,11 +251,31 @@ impl Node {
         }
     }
 
-    pub(crate) fn tend_links(&mut self) {
-        let ended = |guest: &Guest| guest.closed_at.is_some_and(|at| self.now - at > RETURN_WITHIN);
-        let ended: Vec<_> = self.links.guests.iter().filter(|(_, guest)| ended(guest)).map(|(id, _)| *id).collect();
-        for owner in ended {
-            self.on_exited(owner, "it closed its link");
+    /// A driver can reach the cluster only through its node, so it must be told when it would be better off at another.
+    pub(crate) fn tell_drivers_if_cut_off(&mut self) {
+        let is_degraded = self.roster.own().standing == Standing::Degraded;
+        if self.links.drivers() > 0 && (is_degraded || self.is_cut_off_with_a_minority()) {
+            for (driver, _) in self.links.drivers_last_here().collect::<Vec<_>>() {
+                self.send_to_guest(driver, Frame::CutOff);
+            }
         }
+    }
+
+    /// Whether most members are on other machines, and none of those that this node watches answers. In a cluster on one
+    /// machine, each node counts as a machine.
+    fn is_cut_off_with_a_minority(&self) -> bool {
+        let answers = |node: NodeId| {
+            self.health(node.into()) == Health::Healthy && self.liveness.silence(self.now, node.into()) < SUSPECT_AFTER
+        };
+        if self.liveness.watched_nodes().all(answers) {
+            return false;
+        }
+        let is_on_this_machine = |node: NodeId| node.machine() == self.me.id.machine();
+        let spans_machines = !self.roster.others().all(is_on_this_machine);
+        let is_elsewhere = |&node: &NodeId| !(spans_machines && is_on_this_machine(node));
+        let (elsewhere, here): (Vec<NodeId>, Vec<NodeId>) = self.roster.others().partition(is_elsewhere);
+        elsewhere.len() > here.len() + 1
+            && !self.liveness.watched_nodes().filter(is_elsewhere).all(answers)
+            && !self.liveness.answering_nodes().filter(is_elsewhere).any(answers)
     }
 }

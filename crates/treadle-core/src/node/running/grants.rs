@@ -65,6 +65,18 @@ impl Node {
         }
     }
 
+    /// When a job's driver falls silent, its tasks and actors keep running, but give up their claim on the CPUs that they
+    /// hold. Tasks that start later take slots as usual, so that the job cannot pile up workers without limit.
+    pub(crate) fn set_driver_silent(&mut self, job: JobId, is_silent: bool) {
+        if self.jobs.get_mut(&job).is_some_and(|it| std::mem::replace(&mut it.driver_is_silent, is_silent) != is_silent)
+        {
+            let workers = self.workers.all.values_mut().filter(|worker| worker.job == job);
+            let grants = workers.filter_map(|worker| worker.grant.as_mut());
+            let change = grants.map(|grant| self.slots.surrender(grant, is_silent)).sum();
+            self.count_cpus(job, change);
+        }
+    }
+
     fn count_cpus(&mut self, job: JobId, change: i64) {
         if let Some(job) = self.jobs.get_mut(&job) {
             job.cpu_used = job.cpu_used.strict_add_signed(change);

@@ -72,12 +72,12 @@ impl Node {
             let mut overdraw_at = None;
             let candidates = self.jobs.iter().filter_map(|(&id, job)| {
                 let (_, version) = self.next_of(job, claim.as_ref(), &mut overdraw_at)?;
-                Some((job.cpu_used, job.last_turn, id, version))
+                Some((job.driver_is_silent, job.cpu_used, job.last_turn, id, version))
             });
             let next = candidates.min();
             self.dispatch.review_claim_at = claim.map(|_| self.now + REVIEW_CLAIM_AFTER);
             self.dispatch.overdraw_at = overdraw_at;
-            let Some((_, _, job, version)) = next else { return };
+            let Some((.., job, version)) = next else { return };
             let task = &self.tasks[&version];
             if task.may_bounce && !self.slots.fits(&task.batch.template.demand) {
                 self.tell_full(version, Duration::ZERO);

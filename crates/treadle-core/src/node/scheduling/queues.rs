@@ -25,6 +25,7 @@ pub(crate) struct JobQueues {
     /// The most recently used last.
     pub idle_workers: Vec<OwnerId>,
     pub cpu_used: u64,
+    pub driver_is_silent: bool,
     pub unsealed_bytes: u64,
     /// Orders jobs by when they last got a slot.
     pub last_turn: u64,
@@ -39,6 +40,7 @@ impl JobQueues {
             queues: Vec::new(),
             idle_workers: Vec::new(),
             cpu_used: 0,
+            driver_is_silent: false,
             unsealed_bytes: 0,
             last_turn: 0,
             history: History::default(),

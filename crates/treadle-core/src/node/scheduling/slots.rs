@@ -18,14 +18,20 @@ pub(crate) struct Grant {
     pub gpus: Vec<u32>,
     /// The task is blocked, and has given up its CPUs meanwhile.
     pub lent: bool,
+    /// The job's driver has fallen silent, so other jobs may use these CPUs until it is back.
+    surrendered: bool,
     pub since: Time,
 }
 
 impl Grant {
     pub fn in_use(&self) -> Resources {
         let mut in_use = self.demand.clone();
-        in_use.cpu *= u64::from(!self.lent);
+        in_use.cpu = self.cpu_in_use();
         in_use
+    }
+
+    fn cpu_in_use(&self) -> u64 {
+        if self.lent || self.surrendered { 0 } else { self.demand.cpu }
     }
 }
 
@@ -75,13 +81,25 @@ impl Slots {
         let gpus = self.choose_gpus(demand).expect("the caller checked that it fits");
         gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
         self.used.add(demand);
-        Grant { demand: demand.clone(), gpus, lent: false, since: now }
+        Grant { demand: demand.clone(), gpus, lent: false, surrendered: false, since: now }
     }
 
     /// Returns the change in the CPUs that the grant is using. A task that wakes does not wait for its CPUs.
     pub fn lend(&mut self, grant: &mut Grant, lent: bool) -> i64 {
-        let change = grant.demand.cpu as i64 * (i64::from(grant.lent) - i64::from(lent));
+        let before = grant.cpu_in_use();
         grant.lent = lent;
+        self.count_change(before, grant)
+    }
+
+    /// Returns the change in the CPUs that the grant is using.
+    pub fn surrender(&mut self, grant: &mut Grant, surrendered: bool) -> i64 {
+        let before = grant.cpu_in_use();
+        grant.surrendered = surrendered;
+        self.count_change(before, grant)
+    }
+
+    fn count_change(&mut self, before: u64, grant: &Grant) -> i64 {
+        let change = grant.cpu_in_use() as i64 - before as i64;
         self.used.cpu = self.used.cpu.strict_add_signed(change);
         change
     }

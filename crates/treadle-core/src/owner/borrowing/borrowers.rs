@@ -3,6 +3,8 @@
 use std::collections::hash_map;
 
 use crate::Map;
+use crate::Set;
+use crate::ids::ObjectId;
 use crate::ids::{OwnerId, RecordId, Span};
 use crate::message::{OwnerToOwner, RequestId};
 use crate::owner::Owner;
@@ -62,9 +64,17 @@ impl Owner {
 
     pub(crate) fn on_release(&mut self, from: OwnerId, spans: &[Span]) {
         let Some(borrower) = self.borrowers.all.get_mut(&from) else { return };
-        for span in spans {
+        let mut released = Vec::with_capacity(spans.len());
+        for &span in spans {
             let held = borrower.holds.entry(span.record).or_default();
-            held.subtract(span.indices(), 1);
+            let first = released.len();
+            if held.covers(span.indices()) {
+                released.push(span);
+            } else {
+                // The borrower was silent for so long that its earlier holds were released for it.
+                released.extend(span.objects().filter(|object| held.contains(object.index)).map(ObjectId::span));
+            }
+            released[first..].iter().for_each(|span| held.subtract(span.indices(), 1));
             if held.is_empty() {
                 borrower.holds.remove(&span.record);
             }
@@ -72,14 +82,17 @@ impl Owner {
         if borrower.holds.is_empty() {
             self.borrowers.all.remove(&from);
         }
-        self.release_all(spans);
+        self.release_all(&released);
     }
 
     /// A dead borrower may have passed a ref on just before it died, so its holds outlast it by a grace period.
+    /// A silent borrower's holds are released after an hour.
     pub(super) fn bury_dead_borrowers(&mut self) {
+        let long_silent: Set<OwnerId> = self.borrowers.iter().filter(|&id| self.is_long_silent(id.into())).collect();
         let expired = |id: &OwnerId, borrower: &mut Borrower| {
-            self.transport.is_dead((*id).into())
-                && self.grace.is_over(self.now, *borrower.died_at.get_or_insert(self.now))
+            long_silent.contains(id)
+                || self.transport.is_dead((*id).into())
+                    && self.grace.is_over(self.now, *borrower.died_at.get_or_insert(self.now))
         };
         let Borrowers { all, dead_holds } = &mut self.borrowers;
         dead_holds.extend(all.extract_if(expired).map(|(_, borrower)| borrower.holds.into_iter()));

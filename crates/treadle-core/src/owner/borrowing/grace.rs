@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::Set;
 use crate::ids::{NodeId, Party};
+use crate::member::Health;
 use crate::message::{OwnerToNode, OwnerToOwner, RequestId};
 use crate::owner::Owner;
 use crate::time::Time;
@@ -52,6 +53,11 @@ impl Grace {
 }
 
 impl Owner {
+    /// Whether a process has been silent for so long that nothing is kept for it any more.
+    pub(super) fn is_long_silent(&self, party: Party) -> bool {
+        self.health(party) == Health::GivenUp && self.now - self.last_known_good(party) >= FORGET_AFTER
+    }
+
     pub(crate) fn tend_grace(&mut self) {
         let now = self.now;
         if let Some(call) = self.grace.call.take_if(|call| now - call.began >= CALL_LASTS) {

@@ -1,5 +1,5 @@
 //! The sender's side of lifetimes: refs that were handed to another process stay pinned here until it has registered
-//! them, or has been dead for the grace period.
+//! them, or has been dead for the grace period or silent for an hour.
 
 use std::mem;
 
@@ -100,7 +100,7 @@ impl Owner {
                 matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Healthy));
             loan.in_grace_since = in_grace.then(|| loan.in_grace_since.unwrap_or(self.now));
             let is_over = loan.in_grace_since.is_some_and(|since| self.grace.is_over(self.now, since));
-            expired.extend(is_over.then_some(*subject));
+            expired.extend((is_over || self.is_long_silent(loan.to)).then_some(*subject));
         }
         self.loans.0 = loans;
         expired.into_iter().for_each(|subject| self.end_loan(subject));

@@ -25,7 +25,9 @@ impl Owner {
             };
             Listing { standing, ..listing.clone() }
         };
-        Step::Done(Answer::Roster(self.view.listings.values().map(judged).collect()))
+        Step::Done(Answer::Roster(
+            self.view.listings.values().filter(|it| it.standing != Standing::Expired).map(judged).collect(),
+        ))
     }
 
     pub fn reports(&mut self) -> Step {

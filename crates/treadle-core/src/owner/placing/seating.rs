@@ -132,7 +132,9 @@ impl Owner {
                 }
                 None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
                 Some(_) if self.health(node) == Health::GivenUp => return self.set_awaits_silent_node(index, true),
-                Some(Standing::Silent) if waited >= NEWS_TAKES => return self.set_awaits_silent_node(index, true),
+                Some(Standing::Silent | Standing::Expired) if waited >= NEWS_TAKES => {
+                    return self.set_awaits_silent_node(index, true);
+                }
                 _ => return,
             },
             _ if shape.warned || shape.is_feasible() || waited < NEWS_TAKES / 2 => return,
@@ -158,7 +160,7 @@ impl Owner {
     /// Whether the node does not answer, and has not been proved dead.
     pub(crate) fn is_silent(&self, node: NodeId) -> bool {
         match self.health(node) {
-            Health::Healthy => self.view.standing(node) == Some(Standing::Silent),
+            Health::Healthy => matches!(self.view.standing(node), Some(Standing::Silent | Standing::Expired)),
             Health::Suspect | Health::GivenUp => self.view.standing(node).is_some(),
             Health::Dead => false,
         }

@@ -130,19 +130,19 @@ impl Link {
         self.unwatch(&mut lock(&self.watch)).is_some()
     }
 
-    /// Switches to a new socket, and calls `switched` before any frame crosses it. Returns the old one, if it is open.
-    pub fn replace(&self, sender: Sender, receiver: Receiver, switched: impl FnOnce()) -> Option<Arc<UnixStream>> {
+    /// Switches to a new socket, and calls `switched` before any frame crosses it. The old one is closed.
+    pub fn replace(&self, sender: Sender, receiver: Receiver, switched: impl FnOnce()) {
         let (mut outbound, mut inbound) = (self.outbound(), self.inbound());
         switched();
         let mut watch = lock(&self.watch);
-        let (old, socket) = (self.unwatch(&mut watch), receiver.socket());
+        self.unwatch(&mut watch);
+        let socket = receiver.socket();
         (*outbound, *inbound) = (Outbound { sender, failed: false }, receiver);
         epoll::add(&self.epoll, &socket, SOCKET, EventFlags::empty()).expect("there is room to watch one socket");
         DESCRIPTOR.store(socket.as_raw_fd(), Ordering::SeqCst);
         (watch.socket, watch.stalled) = (Some(socket), false);
         self.rewatch(&watch);
         self.ring_leader();
-        old
     }
 
     /// Writes what is queued, unless the node stops taking it.
@@ -157,7 +157,7 @@ impl Link {
         outbound.sender.close();
     }
 
-    /// For a forked child. A node knows that a process has died when its socket closes, so no child may keep it open.
+    /// For a forked child. A child that kept the socket open would hide the end of its parent's link from the node.
     pub fn close_inherited() {
         let descriptor = DESCRIPTOR.swap(-1, Ordering::SeqCst);
         if descriptor >= 0 {

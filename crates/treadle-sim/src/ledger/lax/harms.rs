@@ -84,7 +84,19 @@ impl Ledger {
                 && life.ended.is_some_and(|(_, end)| end == End::Fault)
         };
         let drained = self.harms.iter().any(|harm| harm.kind == HarmKind::Drain);
-        drained || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
+        let was_remote = |(party, life): (&Party, &Life)| {
+            was_killed((party, life)) && self.nodes().all(|node| self.site_of(node.into()) != self.site_of(*party))
+        };
+        drained
+            || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
+            || self.lives.iter().any(was_remote)
+    }
+
+    pub fn drivers(&self) -> impl Iterator<Item = OwnerId> {
+        self.lives.keys().filter_map(|party| match party {
+            Party::Owner(owner) if owner.is_driver() => Some(*owner),
+            _ => None,
+        })
     }
 
     /// One useless disk is no cause while two other nodes can take the copies.

@@ -1,0 +1,144 @@
+//! Chooses the nodes that a driver tries when it has to leave the one that it is attached to.
+//!
+//! The candidates are spread over machines, because the nodes of one machine tend to fail together. The node that the
+//! driver began at is offered too, because the address that the user gave may be the only one that leads to the
+//! cluster. A driver never goes back and forth between nodes that are all cut off from each other. Noticing that the
+//! node has failed is left to `link`, and dialling is left to the shell.
+
+use std::sync::Arc;
+
+use crate::ids::NodeId;
+use crate::member::Member;
+use crate::time::Time;
+use crate::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER};
+use crate::{Map, Set};
+
+/// How many other nodes are offered at a time. They are dialled one after another.
+const CANDIDATES: usize = 4;
+
+/// Why a driver is looking for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// The link was closed. The node itself may be well.
+    LinkClosed,
+    /// The node does not answer, or has said that it is leaving.
+    NodeLost,
+    /// The node answers, but says that it cannot reach the rest of the cluster properly.
+    NodeCutOff,
+}
+
+/// A node that the driver could move to.
+#[derive(Debug)]
+pub(super) struct Candidate {
+    pub member: Arc<Member>,
+    pub looks_healthy: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Failover {
+    /// The node that answered at the address that the user gave.
+    first: Arc<Member>,
+    /// When candidates were last offered since the driver attached to its present node.
+    offered_at: Option<Time>,
+    /// The nodes that have said that they are cut off. They are remembered until no node has said so for a while.
+    cut_off: Set<NodeId>,
+    cut_off_reported_at: Time,
+}
+
+impl Failover {
+    pub fn new(first: Arc<Member>) -> Self {
+        Self { first, offered_at: None, cut_off: Set::default(), cut_off_reported_at: Time(0) }
+    }
+
+    pub fn on_attached(&mut self) {
+        self.offered_at = None;
+    }
+
+    /// Whether it is time to offer candidates. If so, the offer is counted as made.
+    pub fn take_turn(&mut self, now: Time) -> bool {
+        let is_due = self.offered_at.is_none_or(|at| now - at >= FAILOVER_RETRY_EVERY);
+        if is_due {
+            self.offered_at = Some(now);
+        }
+        is_due
+    }
+
+    /// The nodes to try, best first. `others` lists every living node but `current`, in random order.
+    pub fn choose(
+        &mut self,
+        now: Time,
+        reason: Reason,
+        current: &Arc<Member>,
+        mut others: Vec<Candidate>,
+    ) -> Vec<Arc<Member>> {
+        if reason == Reason::NodeCutOff {
+            self.leave_out_the_cut_off(now, current.id, &mut others);
+        }
+        // Each machine's first node comes before any machine's second. Among equals the present machine comes first,
+        // since a driver that runs there can share memory with its nodes.
+        let mut seen_on_machine = Map::<(bool, u32), usize>::default();
+        others.sort_by_cached_key(|Candidate { member, looks_healthy }| {
+            let seen = seen_on_machine.entry((*looks_healthy, member.id.machine())).or_default();
+            *seen += 1;
+            (!looks_healthy, *seen, member.id.machine() != current.id.machine())
+        });
+        let again = (reason == Reason::LinkClosed).then(|| current.clone());
+        let mut chosen: Vec<_> =
+            again.into_iter().chain(others.into_iter().take(CANDIDATES).map(|other| other.member)).collect();
+        if reason != Reason::NodeCutOff && chosen.iter().all(|member| member.id != self.first.id) {
+            chosen.push(self.first.clone());
+        }
+        chosen
+    }
+
+    /// Leaves out the machines of the nodes that are cut off, or in a cluster on one machine only those nodes.
+    fn leave_out_the_cut_off(&mut self, now: Time, current: NodeId, others: &mut Vec<Candidate>) {
+        if now - self.cut_off_reported_at > GIVE_UP_AFTER {
+            self.cut_off.clear();
+        }
+        self.cut_off.insert(current);
+        self.cut_off_reported_at = now;
+        let spans_machines = others.iter().any(|other| other.member.id.machine() != current.machine());
+        let shares_fate =
+            |one: NodeId, other: NodeId| one == other || (spans_machines && one.machine() == other.machine());
+        others.retain(|other| !self.cut_off.iter().any(|&node| shares_fate(node, other.member.id)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(machine: u32, number: u64) -> Arc<Member> {
+        Member::sample(NodeId::new(machine, number))
+    }
+
+    /// Chooses among three machines of five nodes, and returns each candidate's machine.
+    fn machines(failover: &mut Failover, now: Time, reason: Reason, current: &Arc<Member>) -> Vec<u32> {
+        let all = (0..3).flat_map(|machine| (0..5).map(move |number| node(machine, number)));
+        let others = all.filter(|it| it.id != current.id).map(|member| Candidate { member, looks_healthy: true });
+        failover.choose(now, reason, current, others.collect()).iter().map(|member| member.id.machine()).collect()
+    }
+
+    #[test]
+    fn every_machine_is_tried_before_any_is_tried_twice() {
+        let mut failover = Failover::new(node(0, 0));
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(0, 0))[..3], [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_closed_link_is_dialled_again_first_and_the_first_address_is_always_tried() {
+        let chosen = Failover::new(node(9, 0)).choose(Time(0), Reason::LinkClosed, &node(1, 0), Vec::new());
+        assert_eq!(chosen, [node(1, 0), node(9, 0)]);
+    }
+
+    #[test]
+    fn a_driver_does_not_circle_among_machines_that_are_all_cut_off() {
+        let mut failover = Failover::new(node(0, 0));
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0)), [1, 2, 1, 2]);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(1, 0)), [2, 2, 2, 2]);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(2, 0)), []);
+        let after_the_heal = Time(0) + 2 * GIVE_UP_AFTER;
+        assert_eq!(machines(&mut failover, after_the_heal, Reason::NodeCutOff, &node(2, 0)), [0, 1, 0, 1]);
+    }
+}

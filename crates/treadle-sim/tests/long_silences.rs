@@ -1,0 +1,184 @@
+//! Partitions and disappearances that last for hours, staged on a few nodes with one driver.
+
+mod stage;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use treadle_core::ids::{JobId, NodeId, ObjectId, OwnerId, Party};
+use treadle_core::member::{Member, Standing};
+use treadle_core::node::{self, Event, Node};
+use treadle_core::owner::{self, Answer, Owner, Step};
+use treadle_core::piece;
+use treadle_core::task::Job;
+use treadle_core::time::Time;
+use treadle_core::timing::{FORGET_AFTER, TICK};
+
+const NODES: usize = 5;
+const MOMENTS: Duration = Duration::from_secs(20);
+const HOURS: Duration = FORGET_AFTER.saturating_mul(3);
+/// How many times frames are exchanged within one tick.
+const HOPS_A_TICK: usize = 4;
+
+/// The driver is attached to the first node, and cannot move.
+struct Cluster {
+    members: Vec<Arc<Member>>,
+    nodes: Vec<Node>,
+    driver: Owner,
+    driver_is_paused: bool,
+    /// These nodes reach each other, and none of the rest.
+    cut_off: Vec<usize>,
+    /// Who has heard from whom since the partition last changed.
+    links: BTreeSet<(usize, usize)>,
+    warnings: Vec<String>,
+    now: Time,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let on_its_own_machine =
+            |nth: usize| Member { id: NodeId::new(nth as u32, 0), ..Member::clone(&stage::member(0)) };
+        let members: Vec<_> = (0..NODES).map(on_its_own_machine).map(Arc::new).collect();
+        let mut nodes: Vec<_> = members.iter().map(|member| Node::new(Member::clone(member), 0, Time(0))).collect();
+        nodes[1..].iter_mut().for_each(|node| node.handle(Time(0), Event::JoinThrough(members[0].clone())));
+        let id = JobId { driver: OwnerId::driver(members[0].id, 0) };
+        nodes[0].handle(Time(0), Event::Attached { owner: id.driver, moves: 0 });
+        let job = Job { id, origin: Default::default(), setup: Default::default() };
+        let driver = Owner::driver(job, members[0].clone(), 0, Time(0));
+        let (cut_off, links, warnings, now) = Default::default();
+        let mut cluster = Self { members, nodes, driver, driver_is_paused: false, cut_off, links, warnings, now };
+        cluster.run_for(MOMENTS);
+        cluster
+    }
+
+    fn cut_off(&mut self, nodes: &[usize]) {
+        self.cut_off = nodes.to_vec();
+        self.links.clear();
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in stage::ticks(duration) {
+            self.now = self.now + TICK;
+            (0..HOPS_A_TICK).for_each(|_| self.exchange_frames());
+        }
+    }
+
+    fn exchange_frames(&mut self) {
+        let (now, mut effects) = (self.now, Vec::new());
+        if !self.driver_is_paused {
+            self.driver.poll(now, &mut effects);
+        }
+        for effect in effects {
+            match effect {
+                owner::Effect::Send(frame) => {
+                    self.nodes[0].handle(now, Event::Frame { link: self.driver.id().into(), frame });
+                }
+                owner::Effect::Warn(warning) => self.warnings.push(warning),
+                _ => {}
+            }
+        }
+        for from in 0..NODES {
+            let mut effects = Vec::new();
+            self.nodes[from].poll(now, &mut effects);
+            for effect in effects {
+                match effect {
+                    node::Effect::Send { link: Party::Owner(_), frame } => self.driver.handle(now, frame),
+                    node::Effect::Send { link: Party::Node(to), frame } => {
+                        let to = to.machine() as usize;
+                        if self.cut_off.contains(&from) == self.cut_off.contains(&to) {
+                            if self.links.insert((from, to)) {
+                                self.nodes[to].handle(now, Event::Met(self.members[from].clone()));
+                            }
+                            self.nodes[to].handle(now, Event::Frame { link: self.members[from].id.into(), frame });
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Stores a value that is too large for the driver's own memory.
+    fn put(&mut self) -> (ObjectId, Bytes) {
+        let mut value = Vec::new();
+        piece::write(&mut value, 0, &[7; 70 << 10]);
+        let object = self.driver.next_put_id(value.len(), false);
+        piece::bind(&mut value, piece::IdHash::of(object));
+        self.driver.put(value.clone().into(), Vec::new(), true);
+        self.run_for(MOMENTS);
+        (object, value.into())
+    }
+
+    fn get(&mut self, object: ObjectId) -> Option<Bytes> {
+        let answer = match self.driver.get(&[object.span()], Default::default()) {
+            Step::Done(answer) => answer,
+            Step::Pending(ticket) => {
+                self.run_for(MOMENTS);
+                self.driver.take_answer(ticket)?
+            }
+        };
+        if let Answer::Pieces(pieces, ..) = answer { pieces.into_iter().next() } else { None }
+    }
+
+    fn holders_besides_the_first_node(&self) -> Vec<usize> {
+        (1..NODES).filter(|&nth| self.nodes[nth].report().stored_parts > 0).collect()
+    }
+
+    fn standings_listed_by(&self, nth: usize) -> Vec<Standing> {
+        self.nodes[nth].roster().iter().map(|listing| listing.standing).collect()
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_for_hours_does_not_end_an_idle_drivers_job() {
+    let mut cluster = Cluster::start();
+    let (object, value) = cluster.put();
+    let holder = cluster.holders_besides_the_first_node()[0];
+    cluster.cut_off(&[holder]);
+    cluster.run_for(HOURS);
+    assert!(cluster.nodes[holder].report().stored_parts > 0, "the smaller side deleted a copy");
+    cluster.cut_off(&[]);
+    cluster.run_for(10 * MOMENTS);
+    assert_eq!(cluster.warnings, [""; 0]);
+    assert!(cluster.get(object) == Some(value));
+}
+
+#[test]
+fn a_node_leaves_the_membership_after_an_hour_and_rejoins_whenever_it_returns() {
+    for absence in [FORGET_AFTER + 3 * MOMENTS, HOURS] {
+        let mut cluster = Cluster::start();
+        cluster.cut_off(&[4]);
+        cluster.run_for(absence);
+        (0..4).for_each(|nth| assert_eq!(cluster.standings_listed_by(nth), [Standing::Alive; 4]));
+        cluster.cut_off(&[]);
+        cluster.run_for(MOMENTS);
+        (0..NODES).for_each(|nth| assert_eq!(cluster.standings_listed_by(nth), [Standing::Alive; NODES]));
+    }
+}
+
+#[test]
+fn a_driver_that_was_cut_off_for_hours_together_with_its_node_loses_nothing() {
+    let mut cluster = Cluster::start();
+    let (object, value) = cluster.put();
+    cluster.cut_off(&[0]);
+    cluster.run_for(HOURS);
+    assert_ne!(cluster.holders_besides_the_first_node(), []);
+    cluster.cut_off(&[]);
+    cluster.run_for(10 * MOMENTS);
+    assert_eq!(cluster.warnings, [""; 0]);
+    assert!(cluster.get(object) == Some(value));
+}
+
+#[test]
+fn a_job_ends_an_hour_after_its_drivers_link_has_closed_and_no_sooner() {
+    let mut cluster = Cluster::start();
+    cluster.put();
+    cluster.nodes[0].handle(cluster.now, Event::Detached(cluster.driver.id()));
+    cluster.driver_is_paused = true;
+    cluster.run_for(FORGET_AFTER - MOMENTS);
+    assert_ne!(cluster.holders_besides_the_first_node(), []);
+    cluster.run_for(5 * MOMENTS);
+    assert_eq!(cluster.holders_besides_the_first_node(), []);
+}
