@@ -71,19 +71,19 @@ impl Ledger {
             return format!("nothing excuses {kind}");
         };
         let kind: String = format!("{cause:?}").chars().take_while(char::is_ascii_alphabetic).collect();
-        let has_lost_sibling =
-            |index| index != object.index && self.is_unreadable(*reader, object.record.object(index), self.now);
-        let pieces = self.tasks.get(&object.record).map_or(1, |task| task.template.returns.pieces());
+        let is_lost = |index| self.is_unreadable(*reader, named.record.object(index), self.now);
+        let has_lost_sibling = |index| !is_lost(named.index) && is_lost(index);
+        let pieces = self.tasks.get(&named.record).map_or(1, |task| task.template.returns.pieces());
         let circumstance = if self.heirs(named).next().is_some() && !self.is_alive(named.record.owner.into()) {
             "an object that a living caller had acknowledged"
         } else if cause == Loss::Freed && self.revived.contains(&named.record) {
             REVIVED
+        } else if (0..pieces).any(has_lost_sibling) {
+            "a piece whose sibling has no replica in reach"
         } else if !self.was_saved(object.record, self.now) {
             "a task that may be retried"
         } else if self.was_destroyed(*object) {
             "an object whose last replica was destroyed"
-        } else if (0..pieces).any(has_lost_sibling) {
-            "a piece whose sibling has no replica in reach"
         } else {
             "a saved object"
         };
@@ -217,17 +217,15 @@ impl Ledger {
 
     /// Whether this node, or one of its workers, was silent to the observer for long enough to be given up on.
     fn may_have_been_given_up_on(&self, observer: OwnerId, node: NodeId, period: Period) -> bool {
-        // A worker takes its node's verdicts, which may be older than the worker.
-        let is_driver = observer.is_driver();
-        let observer = if is_driver { Party::from(observer) } else { observer.home.into() };
         let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
         let has_frozen_worker =
             |outage: &Outage| matches!(outage, Outage::Pause(parties) if parties.iter().any(is_its_worker));
         let is_silent = |time| {
-            let both_live = self.was_alive(node.into(), time) && self.was_alive(observer, time);
-            let is_cut =
-                self.obstructed(observer, node.into(), time) && !(is_driver && self.was_paused(observer, time));
-            both_live && (is_cut || self.outages_at(time).any(has_frozen_worker))
+            // A process takes its node's verdicts, even those from before it started or while it was paused.
+            let its_node = self.node_of(observer, time).into();
+            let is_cut = self.was_alive(its_node, time) && self.obstructed(its_node, node.into(), time)
+                || self.was_running(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
+            self.was_alive(node.into(), time) && (is_cut || self.outages_at(time).any(has_frozen_worker))
         };
         // The node may have been silent for some time already when the attempt was sent.
         self.moments(period).any(is_silent)

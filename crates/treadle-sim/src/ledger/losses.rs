@@ -128,11 +128,12 @@ impl Ledger {
             || replica.on_disk && !self.could_read_its_disk(replica.node, time)
     }
 
-    /// The object's creator while it lived, and afterwards the callers that may have inherited from it.
+    /// The object's creator while it lived. If it returned the ref, then afterwards its callers and the job's driver.
     fn owners(&self, object: ObjectId, time: Time) -> impl Iterator<Item = OwnerId> {
         let creator = object.record.owner;
         let creator_lived = self.was_alive(creator.into(), time);
-        let heirs = self.callers_given(object).filter(move |_| !creator_lived);
+        let with_driver = |caller: OwnerId| [Some(caller), self.lives[&caller.into()].driver].into_iter().flatten();
+        let heirs = self.callers_given(object).flat_map(with_driver).filter(move |_| !creator_lived);
         heirs.chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
     }
 

@@ -151,9 +151,14 @@ impl Ledger {
         };
         let connected: Vec<NodeId> = near.iter().copied().filter(has_a_peer).collect();
         let choices = if connected.is_empty() { near } else { connected };
-        let attachments = self.lives[&party].attachments.iter();
-        let attached = attachments.rev().find(|(since, _)| *since <= time).map_or(driver.home, |&(_, node)| node);
+        let attached = self.node_of(driver, time);
         if choices.contains(&attached) { vec![attached] } else { choices }
+    }
+
+    /// The node to which a process was last attached.
+    pub(super) fn node_of(&self, process: OwnerId, time: Time) -> NodeId {
+        let mut attachments = self.lives[&process.into()].attachments.iter();
+        attachments.rfind(|(since, _)| *since <= time).map_or(process.home, |&(_, node)| node)
     }
 
     pub(super) fn had_no_node(&self, party: Party, time: Time) -> bool {
