@@ -27,7 +27,6 @@ from treadle.exceptions import (
     OwnerDiedError,
     RayTaskError,
     TaskCancelledError,
-    TaskUnschedulableError,
 )
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -209,7 +208,7 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
     with driving(2) as fleet:
         here, there = fleet.members
         preferring = NodeAffinitySchedulingStrategy(there.node_id, soft=True)
-        waits = pinned(Keeper, there).remote()
+        waits = pinned(Keeper, there, max_restarts=1).remote()
         moves = Keeper.options(scheduling_strategy=preferring, num_cpus=0, max_restarts=1, max_task_retries=1).remote()
         assert treadle.get([waits.add.remote("kept"), moves.add.remote("reset")]) == [1, 1]
         only_copy = waits.call.options(copies=1).remote(lambda _: bytes(2 * MIB))
@@ -224,20 +223,23 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
             "in flight": in_flight,
             "queued": waits.add.remote("queued"),
             "caller": pinned(treadle.remote(lambda: treadle.get(waits.call.remote(lambda it: it[0]))), here).remote(),
-            "tied": pinned(echo, there, max_retries=0).remote("tied"),
             "reader": pinned(treadle.remote(lambda data: len(data)), here, max_retries=0).remote(only_copy),
         }
+        tied = pinned(echo, there, max_retries=0).remote("tied")
         errors = errors_of(refs)
         assert time.monotonic() - paused_at <= PROMISE_S
-        kinds = [ActorUnavailableError] * 3 + [TaskUnschedulableError, ObjectLostError]
+        kinds = [ActorUnavailableError] * 3 + [ObjectLostError]
         for (name, error), kind in zip(errors.items(), kinds, strict=True):
             assert isinstance(error, kind) and not error.is_final, f"{name} got {error!r:.300}"
         assert treadle.get(moves.all.remote(), timeout=PROMISE_S) == []
 
         time.sleep(max(0, paused_at + PAUSE_S - time.monotonic()))
+        assert not treadle.wait([tied], timeout=0)[0]
         gate.open()
         there.thaw()
-        assert once_back(list(refs.values())) == [None, 2, "kept", "tied", 2 * MIB]
+        assert once_back([*refs.values(), tied]) == [None, 2, "kept", 2 * MIB, "tied"]
         assert treadle.get(waits.all.remote()) == ["kept", "queued"]
-    [warning] = [line for line in capfd.readouterr().err.splitlines() if "restarted" in line]
+    warnings = capfd.readouterr().err.splitlines()
+    assert any(there.node_id in line and "tied to it is waiting" in line for line in warnings)
+    [warning] = [line for line in warnings if "restarted" in line]
     assert "Actor Keeper" in warning and there.node_id in warning and "state is reset" in warning

@@ -38,7 +38,6 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     ),
     "actor_silent": (exceptions.ActorUnreachableError, "its node is not answering"),
     "actor_owner_silent": (exceptions.ActorUnreachableError, "the process that created it is not answering"),
-    "node_silent": (exceptions.NodeUnreachableError, "the node that it is tied to is not answering"),
     "freed": (
         exceptions.ObjectFreedError,
         "it was freed when its last known ref went. Pass refs in arguments and results, not in files or messages",
@@ -197,8 +196,6 @@ def _loss(failure: Failure, preamble: str = "") -> ObjectLostError:
         message = f"Object {failure.object_id} is lost: {explanation}."
     elif failure.actor_id is not None:
         message = f"Actor {failure.actor_id} is unavailable: {explanation}. {_NOT_FINAL}"
-    elif failure.node_id is not None:
-        message = f"The task for {failure.object_id} cannot start: {explanation} ({failure.node_id}). {_NOT_FINAL}"
     else:
         message = f"Object {failure.object_id} is lost for now: {explanation}. {_NOT_FINAL}"
     error = kind(preamble + message)

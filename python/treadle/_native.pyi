@@ -171,7 +171,6 @@ class Failure:
             "freed",
             "actor_silent",  # actor_id
             "actor_owner_silent",  # actor_id
-            "node_silent",  # node_id
         ]
         | None
     ): ...

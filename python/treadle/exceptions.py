@@ -192,10 +192,6 @@ class ActorUnreachableError(ActorUnavailableError, ObjectLostError):
     """The actor's node or its creator is not answering. The call stays queued, in order, until it does."""
 
 
-class NodeUnreachableError(TaskUnschedulableError, ActorUnschedulableError, ObjectLostError):
-    """The task or actor is tied to a node that is not answering. It stays queued until the node does."""
-
-
 class ObjectFreedError(ObjectLostError):
     """The object's owner knew of no ref to it, and let it go."""
 

@@ -78,8 +78,6 @@ pub enum Loss {
     ActorSilent,
     /// The object is an actor whose owner does not answer, so that its lease cannot be renewed.
     ActorOwnerSilent,
-    /// The object's task may run only on this node, which does not answer.
-    NodeSilent(NodeId),
 }
 
 impl Loss {

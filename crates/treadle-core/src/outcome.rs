@@ -7,7 +7,6 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::failure::Failure;
 use crate::ids::{ObjectId, Party};
-use crate::member::Health;
 use crate::seal::Seal;
 use crate::wire::Blob;
 
@@ -28,15 +27,6 @@ impl Outcome {
             Self::Stored(seal) => seal.holders(seal.stripe_of(object.index)).into_iter().map(Party::Node).collect(),
             Self::WithOwner => smallvec![object.record.owner.into()],
             Self::Value(_) | Self::Failed(_) => SmallVec::new(),
-        }
-    }
-
-    /// Whether one of those who could serve this object is silent, and has yet to be given up on.
-    pub(crate) fn has_suspect_keeper(&self, object: ObjectId, health: impl Fn(Party) -> Health) -> bool {
-        let is_suspect = |keeper: Party| health(keeper) == Health::Suspect;
-        match self {
-            Self::Stored(seal) => seal.holders(seal.stripe_of(object.index)).iter().any(|&it| is_suspect(it.into())),
-            _ => is_suspect(object.record.owner.into()),
         }
     }
 }

@@ -45,7 +45,7 @@ pub const OLD_NEWS_AFTER: Duration = Duration::from_secs(60);
 /// The longest from a party's falling silent until a process that depends on it hears that it is given up on, whichever
 /// packets are dropped: the process's next pulse, its node's next tick, the fixed wait, and the tick that ends the wait.
 pub const DETECTION_LIMIT: Duration = BEAT.saturating_add(GIVE_UP_AFTER).saturating_add(TICK.saturating_mul(2));
-const _: () = assert!(fit_within(&[DETECTION_LIMIT], RECOVERY_LIMIT));
+const _: () = assert!(fit_within(&[DETECTION_LIMIT], LOSS_DEADLINE));
 // A pause that begins just before a probe is due ends in time for the next probe's reply.
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, HARMLESS_PAUSE, BEAT, PROBE_HELD_FOR], GIVE_UP_AFTER));
 // A frozen worker's task is started again within 6 s, even if the worker froze while it was idle.
@@ -83,10 +83,27 @@ pub const GIVE_UP_ON_DISK_AFTER: Duration = Duration::from_secs(5);
 
 // The deadline for waiters.
 
-/// How long reads may go on missing an object that its owner can reach, before the reader is told.
-pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(18);
-/// How long after a fault a waiter may be kept hoping for a rerun. The promise is 30 s; the rest is slack.
-pub const RECOVERY_LIMIT: Duration = Duration::from_secs(22);
+/// How long after a source was last known to be good its waiters are given a transient loss, whatever the cause. They are
+/// told sooner, when its holders are given up on, if there is no rerun and no other way to the object left to wait for.
+pub const LOSS_DEADLINE: Duration = Duration::from_secs(20);
+/// The longest that a node lets a read go without progress before it reports a miss.
+pub const LONGEST_STALLED_READ: Duration = SUSPECT_AT_THE_LATEST;
+/// The least time that an owner has to say where an object is, or to make it again, however old the outage is.
+pub const TIME_TO_LOCATE: Duration = SUSPECT_AFTER;
+/// A reader's misses belong to one outage if no two are further apart than this.
+pub const LONGEST_GAP_BETWEEN_MISSES: Duration = Duration::from_secs(10);
+/// A partition between a reader and a holder is believed in only for this long after a read has met it.
+pub const CUT_BELIEVED_FOR: Duration = Duration::from_secs(2);
+// A waiter that is not reading is told by the owner's timers: one tick finds the deadline, and one wakes everybody.
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
+// A waiter whose read began just before the deadline is told when that read misses.
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
+const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));
+// A reader that keeps trying keeps its outage going, and a parked task that keeps trying keeps a partition believed in.
+const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, LONGEST_STALLED_READ, TICK], LONGEST_GAP_BETWEEN_MISSES));
+const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], CUT_BELIEVED_FOR));
+// A source that is only suspect, as in a harmless pause, is never overdue.
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, CUT_BELIEVED_FOR], LOSS_DEADLINE));
 
 /// How long a task is parked after an attempt that met a transient loss.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);

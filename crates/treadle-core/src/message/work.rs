@@ -172,9 +172,8 @@ pub enum Whereabouts {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Miss {
     pub object: ObjectId,
+    /// How long the object's sources have made no progress.
     pub sought_for: Duration,
-    /// One who has it is only suspect. That may be no more than slowness, which must not become an error.
-    pub may_pass: bool,
     /// The node hears from none of those who have it.
     pub cut_off: bool,
     /// Nor from a good part of the others that it deals with, so the fault is likelier its own.

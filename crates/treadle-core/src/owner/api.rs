@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Misses;
+use super::Outage;
 use crate::failure::{Failure, Interruption};
 use crate::frame::Frame;
 use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
@@ -121,8 +121,8 @@ pub enum Step {
 #[derive(Debug)]
 pub enum Answer {
     /// In the order asked for, and not yet checked against their checksums. If one fails, the next get is given the
-    /// misses so far, so that damage does not start its clock again.
-    Pieces(Vec<Bytes>, Misses),
+    /// outage so far, so that damage does not start its clock again.
+    Pieces(Vec<Bytes>, Outage),
     /// The first object found to have failed.
     Failed(ObjectId, Arc<Failure>),
     /// Who has the name. After a claim, `None` means that the claim succeeded.

@@ -6,6 +6,7 @@ use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToOwner, OwnerToOwner};
 use crate::time::Time;
+use crate::timing::GIVE_UP_AFTER;
 
 impl Owner {
     /// Takes a frame from this process's node.
@@ -86,7 +87,7 @@ impl Owner {
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
             Replicas { stamp, replicas } => self.on_replicas(node, stamp, replicas),
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
-            DiskStalled(copies) => self.on_disk_stalled(node, copies),
+            DiskStalled(copies) => self.on_disk_stalled(node, GIVE_UP_AFTER, copies),
             DiskStirred => self.forget_stall(node),
             ReportsFlushed(id) => self.on_reports_flushed(node, id),
             Roll { id, parties } => self.on_roll(node, id, parties),

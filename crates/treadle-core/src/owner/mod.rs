@@ -39,7 +39,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use self::api::*;
-pub use self::faults::misses::Misses;
+pub use self::faults::availability::Outage;
 pub use self::tasks::permit::Permit;
 use crate::Map;
 use crate::ids::{NodeId, OwnerId, RecordId};
@@ -85,8 +85,7 @@ pub struct Owner {
     tickets: waiting::tickets::Tickets,
     recovery: faults::recovery::Recovery,
     blocked: faults::blocked::BlockedRecords,
-    stalls: faults::stalls::Stalls,
-    cuts: faults::cuts::Cuts,
+    look_ahead: faults::look_ahead::LookAhead,
     repairs: faults::repair::Repairs,
     drops: objects::drops::Drops,
     detours: faults::detours::Detours,
@@ -148,8 +147,7 @@ impl Owner {
             tickets: Default::default(),
             recovery: Default::default(),
             blocked: Default::default(),
-            stalls: Default::default(),
-            cuts: Default::default(),
+            look_ahead: Default::default(),
             repairs: Default::default(),
             drops: Default::default(),
             detours: Default::default(),

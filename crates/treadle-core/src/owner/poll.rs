@@ -88,9 +88,7 @@ impl Owner {
         self.tend_grace();
         self.tend_holds();
         self.tend_loans();
-        if self.cuts.tick(self.now) {
-            self.recovery.sweep_soon();
-        }
+        self.look_ahead.tick(self.now);
         self.detours.tick(self.now);
         self.tend_recovery();
         self.tend_repairs();

@@ -151,7 +151,6 @@ impl Owner {
 
     /// When `party` was last known to be good, by this process's running clock. That is `now` for a healthy party.
     /// For a dead party it is the start of its last silence if this process still knows that, and otherwise `now`.
-    #[allow(dead_code)]
     pub(super) fn last_known_good(&self, party: impl Into<Party>) -> Time {
         let party = party.into();
         let reported = self.view.last_known_good(party).unwrap_or(self.now);

@@ -51,7 +51,6 @@ impl Failure {
                 loss: Some(name_of(cause)),
                 actor_id: matches!(cause, Loss::ActorSilent | Loss::ActorOwnerSilent)
                     .then(|| object.record.to_string()),
-                node_id: if let Loss::NodeSilent(node) = cause { Some(node.to_string()) } else { None },
                 interruption: (!cause.is_final())
                     .then(|| wire::to_bytes(&Interruption { object, cause, occurrence: clock::now().0 })),
                 ..of("lost")
@@ -74,6 +73,5 @@ fn name_of(loss: Loss) -> &'static str {
         Loss::Freed => "freed",
         Loss::ActorSilent => "actor_silent",
         Loss::ActorOwnerSilent => "actor_owner_silent",
-        Loss::NodeSilent(_) => "node_silent",
     }
 }

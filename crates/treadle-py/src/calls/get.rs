@@ -9,7 +9,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use treadle_core::ids::Span;
-use treadle_core::owner::{Answer, Misses, Owner, Status};
+use treadle_core::owner::{Answer, Outage, Owner, Status};
 use treadle_core::piece::IdHash;
 use treadle_core::time::Time;
 
@@ -148,11 +148,11 @@ impl<'py, 's> Reading<'py, 's> {
     fn checked(&self, spans: &[Span], meanwhile: impl Fn() -> PyResult<Time>) -> PyResult<Vec<Checked>> {
         let mut retry = None;
         for _ in 0..=CAREFUL_READS {
-            let (pieces, misses) = self.fetch(spans, retry, &meanwhile)?;
+            let (pieces, outage) = self.fetch(spans, retry, &meanwhile)?;
             if let Some(pieces) = Checked::all(self.py, pieces, IdHash::of_spans(spans)) {
                 return Ok(pieces);
             }
-            retry = Some(misses);
+            retry = Some(outage);
         }
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
@@ -160,12 +160,12 @@ impl<'py, 's> Reading<'py, 's> {
     fn fetch(
         &self,
         spans: &[Span],
-        retry: Option<Misses>,
+        retry: Option<Outage>,
         meanwhile: impl Fn() -> PyResult<Time>,
-    ) -> PyResult<(Vec<Bytes>, Misses)> {
+    ) -> PyResult<(Vec<Bytes>, Outage)> {
         let question = |owner: &mut Owner| owner.get(spans, retry);
         match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans), meanwhile)? {
-            Some(Answer::Pieces(pieces, misses)) => Ok((pieces, misses)),
+            Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
             None => Err(timed_out()),

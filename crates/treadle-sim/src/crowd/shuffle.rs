@@ -143,7 +143,7 @@ impl Crowd {
 #[cfg(test)]
 mod tests {
     use treadle_core::time::Time;
-    use treadle_core::timing::{BEAT, GIVE_UP_AFTER, RECOVERY_LIMIT, SUSPECT_AFTER};
+    use treadle_core::timing::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER};
 
     use super::*;
 
@@ -241,7 +241,7 @@ mod tests {
         let put = host.driver(now).put(vec![0; 1 << 19].into(), Vec::new(), true).record;
         crowd.run_for(GIVE_UP_AFTER);
         assert_eq!(crowd.hosts[7].driver(now).status(put), Status::Pending);
-        crowd.run_for(RECOVERY_LIMIT - GIVE_UP_AFTER);
+        crowd.run_for(Duration::from_secs(22) - GIVE_UP_AFTER);
         assert_eq!(crowd.hosts[7].driver(now).status(put), Status::Saved);
         assert!(crowd.hosts[7].linked.len() < 40, "{}", crowd.hosts[7].linked.len());
     }

@@ -159,11 +159,6 @@ impl Ledger {
             }
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
-                let is_tied_to_the_dead =
-                    |task: &Task| matches!(cause, Loss::NodeSilent(_)) && self.lost_its_node(task);
-                if self.tasks.get(&named.record.task()).is_some_and(is_tied_to_the_dead) {
-                    return Some(ProgramAskedForIt);
-                }
                 let freed = || (cause == Loss::Freed).then(|| self.justify_freeing(reader, named))?;
                 self.excuse_loss(Reader::Process(reader), object, Period::leading_to(self.now))
                     .map(Allowed)

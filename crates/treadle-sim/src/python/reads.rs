@@ -3,7 +3,7 @@
 use treadle_core::Set;
 use treadle_core::failure::Failure;
 use treadle_core::ids::{ObjectId, RecordId, Ticket};
-use treadle_core::owner::{Answer, Misses, Status, Step, Waited};
+use treadle_core::owner::{Answer, Outage, Status, Step, Waited};
 use treadle_core::task::Kind;
 use treadle_core::time::Time;
 
@@ -15,7 +15,7 @@ use crate::ledger::Waiter;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
     Get {
-        retry: Option<Misses>,
+        retry: Option<Outage>,
     },
     Wait {
         needed: usize,
@@ -158,9 +158,9 @@ impl Script {
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
             (Question::Name { claim }, Answer::Failed(..)) => claim.into_iter().for_each(|it| cx.ledger.abandoned(it)),
             (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
-            (Question::Get { .. }, Answer::Pieces(pieces, misses)) => match self.open(cx, &waiter.objects, &pieces) {
+            (Question::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
-                None => self.ask_since(cx, Question::Get { retry: Some(misses) }, waiter, None),
+                None => self.ask_since(cx, Question::Get { retry: Some(outage) }, waiter, None),
             },
             (Question::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");

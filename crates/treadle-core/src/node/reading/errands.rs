@@ -15,7 +15,7 @@ use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
 use crate::outcome::Outcome;
 use crate::seal::Holders;
 use crate::time::Time;
-use crate::timing::{GIVE_UP_ON_DISK_AFTER, UNREACHABLE_AFTER};
+use crate::timing::{GIVE_UP_ON_DISK_AFTER, LOSS_DEADLINE};
 use crate::wire::{Blobs, SHARE_FROM_BYTES};
 use crate::{Map, piece};
 
@@ -263,7 +263,7 @@ impl Node {
             }
         }
         let has_other_holder = |want: &Want| want.holders.iter().any(|&node| node != self.me.id);
-        let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { UNREACHABLE_AFTER };
+        let last_resort = if wants.iter().all(has_other_holder) { Default::default() } else { LOSS_DEADLINE };
         let due_at = self.now + disk_patience(bytes);
         self.errands.disk_due_at.get_or_insert(due_at);
         self.errands.open.insert(id, Errand { source: Source::Disk, wants, deadline: Some(due_at + last_resort) });

@@ -70,11 +70,13 @@ impl Node {
         let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
         let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
         let is_silent = |keeper: &Party| self.health(*keeper) != Health::Healthy;
+        let keepers = outcome.map(|outcome| outcome.keepers(object)).unwrap_or_default();
+        let cut_off = outcome.is_some() && keepers.iter().all(is_silent);
+        let heard_at = keepers.iter().map(|&keeper| self.last_known_good(keeper)).max().filter(|_| cut_off);
         Miss {
             object,
-            sought_for,
-            may_pass: outcome.is_some_and(|it| it.has_suspect_keeper(object, |who| self.health(who))),
-            cut_off: outcome.is_some_and(|it| it.keepers(object).iter().all(is_silent)),
+            sought_for: heard_at.map_or(sought_for, |at| self.now - at),
+            cut_off,
             isolated: self.local_health() >= LocalHealth::Degraded,
         }
     }

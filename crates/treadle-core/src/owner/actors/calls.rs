@@ -62,7 +62,7 @@ impl Owner {
         match whereabouts {
             _ if self.health(actor.owner) == Health::Dead => false,
             Whereabouts::Starting | Whereabouts::Unavailable(_) => true,
-            Whereabouts::At { node, .. } => self.is_silent(node),
+            Whereabouts::At { node, .. } => self.health(node) == Health::Suspect || self.is_given_up(node),
             Whereabouts::Dead(_) => false,
         }
     }

@@ -11,6 +11,7 @@ use crate::message::{Fate, OwnerToNode, OwnerToOwner, Product, Whereabouts};
 use crate::owner::objects::record::State;
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Submission};
+use crate::task::Strategy;
 use crate::time::Time;
 use crate::timing::LEASE;
 use crate::wire::Blob;
@@ -249,8 +250,10 @@ impl Owner {
             self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
         match self.health(node) {
             Health::Healthy | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
-            // If this process has no node, the silence says nothing about the actor's, and no restart could be sent.
-            Health::GivenUp if self.task_mut(id).retries_left == 0 || self.has_no_node() => {
+            // No other node could take it if it is tied to this one, or if this process has no node to send it through.
+            Health::GivenUp
+                if self.task_mut(id).retries_left == 0 || self.tied_to(id).is_some() || self.has_no_node() =>
+            {
                 self.publish(id, on_silent_node(id));
             }
             // Callers that heard nothing would give up on it before it could be restarted.
@@ -275,10 +278,15 @@ impl Owner {
         }
     }
 
+    /// The only node that the actor may run on, if there is just one.
+    fn tied_to(&self, id: RecordId) -> Option<NodeId> {
+        if let Strategy::OnNode { node, soft: false } = self.task(id)?.template.strategy { Some(node) } else { None }
+    }
+
     /// One with no restart left stays out while its node is silent, as a running instance would.
     fn tend_constructor(&mut self, id: RecordId) {
-        let is_cut_off =
-            !self.has_no_node() && self.flights.of(id.serial).iter().any(|it| self.health(it.node) == Health::GivenUp);
+        let mut nodes = self.flights.of(id.serial).iter().map(|flight| flight.node).chain(self.tied_to(id));
+        let is_cut_off = !self.has_no_node() && nodes.any(|node| self.is_given_up(node));
         let whereabouts = match self.blocked.loss(id) {
             Some(loss) => Whereabouts::Unavailable(loss.clone()),
             None if is_cut_off => on_silent_node(id),

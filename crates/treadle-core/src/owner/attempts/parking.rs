@@ -53,7 +53,7 @@ impl Parking {
 
     /// The ref that the owner holds, so that it hears how the source stands.
     fn held_object(&self) -> Option<ObjectId> {
-        self.source.filter(|(_, cause)| !matches!(cause, Loss::NodeSilent(_))).map(|(object, _)| object)
+        self.source.map(|(object, _)| object)
     }
 }
 
@@ -163,7 +163,6 @@ impl Owner {
     fn is_still_out_of_reach(&mut self, object: ObjectId, cause: Loss) -> bool {
         let is_silent = |owner| matches!(self.health(owner), Health::Suspect | Health::GivenUp);
         match cause {
-            Loss::NodeSilent(node) => self.is_silent(node),
             _ if self.required_owner(object.record).is_some_and(is_silent) => true,
             Loss::ActorSilent | Loss::ActorOwnerSilent => self.is_actor_out_of_reach(object.record),
             _ => match self.readability(object) {

@@ -47,29 +47,26 @@ impl Owner {
     }
 
     pub(super) fn on_input_missing(&mut self, id: RecordId, node: NodeId, miss: Miss) {
-        let Miss { object, sought_for, mut may_pass, cut_off, .. } = miss;
+        let Miss { object, sought_for, cut_off, .. } = miss;
         if cut_off {
             self.note_cut(node, miss);
-            may_pass |= self.try_detour(id, node, miss);
+            self.try_detour(id, node, miss);
         }
-        let now = self.now;
+        let is_overdue = self.recovery.availability.task_missed(self.now, id.serial, object.record, sought_for);
         let task = self.task_mut(id);
-        let actor = task.target.actor();
-        let needs = Arc::make_mut(task.needs.as_mut().expect("it missed an input"));
-        let table = needs.table().expect("it missed an input");
-        let is_hopeless = needs.misses.add(now, sought_for, may_pass);
+        let (actor, table) = (task.target.actor(), task.table().expect("it missed an input"));
         if let Some(actor) = actor {
             self.take_back_calls_after(actor, id.serial);
         }
         if self.is_gone(object) {
             return self.fail(id, lost(object, Loss::Freed));
         }
-        if is_hopeless || actor.is_some() {
-            self.park(id, None, is_hopeless.then(|| lost(object, Loss::Unreachable)));
+        // A call cannot go to another node, so it pauses instead. An overdue task is not to keep others off the node.
+        if is_overdue || actor.is_some() {
+            self.park(id, None, is_overdue.then(|| lost(object, Loss::Unreachable)));
         }
         self.doubt(object);
-        self.recovery.missed_inputs.insert(id, object);
-        if !is_hopeless && (!self.owns(object.record) || !self.recovery.is_troubled(object.record)) {
+        if !is_overdue && (!self.owns(object.record) || !self.recovery.is_troubled(object.record)) {
             self.shun(id, node, SHUN_FOR);
         }
         self.tables.reconsider(table);

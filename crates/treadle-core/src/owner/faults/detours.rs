@@ -1,10 +1,7 @@
 //! Ways round a cut that the owner does not see: a task missed an input whose holders answer us.
 //!
 //! Either the reader's node is out of touch with much of the cluster, and the task should run elsewhere; or the holders
-//! are, and one of them should pass a copy to a node that it can still reach. While either is being tried, a miss
-//! is no reason to fail the task.
-
-use std::time::Duration;
+//! are, and one of them should pass a copy to a node that it can still reach.
 
 use crate::Map;
 use crate::ids::{NodeId, ObjectId, RecordId};
@@ -14,8 +11,6 @@ use crate::owner::Owner;
 use crate::time::Time;
 use crate::timing::GIVE_UP_AFTER;
 
-/// Long enough to make the copy, and for the attempts that were sent without it to come back.
-const COPY_TAKES: Duration = Duration::from_secs(8);
 const MOST_HOLDERS: usize = 4;
 
 #[derive(Debug, Default)]
@@ -26,7 +21,6 @@ pub(crate) struct Detours {
 
 #[derive(Debug)]
 struct ExtraCopy {
-    asked_at: Time,
     missed_at: Time,
 }
 
@@ -37,30 +31,27 @@ impl Detours {
 }
 
 impl Owner {
-    /// Says whether there is a way round that has yet to fail.
-    pub(crate) fn try_detour(&mut self, id: RecordId, node: NodeId, miss: Miss) -> bool {
-        if self.recovery.is_troubled(miss.object.record) {
-            return false;
-        }
-        if miss.isolated && self.prefer_other_nodes(id, node) {
-            return true;
+    pub(crate) fn try_detour(&mut self, id: RecordId, node: NodeId, miss: Miss) {
+        if self.recovery.is_troubled(miss.object.record) || (miss.isolated && self.prefer_other_nodes(id, node)) {
+            return;
         }
         let is_new = |input: &ObjectId| self.stripe_of(*input).is_some_and(|it| !self.detours.copies.contains_key(&it));
         if is_new(&miss.object) {
             // A miss names one input. The task's others that lie beyond the same cut would each cost another.
             let task = self.task(id).expect("it has just missed");
             let is_beyond = |input: &ObjectId| {
-                self.outcome_of(input.record).keepers(*input).iter().all(|&it| self.cuts.lies_between(node, it))
+                self.outcome_of(input.record)
+                    .keepers(*input)
+                    .iter()
+                    .all(|&it| self.recovery.availability.has_met_cut(node, it))
             };
             for input in self.inputs(task).filter(is_new).filter(is_beyond).collect::<Vec<_>>() {
                 self.copy_across(input);
             }
         }
-        let copy = self.stripe_of(miss.object).and_then(|stripe| self.detours.copies.get_mut(&stripe));
-        copy.is_some_and(|copy| {
+        if let Some(copy) = self.stripe_of(miss.object).and_then(|stripe| self.detours.copies.get_mut(&stripe)) {
             copy.missed_at = self.now;
-            self.now - copy.asked_at < COPY_TAKES
-        })
+        }
     }
 
     /// `None` unless the object is ours and is stored.
@@ -76,7 +67,7 @@ impl Owner {
         let holders = seal.holders(stripe);
         let source = holders.iter().copied().find(|&node| self.health(node) == Health::Healthy);
         if let Some(source) = source.filter(|_| !record.wants_one_copy() && holders.len() < MOST_HOLDERS) {
-            self.detours.copies.insert((id, stripe), ExtraCopy { asked_at: self.now, missed_at: self.now });
+            self.detours.copies.insert((id, stripe), ExtraCopy { missed_at: self.now });
             self.tell_node(source, OwnerToNode::Copy { version: seal.version(id), indices: seal.indices_of(stripe) });
         }
     }

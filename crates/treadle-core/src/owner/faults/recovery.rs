@@ -1,20 +1,26 @@
 //! What happens when no copy of a saved record can be reached. Only its owner decides: it runs the task again if it
 //! can, and accepts the result only if it is the same bytes; otherwise it waits for the holders until it gives up on
 //! them. A loss fails those who wait, and deletes nothing: if a copy comes back, later readers get it.
+//!
+//! `availability` says when waiters have waited long enough. A borrower whose owner has not answered by then tells its own.
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
+use std::time::Duration;
 
-use crate::failure::{Loss, lost};
-use crate::ids::{ObjectId, OwnerId, RecordId};
+use super::availability::Availability;
+use crate::failure::Loss;
+use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
 use crate::member::Health;
 use crate::message::OwnerToOwner;
 use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State};
 use crate::owner::waiting::tickets::Question;
+use crate::seal::Seal;
 use crate::time::Time;
-use crate::timing::RECOVERY_LIMIT;
+use crate::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -25,14 +31,14 @@ pub(crate) struct Recovery {
     unscanned: usize,
     /// Something that was readable no longer is, and those who counted on it have not looked since.
     sweep_due: bool,
-    /// Tasks that lately could not read an input, and which.
-    pub missed_inputs: Map<RecordId, ObjectId>,
+    pub availability: Availability,
+    /// Borrowed inputs whose owners have been asked where they are, since they seemed to lie beyond cuts.
+    pub located_across_cuts: Set<RecordId>,
     pub reruns: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Trouble {
-    since: Time,
     loss: Option<Loss>,
     /// The borrowers that asked where it is, or were told that it is lost.
     concerned: Set<OwnerId>,
@@ -47,22 +53,18 @@ impl Recovery {
         if self.troubles.is_empty() { None } else { self.troubles.get(&id)?.loss }
     }
 
-    fn is_overdue(&self, now: Time, id: RecordId) -> bool {
-        self.troubles.get(&id).is_some_and(|trouble| now - trouble.since >= RECOVERY_LIMIT)
-    }
-
     pub fn forget(&mut self, id: RecordId) {
         if !self.troubles.is_empty() {
-            self.troubles.remove(&id);
+            self.take_trouble(id);
         }
+    }
+
+    fn take_trouble(&mut self, id: RecordId) -> Option<Trouble> {
+        self.troubles.remove(&id).inspect(|_| self.availability.end_outage(id))
     }
 
     pub fn examine_soon(&mut self, id: RecordId) {
         self.to_examine.push_back(id);
-    }
-
-    pub fn sweep_soon(&mut self) {
-        self.sweep_due = true;
     }
 
     pub fn examine_all(&mut self, records: usize, owners_changed: bool) {
@@ -73,7 +75,8 @@ impl Recovery {
     fn trouble(&mut self, now: Time, id: RecordId) -> &mut Trouble {
         self.troubles.entry(id).or_insert_with(|| {
             self.sweep_due = true;
-            Trouble { since: now, loss: None, concerned: Set::default() }
+            self.availability.record_is_unavailable(now, id, now);
+            Trouble::default()
         })
     }
 }
@@ -124,7 +127,7 @@ impl Owner {
     /// Works out afresh how one of our own records stands, from its seal and what we believe of its holders.
     pub(super) fn examine(&mut self, id: RecordId) {
         let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty()) else { return };
-        let Some(health) = self.health_of_copies(record) else { return };
+        let Some(health) = self.health_of_copies(id, record) else { return };
         if self.awaits_replica_reports(id, health) {
             self.recovery.trouble(self.now, id);
             return;
@@ -132,25 +135,20 @@ impl Owner {
         let record = &self.records[&id];
         // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun fails, and
         // the pieces that were kept are as readable as ever.
-        let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !self.recovery.is_overdue(self.now, id);
+        let is_overdue = || self.recovery.availability.is_overdue(self.now, id);
+        let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !is_overdue();
         if health == Health::Healthy && !remaking {
-            if !self.is_behind_stalled_disks(id) {
-                self.end_trouble(id);
-            } else if self.recovery.loss(id) != Some(Loss::Unreachable) {
-                self.declare_lost(id, Loss::Unreachable);
-            }
-            return;
+            return self.end_trouble(id);
         }
         let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));
+        let last_good = self.copies_last_good(id, record);
         self.recovery.trouble(self.now, id);
-        let loss = if has_task {
-            self.recovery.is_overdue(self.now, id).then_some(Loss::RerunTooSlow)
-        } else {
-            match health {
-                Health::Dead => Some(Loss::NoCopy),
-                Health::GivenUp => Some(Loss::Unreachable),
-                Health::Suspect | Health::Healthy => None,
-            }
+        self.recovery.availability.record_is_unavailable(self.now, id, last_good);
+        let is_overdue = self.recovery.availability.is_overdue(self.now, id);
+        let loss = match health {
+            _ if has_task => is_overdue.then_some(Loss::RerunTooSlow),
+            Health::Dead => Some(Loss::NoCopy),
+            _ => (health == Health::GivenUp || is_overdue).then_some(Loss::Unreachable),
         };
         if has_task && !running {
             self.recovery.reruns += 1;
@@ -162,17 +160,52 @@ impl Owner {
     }
 
     /// The health of the best holder of the worst stripe that anyone wants, or `None` if it needs no holder.
-    fn health_of_copies(&self, record: &Record) -> Option<Health> {
+    fn health_of_copies(&self, id: RecordId, record: &Record) -> Option<Health> {
         let seal = match &record.state {
             State::Stored(seal) => seal,
             State::Freed => return Some(Health::Dead),
             _ => return None,
         };
         let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
-        let best =
-            |stripe| seal.holders(stripe).into_iter().map(|node| self.health(node)).min().unwrap_or(Health::Dead);
+        let best = |stripe| {
+            let health = |node| match self.disk_stalled_since(node, id, seal, stripe) {
+                Some(since) if self.now - since >= GIVE_UP_AFTER => self.health(node).max(Health::GivenUp),
+                _ => self.health(node),
+            };
+            seal.holders(stripe).into_iter().map(health).min().unwrap_or(Health::Dead)
+        };
         // If only trimmed pieces are wanted, no holder can fail us, but those must still be made again.
         wanted.map(best).max().or(record.lacks_wanted_pieces().then_some(Health::Healthy))
+    }
+
+    /// When every wanted stripe was last known to have a good copy.
+    fn copies_last_good(&self, id: RecordId, record: &Record) -> Time {
+        let Some(seal) = record.seal() else { return self.now };
+        let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
+        let last_good = |stripe| {
+            let of_copy = |node| {
+                self.last_known_good(node).min(self.disk_stalled_since(node, id, seal, stripe).unwrap_or(self.now))
+            };
+            // Any silence that old was noticed long ago, so a better copy must have been struck off just now.
+            seal.holders(stripe).into_iter().map(of_copy).max().filter(|&at| self.now - at < LOSS_DEADLINE)
+        };
+        wanted.filter_map(last_good).min().unwrap_or(self.now)
+    }
+
+    fn disk_stalled_since(&self, node: NodeId, id: RecordId, seal: &Seal, stripe: u32) -> Option<Time> {
+        let availability = &self.recovery.availability;
+        availability
+            .has_stalled_disks()
+            .then(|| availability.stalled_since(node, seal.version(id), seal.indices_of(stripe).start))?
+    }
+
+    pub(crate) fn on_disk_stalled(&mut self, node: NodeId, stalled_for: Duration, copies: Vec<(Version, Range<u32>)>) {
+        self.recovery.availability.disk_stalled(node, self.now.earlier_by(stalled_for), copies);
+    }
+
+    /// The node's disk has made progress, or the node has died.
+    pub(crate) fn forget_stall(&mut self, node: NodeId) {
+        self.recovery.to_examine.extend(self.recovery.availability.end_stall(node));
     }
 
     fn declare_lost(&mut self, id: RecordId, cause: Loss) {
@@ -187,7 +220,7 @@ impl Owner {
     }
 
     fn end_trouble(&mut self, id: RecordId) {
-        if let Some(mut trouble) = self.recovery.troubles.remove(&id) {
+        if let Some(mut trouble) = self.recovery.take_trouble(id) {
             self.recovery.sweep_due |= trouble.loss.is_some();
             trouble.concerned.extend(self.borrowers.of(id));
             for borrower in trouble.concerned {
@@ -240,29 +273,19 @@ impl Owner {
         }
     }
 
-    /// Fails each task whose input is still being made again, when the task's own time has run out.
-    fn tend_missed_inputs(&mut self) {
-        for (id, input) in mem::take(&mut self.recovery.missed_inputs) {
-            let Some(task) = self.task(id).filter(|_| self.records[&id].is_pending()) else { continue };
-            if !task.needs.as_ref().is_some_and(|needs| needs.misses.are_overdue(self.now)) {
-                self.recovery.missed_inputs.insert(id, input);
-            } else if self.recovery.is_troubled(input.record)
-                && !self.has_suspect_keeper(input)
-                && !self.flights.has_any(id.serial)
-            {
-                self.park(id, None, Some(lost(input, Loss::RerunTooSlow)));
-                self.recovery.missed_inputs.insert(id, input);
-                self.review(id);
+    pub(crate) fn tend_recovery(&mut self) {
+        let changes = self.recovery.availability.tick(self.now);
+        self.recovery.sweep_due |= changes.cuts;
+        if !self.recovery.availability.has_cuts() {
+            self.recovery.located_across_cuts = Set::default();
+        }
+        for id in changes.records {
+            if self.owns(id) {
+                self.recovery.examine_soon(id);
+            } else if self.recovery.loss(id).is_none() && self.recovery.availability.is_overdue(self.now, id) {
+                self.on_lost(id, Loss::Unreachable);
             }
         }
-    }
-
-    pub(crate) fn tend_recovery(&mut self) {
-        self.tend_missed_inputs();
-        let Recovery { troubles, to_examine, .. } = &mut self.recovery;
-        let overdue = |trouble: &Trouble| trouble.loss.is_none() && self.now - trouble.since >= RECOVERY_LIMIT;
-        to_examine
-            .extend(troubles.iter().filter(|(id, trouble)| id.owner == self.id && overdue(trouble)).map(|(id, _)| id));
 
         // Nothing watches a record that was readable, so after a loss everyone who is still waiting looks again.
         if mem::take(&mut self.recovery.sweep_due) {

@@ -55,8 +55,6 @@ pub(crate) struct Shape {
     pub used_at: Time,
     pub stuck_since: Option<Time>,
     pub warned: bool,
-    /// Its tasks are tied to a node that does not answer, and so are blocked.
-    pub awaits_silent_node: bool,
 }
 
 /// One node's room for one shape's tasks.
@@ -143,10 +141,6 @@ impl Shape {
 
     pub fn is_feasible(&self) -> bool {
         self.seats.values().any(|seat| seat.feasible)
-    }
-
-    pub fn queued_tasks(&self) -> impl Iterator<Item = u64> {
-        self.anywhere.iter().chain(self.seats.values().flat_map(|seat| &seat.nearby)).copied()
     }
 
     pub fn take_all(&mut self) -> VecDeque<u64> {

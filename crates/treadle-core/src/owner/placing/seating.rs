@@ -8,7 +8,7 @@ use super::backlog::{Key, Seat, Shape};
 use crate::Set;
 use crate::failure::Failure;
 use crate::ids::NodeId;
-use crate::member::{Health, Standing};
+use crate::member::{Health, Listing, Standing};
 use crate::owner::Owner;
 use crate::owner::tasks::task::Stage;
 use crate::resources::Resources;
@@ -108,7 +108,6 @@ impl Owner {
             self.shapes.stirred |= shape.stirred;
             if shape.queued() == 0 || shape.seats.values().any(|seat| seat.slots > 0) {
                 (shape.stuck_since, shape.warned) = (None, false);
-                self.set_awaits_silent_node(index, false);
             } else {
                 let waited = self.now - *shape.stuck_since.get_or_insert(self.now);
                 self.warn_or_fail(index, waited);
@@ -127,14 +126,18 @@ impl Owner {
                 Some(Standing::Dead) => unschedulable(node, "is dead"),
                 Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),
                 Some(_) if self.health(node) == Health::Dead => unschedulable(node, "is dead"),
+                // Silence may end, so it fails no task.
+                Some(_) if self.is_given_up(node) => {
+                    let warning = format!(
+                        "Node {node} does not answer, so work that is tied to it is waiting. Bring the node back, or \
+                         cancel the work and submit it with soft=True."
+                    );
+                    return self.warn_once(index, warning);
+                }
                 Some(_) if !shape.is_feasible() && self.view.has_roster => {
                     unschedulable(node, &format!("lacks {demand}"))
                 }
                 None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
-                Some(_) if self.health(node) == Health::GivenUp => return self.set_awaits_silent_node(index, true),
-                Some(Standing::Silent | Standing::Expired) if waited >= NEWS_TAKES => {
-                    return self.set_awaits_silent_node(index, true);
-                }
                 _ => return,
             },
             _ if shape.warned || shape.is_feasible() || waited < NEWS_TAKES / 2 => return,
@@ -142,27 +145,27 @@ impl Owner {
                 let warning = format!(
                     "No node has {demand}, so work that needs it is waiting. Add such a node, or ask for less."
                 );
-                self.shapes.all[index].warned = true;
-                return self.warn(warning);
+                return self.warn_once(index, warning);
             }
         };
         let queued = self.shapes.all[index].take_all();
         self.shapes.doomed.push((queued, Arc::new(failure)));
     }
 
-    fn set_awaits_silent_node(&mut self, index: usize, awaits: bool) {
-        let shape = &mut self.shapes.all[index];
-        if mem::replace(&mut shape.awaits_silent_node, awaits) != awaits {
-            self.tasks.to_review.extend(shape.queued_tasks());
+    fn warn_once(&mut self, index: usize, warning: String) {
+        if !mem::replace(&mut self.shapes.all[index].warned, true) {
+            self.warn(warning);
         }
     }
 
-    /// Whether the node does not answer, and has not been proved dead.
-    pub(crate) fn is_silent(&self, node: NodeId) -> bool {
+    /// Whether our node or the roster has given up on this node, though it has not been proved dead.
+    pub(crate) fn is_given_up(&self, node: NodeId) -> bool {
+        let is_listed_silent = |it: &Listing| {
+            matches!(self.view.standing_of(it), Standing::Silent | Standing::Expired) && !self.view.may_refute(it)
+        };
         match self.health(node) {
-            Health::Healthy => matches!(self.view.standing(node), Some(Standing::Silent | Standing::Expired)),
-            Health::Suspect | Health::GivenUp => self.view.standing(node).is_some(),
-            Health::Dead => false,
+            Health::Healthy | Health::Suspect => self.view.listings.get(&node).is_some_and(is_listed_silent),
+            health => health == Health::GivenUp,
         }
     }
 

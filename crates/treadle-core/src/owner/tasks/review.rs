@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use super::gates::Gate;
 use super::task::{Stage, Task};
-use crate::failure::{Failure, Loss, lost};
+use crate::failure::{Failure, lost};
 use crate::ids::{ObjectId, RecordId};
 use crate::message::OwnerToNode;
-use crate::owner::{Owner, Target};
-use crate::task::{Kind, Strategy};
+use crate::owner::Owner;
+use crate::owner::waiting::readiness::Readability;
+use crate::task::Kind;
 
 impl Owner {
     pub(crate) fn review_one_task(&mut self) -> bool {
@@ -52,17 +53,16 @@ impl Owner {
         self.set_blocked_by(id, loss);
     }
 
-    /// The transient loss of the actor or the node that a task must run on, if it has one.
+    /// For a call, the transient loss of its actor, or of an earlier call that it must not pass.
     fn loss_of_target(&self, id: RecordId) -> Option<Arc<Failure>> {
         let task = self.task(id)?;
-        match (&task.target, task.template.strategy) {
-            (&Target::Actor(actor), _) => self.callers.loss_for(actor, id.serial, task.stage == Stage::Queued),
-            (_, Strategy::OnNode { node, soft: false }) if task.stage == Stage::Queued => {
-                let awaits_node = self.shapes.of(&task.template).is_some_and(|shape| shape.awaits_silent_node);
-                awaits_node.then(|| lost(id.object(0), Loss::NodeSilent(node)))
-            }
+        let loss = self.callers.loss_for(task.target.actor()?, id.serial, task.stage == Stage::Queued)?;
+        // The same fault may have struck an input of its own, and its table may not have been told yet.
+        let own_loss = |input| match self.readability_as_input(input) {
+            Readability::Failed(loss) if loss.is_transient() && task.stage == Stage::Queued => Some(loss),
             _ => None,
-        }
+        };
+        self.inputs(task).find_map(own_loss).or(Some(loss))
     }
 
     /// A call stays with its actor, and is blocked while that is out of reach. Any other task is taken back if it cannot

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use super::task::{Needs, Stage, Task};
 use crate::ids::{ObjectId, RecordId, Span};
-use crate::owner::{Misses, Owner, Submission, Target};
+use crate::owner::{Owner, Submission, Target};
 use crate::task::Returns;
 
 #[derive(Debug, Default)]
@@ -51,7 +51,7 @@ impl Owner {
             (None, inputs.into())
         } else {
             let inputs = (!inputs.is_empty()).then(|| self.mention_inputs(&inputs));
-            (Some(self.tasks.share(Needs { inputs, nested, put_bytes, misses: Misses::default() })), Box::default())
+            (Some(self.tasks.share(Needs { inputs, nested, put_bytes })), Box::default())
         };
         if template.returns == Returns::Stream {
             self.streams.insert(id.serial, Default::default());
@@ -94,7 +94,6 @@ impl Owner {
     /// Runs a finished task again. Inputs that were freed since are made again in their turn.
     pub(crate) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
-        task.needs.iter_mut().for_each(|needs| Arc::make_mut(needs).misses = Misses::default());
         let (weight, table) = (task.weight(), task.table());
         let nested = task.needs.as_ref().map(|needs| needs.nested.clone()).unwrap_or_default();
         self.tasks.lineage_bytes -= weight;

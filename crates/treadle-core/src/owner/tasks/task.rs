@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::ids::{Attempt, ObjectId, Span, TableId};
 use crate::message::{Order, Picks};
-use crate::owner::{Misses, Target};
+use crate::owner::Target;
 use crate::task::Template;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
@@ -37,7 +37,6 @@ pub(crate) struct Needs {
     pub inputs: Option<(TableId, Picks)>,
     pub nested: Vec<Span>,
     pub put_bytes: u64,
-    pub misses: Misses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use crate::failure::{Loss, lost};
 use crate::ids::{ObjectId, Span, Ticket};
 use crate::message::{OwnerToNode, Picks, RequestId, Sources};
 use crate::owner::objects::record::Watcher;
-use crate::owner::{Answer, Misses, Owner, Step};
+use crate::owner::{Answer, Outage, Owner, Step};
 use crate::time::Time;
 use crate::wire::Blobs;
 
@@ -19,7 +19,7 @@ pub(crate) struct Get {
     /// The watchers that have not fired.
     pub missing: usize,
     stage: Stage,
-    misses: Misses,
+    outage: Outage,
 }
 
 #[derive(Debug)]
@@ -50,14 +50,14 @@ enum Survey {
 
 impl Owner {
     /// `Pieces` once all are saved and here, or `Failed` as soon as one fails. After a checksum fails, ask again
-    /// with its `Misses`: nodes then check their copies, drop the bad one and use another.
+    /// with its `Outage`: nodes then check their copies, drop the bad one and use another.
     /// The caller must hold `spans` until it has the answer or forgets the ticket.
-    pub fn get(&mut self, spans: &[Span], retry: Option<Misses>) -> Step {
+    pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
         match self.survey(spans) {
             Survey::Answer(answer) => Step::Done(answer),
             survey => {
-                let (careful, misses) = (retry.is_some(), retry.unwrap_or_default());
-                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, misses };
+                let (careful, outage) = (retry.is_some(), retry.unwrap_or_default());
+                let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, outage };
                 let ticket = self.tickets.issue(Question::Get(get.into()));
                 self.act_on_survey(ticket, survey);
                 Step::Pending(ticket)
@@ -90,7 +90,7 @@ impl Owner {
             }
         }
         if elsewhere.is_empty() {
-            Survey::Answer(Answer::Pieces(pieces, Misses::default()))
+            Survey::Answer(Answer::Pieces(pieces, Outage::default()))
         } else {
             Survey::Elsewhere(pieces, elsewhere)
         }
@@ -105,12 +105,6 @@ impl Owner {
             match self.survey(&get.spans) {
                 Survey::Answer(answer) => self.answer(ticket, answer),
                 _ if matches!(get.stage, Stage::Reading { .. }) => {}
-                Survey::Unready(spans)
-                    if get.misses.are_overdue(self.now) && !self.has_suspect_keeper(spans[0].first()) =>
-                {
-                    let object = spans[0].first();
-                    self.answer(ticket, Answer::Failed(object, lost(object, Loss::RerunTooSlow)));
-                }
                 _ if get.missing > 0 => {}
                 survey => self.act_on_survey(ticket, survey),
             }
@@ -119,13 +113,7 @@ impl Owner {
 
     fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
         let (id, since) = (self.new_request(), self.now);
-        // Time spent on an object that is merely slow must not count, or the first miss after it would be an error.
-        let in_doubt = |span: &Span| self.recovery.is_troubled(span.record);
-        let doubted = matches!(&survey, Survey::Unready(spans) if spans.iter().all(in_doubt));
         let get = self.open_get(ticket).expect("it was just surveyed");
-        if doubted {
-            get.misses.join(since);
-        }
         match survey {
             Survey::Answer(answer) => self.answer(ticket, answer),
             Survey::Unready(spans) => {
@@ -147,7 +135,6 @@ impl Owner {
 
     pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
         let Some(ticket) = self.tickets.reads.remove(&id) else { return };
-        let may_pass = result.as_ref().is_err_and(|&object| self.has_suspect_keeper(object));
         let is_gone = result.as_ref().is_err_and(|&object| self.is_gone(object));
         let get = match self.tickets.open.get_mut(&ticket) {
             Some(Question::Get(get)) => get,
@@ -158,26 +145,23 @@ impl Owner {
             return;
         };
         debug_assert_eq!(asked, id);
+        let availability = &mut self.recovery.availability;
         match result {
             Ok(Blobs(gathered)) => {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
-                let misses = get.misses;
-                self.answer(ticket, Answer::Pieces(pieces, misses));
+                let outage = get.outage;
+                self.answer(ticket, Answer::Pieces(pieces, outage));
             }
             Err(object) if is_gone => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Freed))),
-            Err(object) if get.misses.add(self.now, self.now - since, may_pass) => {
+            Err(object) if availability.reader_missed(self.now, &mut get.outage, object.record, self.now - since) => {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
             Err(object) => self.doubt(object),
         }
     }
 
-    pub(crate) fn has_suspect_keeper(&self, object: ObjectId) -> bool {
-        self.outcome_of(object.record).has_suspect_keeper(object, |party| self.health(party))
-    }
-
     pub(crate) fn tend_gets(&mut self) {
-        let is_due = |get: &Get| matches!(get.stage, Stage::Resting) || get.misses.are_overdue(self.now);
+        let is_due = |get: &Get| matches!(get.stage, Stage::Resting);
         for ticket in self.tickets.those(|question| matches!(question, Question::Get(get) if is_due(get))) {
             self.advance_get(ticket);
         }

@@ -9,10 +9,9 @@ use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
 use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Product};
 use crate::owner::waiting::tickets::Question;
-use crate::owner::{Answer, Assignment, Effect, Ending, Misses, Output, Owner, Step, Target};
+use crate::owner::{Answer, Assignment, Effect, Ending, Outage, Output, Owner, Step, Target};
 use crate::task::{Function, Kind, Template};
 use crate::time::Time;
-use crate::timing::GIVE_UP_ON_DISK_AFTER;
 use crate::wire::Blobs;
 
 /// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
@@ -68,9 +67,7 @@ impl Running {
             let reason = "an input kept failing its checksum".to_owned();
             return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
         };
-        // Before we were given the damaged copy, our node may have waited for a stalled disk.
-        let sought_for = took + GIVE_UP_ON_DISK_AFTER;
-        Fate::InputMissing(Miss { object, sought_for, may_pass: false, isolated: false, cut_off: false })
+        Fate::InputMissing(Miss { object, sought_for: took, isolated: false, cut_off: false })
     }
 }
 
@@ -218,7 +215,7 @@ impl Owner {
             running.unreadable = result.as_ref().err().copied();
         }
         let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
-        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Misses::default())));
+        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Outage::default())));
     }
 
     /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.

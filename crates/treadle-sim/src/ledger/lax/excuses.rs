@@ -68,7 +68,6 @@ impl Case<'_> {
             Loss::ActorSilent | Loss::ActorOwnerSilent => {
                 self.someone_was_silenced() || self.died_with_cause(owner) || ledger.was_struck(object.record)
             }
-            Loss::NodeSilent(_) => self.tasks().any(|(id, task)| id == object.record && self.lost_its_node(task)),
             Loss::Freed => ledger.may_have_been_freed(self.reader, object),
         }
     }
