@@ -60,7 +60,7 @@ impl Ledger {
     pub(super) fn was_struck(&self, id: RecordId) -> bool {
         let instances = self.actors.get(&id).map_or(&[][..], |actor| &actor.instances);
         let struck = |&worker: &OwnerId| !self.is_alive(worker.into()) || self.was_silenced(worker, Time(0));
-        !self.is_unharmed() && (instances.is_empty() || instances.iter().any(struck))
+        !self.harms.is_empty() && (instances.is_empty() || instances.iter().any(struck))
     }
 
     pub(super) fn an_instance_ended_by(&self, id: RecordId, time: Time) -> bool {

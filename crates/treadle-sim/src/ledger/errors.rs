@@ -55,7 +55,12 @@ impl Ledger {
                     let named = match **failure {
                         Failure::Lost { object, .. } => object,
                         Failure::ActorDied { actor, .. } => actor.object(0),
-                        _ => *object,
+                        _ => self
+                            .ancestry(*object)
+                            .into_iter()
+                            .filter(|it| self.failed_at(it.record).is_some())
+                            .min_by_key(|it| self.tasks.get(&it.record).map(|task| task.rank))
+                            .unwrap_or(*object),
                     };
                     let truth = if named == *object { truth } else { format!("{truth}\n{}", self.truth_about(named)) };
                     panic!("{headline}: {reader:?} read {object:?} as {failure:?}\n{truth}");

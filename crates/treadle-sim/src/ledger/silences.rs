@@ -1,11 +1,13 @@
 //! The two things that an hour of silence is allowed to cost: a silent driver's job, and a silent borrower's refs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use treadle_core::ids::{ObjectId, OwnerId};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party};
+use treadle_core::timing::PROMISED_LIMIT;
 
-use super::reach::Period;
-use super::{End, Ledger};
+use super::reach::{HEALING_TIME, Outage, Period};
+use super::{End, Ledger, Life};
 
 /// The promises say an hour. Nobody can tell exactly when a silence began, so this is a little less.
 const AN_HOUR: Duration = Duration::from_secs(3570);
@@ -17,7 +19,7 @@ impl Ledger {
             return;
         }
         for (party, _) in self.lives.iter().filter(|(_, life)| life.ended.is_none()) {
-            if let treadle_core::ids::Party::Owner(driver) = *party
+            if let Party::Owner(driver) = *party
                 && driver.is_driver()
                 && self.first_hops(*party, self.now).is_empty()
             {
@@ -40,6 +42,35 @@ impl Ledger {
             "a job was ended though a node heard its driver within the hour: {driver:?}"
         );
         self.ended(driver.into(), End::Fault);
+    }
+
+    /// Whether no fault has killed or silenced anything, so that nobody had a reason to give up on anybody.
+    pub fn all_have_been_in_touch(&self) -> bool {
+        let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
+        let was_struck =
+            |life: &Life| life.draining_since.is_some() || life.ended.is_some_and(|(_, end)| end == End::Fault);
+        self.outages.iter().all(|(_, outage)| is_a_disk(outage))
+            && !self.lives.values().any(was_struck)
+            && (self.strict || !self.is_lax_and_harmed())
+    }
+
+    /// The drivers that have ended with no node there to see it, or whose node may have gone before it could tell others.
+    pub fn drivers_that_ended_unseen(&self) -> impl Iterator<Item = OwnerId> {
+        let is_unseen = |&driver: &OwnerId| {
+            let Some((at, end)) = self.lives[&driver.into()].ended else { return false };
+            let node = Party::from(self.node_of(driver, at));
+            let is_remote = self.site_of(node) != self.site_of(driver.into());
+            let soon_after = Period { from: at.earlier_by(HEALING_TIME), until: at + PROMISED_LIMIT };
+            let is_in_trouble = |time| !self.was_alive(node, time) || self.outages_at(time).next().is_some();
+            end == End::Fault && is_remote || !self.is_alive(node) || self.moments(soon_after).any(is_in_trouble)
+        };
+        let drivers = self.lives.values().filter_map(|life| life.driver).collect::<BTreeSet<_>>();
+        drivers.into_iter().filter(is_unseen)
+    }
+
+    /// Whether a worker of this node had made a ref, which other nodes keep for as long as it may be alive.
+    pub fn had_an_owner(&self, node: NodeId) -> bool {
+        self.records.keys().any(|record| record.owner.home == node && !record.owner.is_driver())
     }
 
     pub fn borrowed(&mut self, borrower: OwnerId, object: ObjectId) {

@@ -69,7 +69,8 @@ impl Script {
 
     pub(super) fn read_stream(&mut self, cx: &mut Context) {
         let Some(stream) = cx.chance.pick(&self.streams) else { return };
-        let item = cx.owner.next_item(stream);
+        let again = self.upcoming.iter().position(|item| item.record.task() == stream);
+        let item = again.map_or_else(|| cx.owner.next_item(stream), |place| self.upcoming.remove(place));
         self.refs.adopt(Ref::Object(item));
         self.ask(cx, Question::Item { stream }, vec![item], None);
     }
@@ -214,6 +215,10 @@ impl Script {
     }
 
     fn close_if_ended(&mut self, cx: &mut Context, stream: RecordId, item: ObjectId) {
+        if !cx.owner.is_item_decided(item.record) {
+            self.refs.give_away(Ref::Object(item));
+            return self.upcoming.push(item);
+        }
         let status = cx.owner.status(item.record);
         if matches!(&status, Status::Failed(failure) if **failure == Failure::EndOfStream) {
             self.refs.release_if(cx, |_, held| held == Ref::Object(item));

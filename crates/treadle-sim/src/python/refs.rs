@@ -38,6 +38,12 @@ impl Refs {
         }
     }
 
+    /// Hands the caller the count that was adopted last.
+    pub fn give_away(&mut self, held: Ref) {
+        let place = self.0.iter().rposition(|variable| variable.held == held);
+        self.0.remove(place.expect("the thread holds it"));
+    }
+
     pub fn all(&self) -> Vec<Ref> {
         self.0.iter().map(|variable| variable.held).collect()
     }

@@ -23,6 +23,8 @@ pub struct Script {
     pub(super) refs: Refs,
     /// The generators that it is reading.
     pub(super) streams: Vec<RecordId>,
+    /// The next item of each generator whose `next` raised an error that was not final. The program never sees the ref.
+    pub(super) upcoming: Vec<ObjectId>,
     pub(super) blocked: Option<Blocked>,
     pub(super) asleep_until: Option<Time>,
     /// The refs that this step has pickled into something else.
@@ -34,7 +36,17 @@ pub struct Script {
 impl Script {
     pub fn new(role: Role, steps: u32, asleep_until: Option<Time>) -> Self {
         let (refs, streams, passed_on, to_reread) = Default::default();
-        Self { role, refs, streams, blocked: None, asleep_until, passed_on, steps_left: steps, to_reread }
+        Self {
+            role,
+            refs,
+            streams,
+            upcoming: Vec::new(),
+            blocked: None,
+            asleep_until,
+            passed_on,
+            steps_left: steps,
+            to_reread,
+        }
     }
 
     pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
@@ -138,6 +150,7 @@ impl Script {
 
     pub fn let_go(&mut self, cx: &mut Context) {
         self.refs.release_all(cx);
+        self.upcoming.drain(..).for_each(|item| cx.owner.release(item.span()));
         for stream in self.streams.drain(..) {
             cx.owner.close_stream(stream);
             cx.owner.release(stream.span(0..1));

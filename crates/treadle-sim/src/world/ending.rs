@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::JobId;
+use treadle_core::ids::{JobId, NodeId, OwnerId};
 use treadle_core::member::{Listing, Standing};
 use treadle_core::node::Event;
 use treadle_core::owner::Census;
@@ -114,7 +114,7 @@ impl World {
     }
 
     fn check_nobody_healthy_was_given_up_on(&self) {
-        for (id, daemon) in self.daemons.iter().filter(|_| self.ledger.is_unharmed()) {
+        for (id, daemon) in self.daemons.iter().filter(|_| self.ledger.all_have_been_in_touch()) {
             assert!(daemon.node.report().counters.peers_given_up == 0, "a healthy peer was given up on: by {id:?}");
         }
     }
@@ -140,31 +140,34 @@ impl World {
 
     fn is_clear(&mut self, since: Time) -> bool {
         let Some(leak) = self.find_leak() else { return true };
-        if self.some_node_has_vanished() && self.is_waiting_out_the_hour() {
-            // What a process on such a node owned is kept until its job ends, and only an operator can end its driver's.
-            if matches!(self.phase, Phase::Releasing { .. }) {
+        let vanished = self.vanished_nodes();
+        let unseen: Vec<OwnerId> = self.ledger.drivers_that_ended_unseen().collect();
+        if self.is_waiting_out_the_hour() && !vanished.is_empty() {
+            // Silence never kills, so what a vanished worker owned stays until its job ends. A driver that ended unseen
+            // may be alive beside a vanished node, so its job ends only when an operator stops it.
+            let is_kept_for_good = vanished.iter().any(|&node| self.ledger.had_an_owner(node)) || !unseen.is_empty();
+            if is_kept_for_good && matches!(self.phase, Phase::Releasing { .. }) {
                 return true;
             }
-            for driver in self.ledger.drivers().collect::<Vec<_>>() {
-                let nodes: Vec<_> = self.daemons.keys().copied().collect();
-                nodes.into_iter().for_each(|node| self.tell(node, Event::StopJob(JobId { driver })));
+            for node in self.daemons.keys().copied().collect::<Vec<_>>() {
+                unseen.iter().for_each(|&driver| self.tell(node, Event::StopJob(JobId { driver })));
             }
         }
-        let limit = CLEARING_LIMIT + if self.some_death_is_unproved() { FORGET_AFTER } else { Duration::ZERO };
+        let some_death_is_unproved = !vanished.is_empty() || !unseen.is_empty();
+        let limit = CLEARING_LIMIT + if some_death_is_unproved { FORGET_AFTER } else { Duration::ZERO };
         assert!(self.now() - since.max(self.ledger.last_activity) < limit, "{leak}, in {:?}", self.phase);
         false
     }
 
-    /// What is kept for a silent party is kept for an hour, by design.
-    fn some_death_is_unproved(&self) -> bool {
-        self.some_node_has_vanished() || self.ledger.a_driver_ended_unseen()
-    }
-
-    fn some_node_has_vanished(&self) -> bool {
-        let vacant = |site| self.geography.tenant(site).is_some_and(|node| !self.daemons.contains_key(&node));
-        // A node that died as it joined may be known only to a driver, and then nobody has an address to try.
-        let unheard_of = |node| self.daemons.values().all(|daemon| daemon.node.member(node).is_none());
-        self.ledger.nodes().any(unheard_of) || !self.plan.loopback && self.geography.sites().any(vacant)
+    /// The dead nodes whose deaths nobody can prove.
+    fn vanished_nodes(&self) -> Vec<NodeId> {
+        let has_vanished = |&node: &NodeId| {
+            let has_no_successor = self.geography.tenant(self.site_of(node.into())) == Some(node);
+            // A node that died as it joined may be known only to a driver, and then nobody has an address to try.
+            let is_unheard_of = self.daemons.values().all(|daemon| daemon.node.member(node).is_none());
+            !self.daemons.contains_key(&node) && (is_unheard_of || has_no_successor && !self.plan.loopback)
+        };
+        self.ledger.nodes().filter(has_vanished).collect()
     }
 
     fn find_leak(&self) -> Option<String> {

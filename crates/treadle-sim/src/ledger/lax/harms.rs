@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::{OwnerId, Party};
+use treadle_core::ids::OwnerId;
 use treadle_core::time::Time;
 
-use crate::ledger::{End, HEALING_TIME, Ledger, Life};
+use crate::ledger::{HEALING_TIME, Ledger};
 use crate::world::{Site, Sites};
 
 /// Failures this far apart count as single ones.
@@ -67,36 +67,12 @@ impl Ledger {
             && self.harms.iter().any(|harm| matches!(harm.kind, HarmKind::Silence | HarmKind::Freeze))
     }
 
-    pub fn is_unharmed(&self) -> bool {
-        self.harms.is_empty()
+    pub fn is_lax_and_harmed(&self) -> bool {
+        !self.harms.is_empty()
     }
 
     pub fn is_being_harmed(&self, site: Site) -> bool {
         self.harms.iter().any(|harm| harm.sites.contains(site) && self.now < harm.until)
-    }
-
-    /// Whether a driver may have ended with no node there to see it, or with that node's own end hard on its heels.
-    pub fn a_driver_ended_unseen(&self) -> bool {
-        let outage =
-            |harm: &Harm| matches!(harm.kind, HarmKind::Death | HarmKind::Silence | HarmKind::Freeze | HarmKind::Drain);
-        let was_killed = |(party, life): (&Party, &Life)| {
-            matches!(party, Party::Owner(owner) if owner.is_driver())
-                && life.ended.is_some_and(|(_, end)| end == End::Fault)
-        };
-        let drained = self.harms.iter().any(|harm| harm.kind == HarmKind::Drain);
-        let was_remote = |(party, life): (&Party, &Life)| {
-            was_killed((party, life)) && self.nodes().all(|node| self.site_of(node.into()) != self.site_of(*party))
-        };
-        drained
-            || self.harms.iter().any(outage) && self.lives.iter().any(was_killed)
-            || self.lives.iter().any(was_remote)
-    }
-
-    pub fn drivers(&self) -> impl Iterator<Item = OwnerId> {
-        self.lives.keys().filter_map(|party| match party {
-            Party::Owner(owner) if owner.is_driver() => Some(*owner),
-            _ => None,
-        })
     }
 
     /// One useless disk is no cause while two other nodes can take the copies.
