@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use treadle_core::Set;
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
 use treadle_core::task::{Kind, Strategy};
@@ -220,10 +221,12 @@ impl Ledger {
         let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
         let has_frozen_worker =
             |outage: &Outage| matches!(outage, Outage::Pause(parties) if parties.iter().any(is_its_worker));
+        // A process takes its node's verdicts, even those from before it came to that node or while it was paused.
+        let its_nodes: Set<NodeId> = self.moments(period).map(|time| self.node_of(observer, time)).collect();
         let is_silent = |time| {
-            // A process takes its node's verdicts, even those from before it started or while it was paused.
-            let its_node = self.node_of(observer, time).into();
-            let is_cut = self.was_alive(its_node, time) && self.obstructed(its_node, node.into(), time)
+            let is_cut_from =
+                |&its: &NodeId| self.was_alive(its.into(), time) && self.obstructed(its.into(), node.into(), time);
+            let is_cut = its_nodes.iter().any(is_cut_from)
                 || self.was_running(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
             self.was_alive(node.into(), time) && (is_cut || self.outages_at(time).any(has_frozen_worker))
         };
