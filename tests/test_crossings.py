@@ -1,5 +1,6 @@
 """A cluster large enough for a grid, on real processes, in which everyone borrows from everyone."""
 
+import pickle
 import time
 from pathlib import Path
 
@@ -25,7 +26,8 @@ ESTABLISHED = "01"
 @treadle.remote
 class Lender:
     def lend(self, value):
-        return [treadle.put(value)]
+        # A ref that is returned in a pickle of the user's own gets no heir, so every reader has to ask its owner.
+        return pickle.dumps(treadle.put(value))
 
     def read(self, refs):
         return treadle.get(refs)
@@ -43,7 +45,7 @@ def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
         treadle.init(address=nodes[0].address)
         try:
             lenders = [pinned(Lender, node).remote() for node in nodes]
-            refs = [ref for [ref] in treadle.get([it.lend.remote(number) for number, it in enumerate(lenders)])]
+            refs = [*map(pickle.loads, treadle.get([it.lend.remote(number) for number, it in enumerate(lenders)]))]
 
             def read_among(count):
                 answers = treadle.get([it.read.remote(refs[:count]) for it in lenders[:count]], timeout=30)

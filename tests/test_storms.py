@@ -1,6 +1,7 @@
 """The storms of bench/storms, small. Only their answers are checked here: their figures depend on the machine."""
 
 import json
+import pickle
 import resource
 import subprocess
 import sys
@@ -83,7 +84,8 @@ def test_a_long_list_notices_the_loss_of_an_object_that_was_ready(cluster, gate,
     @treadle.remote
     class Lender:
         def lend(self):
-            return [treadle.put(1)]
+            # A ref that is returned in a pickle of the user's own gets no heir, so it is lost with its owner.
+            return pickle.dumps(treadle.put(1))
 
     @treadle.remote(num_cpus=0)
     def kill_soon(actor):
@@ -93,7 +95,9 @@ def test_a_long_list_notices_the_loss_of_an_object_that_was_ready(cluster, gate,
     cluster.add_node(num_cpus=2)
     cluster.connect()
     lender, held = Lender.remote(), after.remote(gate, 1)
-    refs = [*treadle.get(lender.lend.remote()), *(echo.remote(held) for _ in range(LONG))]
+    lent = pickle.loads(treadle.get(lender.lend.remote()))
+    assert treadle.wait([lent]) == ([lent], [])
+    refs = [lent, *(echo.remote(held) for _ in range(LONG))]
     kill_soon.remote(lender)
     with pytest.raises(treadle.exceptions.OwnerDiedError):
         call(refs)

@@ -27,9 +27,10 @@ HUNG_AFTER_S = 90
 class Shuffle:
     size: int
     seed: int
+    form: str = "returns"
 
     def command(self, *arguments: str) -> list[str]:
-        return [sys.executable, str(SCRIPT), f"--size={self.size}", f"--seed={self.seed}", *arguments]
+        return [sys.executable, str(SCRIPT), f"--size={self.size}", f"--seed={self.seed}", f"--form={self.form}", *arguments]
 
     @cached_property
     def digest(self) -> str:

@@ -121,7 +121,6 @@ impl RecordId {
     /// The `item` of a run of small puts.
     pub const RUN_OF_PUTS: u32 = u32::MAX;
 
-    /// Such a record was saved, in its owner's memory, before anyone had its id. So nobody need ask whether it is.
     pub fn is_run_of_puts(self) -> bool {
         self.item == Self::RUN_OF_PUTS
     }

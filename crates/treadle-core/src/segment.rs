@@ -74,6 +74,11 @@ impl Contents {
         self.ends.len()
     }
 
+    /// One more than the highest index. It exceeds `count` if there are gaps.
+    pub fn index_limit(&self) -> u32 {
+        self.count().checked_sub(1).map_or(0, |last| self.entry(last).0 + 1)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.ends.last().copied().unwrap_or(0)
     }

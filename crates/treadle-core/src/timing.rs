@@ -153,3 +153,9 @@ pub const LEASE: Duration = Duration::from_secs(13);
 
 /// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
 pub const HOLD_GRACE: Duration = Duration::from_secs(30);
+/// How long after a worker's death the driver waits for heirs to send their standby copies, before it tells borrowers
+/// that a record has none. An heir sends them once it suspects the worker, and a death may be proved only at the end of
+/// a silence.
+pub const HEIRS_REPORT_WITHIN: Duration = Duration::from_secs(4);
+const _: () = assert!(fit_within(&[SUSPECT_AFTER, BEAT, TICK], HEIRS_REPORT_WITHIN));
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK, HEIRS_REPORT_WITHIN, TICK], PROMISED_LIMIT));

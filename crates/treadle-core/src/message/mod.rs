@@ -1,5 +1,6 @@
 //! What parties say to each other, over channels that deliver it once and in order.
 
+mod inheritance;
 mod insight;
 mod nodes;
 mod notices;
@@ -12,17 +13,20 @@ mod work;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::inheritance::{Inheritance, SavedRecord};
 pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
 pub use self::nodes::{
     DriverState, DriverStatus, Manner, NodeToNode, PushOrigin, Reception, Referral, RepairOrigin, Rumour,
 };
-pub use self::notices::NodeToOwner;
+pub use self::notices::{NodeToOwner, Retire};
 pub use self::owners::OwnerToOwner;
 pub use self::pieces::Pieces;
 pub use self::requests::OwnerToNode;
 pub use self::runs::Runs;
 pub use self::sources::{Picks, Sources};
-pub use self::work::{Batch, Body, Call, Children, Ended, Execution, Fate, Miss, Order, Product, Whereabouts};
+pub use self::work::{
+    Batch, Body, Call, Children, Ended, Execution, Fate, Miss, Nested, Order, Product, RefsByPiece, Whereabouts,
+};
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;
@@ -70,6 +74,13 @@ impl Message {
             }
             Self::OwnerToOwner(OwnerToOwner::Hold { spans, .. } | OwnerToOwner::Release(spans)) => {
                 spans.count() * ENTRY
+            }
+            Self::OwnerToNode(Request::Bequest { records: Ok(saved), .. })
+            | Self::OwnerToOwner(OwnerToOwner::Inheritance(
+                Inheritance::Bequest { saved, .. } | Inheritance::HandOver { saved, .. },
+            )) => SavedRecord::weight_of(saved),
+            Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Found(outcomes))) => {
+                outcomes.0.len() * ENTRY + outcomes.carried_bytes()
             }
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(Notice::History(_, page)) => page.runs.len() * ENTRY,

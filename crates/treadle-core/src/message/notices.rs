@@ -97,8 +97,16 @@ pub enum NodeToOwner {
     Discarded(Version),
     /// On this machine's clock.
     LeaseUntil(Time),
-    /// Exit once nobody needs you or, if `now`, as soon as nothing is running.
-    Retire {
-        now: bool,
-    },
+    Retire(Retire),
+}
+
+/// When a worker is to exit, from the least urgent to the most. It always finishes the tasks that it is running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Retire {
+    /// When no other process borrows from it, and the tasks that it submitted have ended.
+    WhenUnneeded,
+    /// When the tasks that it submitted have ended. The driver inherits what others still borrow from it.
+    WhenItsTasksEnd,
+    /// Without waiting for the tasks that it submitted. The driver inherits those of its records that are saved.
+    WhenIdle,
 }

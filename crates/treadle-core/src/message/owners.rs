@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Children, Finding, Lead, Printed, RequestId, Runs, Whereabouts};
+use super::{Children, Finding, Inheritance, Lead, Printed, RequestId, Runs, Whereabouts};
 use crate::failure::{Failure, Loss};
 use crate::ids::{ObjectId, RecordId, Span, Ticket, Version};
 use crate::outcome::Outcome;
@@ -27,6 +27,7 @@ pub enum OwnerToOwner {
     /// A roll call: answer with `Present` once every hold that you have taken is confirmed.
     Call(RequestId),
     Present(RequestId),
+    Inheritance(Inheritance),
 
     /// I could not read this. Answered by `Located` or `Lost`.
     Locate(ObjectId),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Children, Ended, Order, Picks, RequestId, Runs, Sources};
+use super::{Batch, Children, Ended, Order, Picks, RequestId, Runs, SavedRecord, Sources};
+use crate::failure::Failure;
 use crate::ids::{Attempt, FunctionId, JobId, RecordId, TableId, Ticket, Version};
 use crate::job::Score;
 use crate::resources::Resources;
@@ -75,6 +76,8 @@ pub enum OwnerToNode {
     },
     /// Answered at once by `ReportsFlushed`, which the channel delivers after any earlier report of a replica.
     FlushReports(RequestId),
+    /// From an heir. Answered by `Replicas`, if the node has any of these.
+    FindReplicas(Vec<Version>),
     /// Answers `Subscribe`.
     Outcomes(Sources),
     /// Answers `Fetch`. A piece that is gone is empty.
@@ -120,6 +123,11 @@ pub enum OwnerToNode {
     Score(Score),
     /// From a worker: how a task went, or an item that it yielded.
     Ended(Ended),
+    /// From a worker: the records that go with a result that it has reported, or why they could not be stored.
+    Bequest {
+        version: Version,
+        records: Result<Vec<SavedRecord>, Failure>,
+    },
     Blocked(bool),
     /// From a worker: an input failed its checksum. Answered by `Gathered`.
     Reread {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Picks, Pieces};
+use super::{Picks, Pieces, SavedRecord};
 use crate::failure::{Failure, Interruption};
 use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId, Span, TableId, Version};
 use crate::piece::IdHash;
@@ -100,7 +100,10 @@ impl Ended {
 
     pub(crate) fn inline_bytes(&self) -> usize {
         match &self.fate {
-            Fate::Made(Product { body: Body::Inline(segment), .. }) => segment.data.len(),
+            Fate::Made(Product { body, nested, .. }) => {
+                let records = nested.as_ref().and_then(|nested| nested.records.as_deref()).unwrap_or_default();
+                SavedRecord::weight_of(records) + if let Body::Inline(segment) = body { segment.data.len() } else { 0 }
+            }
             Fate::Failed { failure: Failure::Raised(error), .. } | Fate::Interrupted { error, .. } => error.len(),
             _ => 0,
         }
@@ -142,11 +145,21 @@ impl Fate {
 pub struct Product {
     pub body: Body,
     pub digest: u64,
-    /// The worker that keeps them alive until it is sent `Unpin`, and the refs inside each piece.
-    pub nested: Option<Box<(OwnerId, RefsByPiece)>>,
+    pub nested: Option<Box<Nested>>,
 }
 
-type RefsByPiece = Vec<(u32, Vec<Span>)>;
+/// The refs inside a result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Nested {
+    /// It keeps them alive until it is sent `Unpin`.
+    pub worker: OwnerId,
+    pub by_piece: RefsByPiece,
+    /// The records that the caller becomes an heir to. While the worker is still storing their bytes this is `None`, and
+    /// its node holds the result back until `OwnerToNode::Bequest` supplies them.
+    pub records: Option<Vec<SavedRecord>>,
+}
+
+pub type RefsByPiece = Vec<(u32, Vec<Span>)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {

@@ -78,18 +78,33 @@ pub struct CannotForce;
 
 /// Refs on their way to another process, with what is known of those that are ready, so that it need not ask.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Hints(pub(crate) Sources);
+pub struct Hints {
+    /// Records whose creators count the receiver's holds.
+    pub(crate) from_creators: Sources,
+    /// Records that the job's driver has inherited or is an heir to. The receiver deals only with the driver about them.
+    pub(crate) from_driver: Sources,
+}
 
 impl Hints {
     pub fn in_parts(self, most: usize) -> impl Iterator<Item = Hints> {
-        let mut rest = self.0.0.into_iter();
-        iter::from_fn(move || (rest.len() > 0).then(|| Hints(Sources(rest.by_ref().take(most).collect()))))
+        let (mut from_creators, mut from_driver) = (self.from_creators.0.into_iter(), self.from_driver.0.into_iter());
+        iter::from_fn(move || {
+            (from_creators.len() + from_driver.len() > 0).then(|| Hints {
+                from_creators: Sources(from_creators.by_ref().take(most).collect()),
+                from_driver: Sources(from_driver.by_ref().take(most).collect()),
+            })
+        })
     }
 }
 
 impl FromIterator<Hints> for Hints {
     fn from_iter<I: IntoIterator<Item = Hints>>(parts: I) -> Self {
-        Self(Sources(parts.into_iter().flat_map(|part| part.0.0).collect()))
+        let mut all = Self::default();
+        for part in parts {
+            all.from_creators.0.extend(part.from_creators.0);
+            all.from_driver.0.extend(part.from_driver.0);
+        }
+        all
     }
 }
 
@@ -192,6 +207,8 @@ pub enum Ending {
 pub struct Census {
     pub owned_records: usize,
     pub borrowed_records: usize,
+    /// The records that this process keeps as an heir, or has asked for.
+    pub standby_records: usize,
     pub tables: usize,
     pub loans: usize,
     pub tickets: usize,

@@ -108,7 +108,7 @@ impl Owner {
             Interrupt { version, children } => self.on_interrupt(version, children),
             Discarded(version) => self.end_result_loan(version),
             LeaseUntil(until) => self.on_lease(until),
-            Retire { now } => self.on_retire(now),
+            Retire(when) => self.on_retire(when),
         }
     }
 
@@ -123,6 +123,7 @@ impl Owner {
             Unpin(version) => self.end_result_loan(version),
             Call(id) => self.holds.once_registered(from, Present(id)),
             Present(id) => _ = self.grace.answered(id, from.into()),
+            Inheritance(message) => self.on_inheritance_message(from, message),
 
             Locate(object) => self.on_locate(from, object),
             Gone(object) => self.on_gone(object),

@@ -191,6 +191,7 @@ impl Owner {
         watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
         watching.extend(self.lenders_to_watch().map(Party::Owner));
         watching.extend(self.loans.borrowers().chain(self.view.nodes_just_left().map(Party::Node)));
+        watching.extend(self.inheritance_watch_list());
         watching.extend(self.tickets.awaited().into_iter().chain(self.look_ahead.holders().map(Party::Node)));
         self.link.pulses += 1;
         if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {

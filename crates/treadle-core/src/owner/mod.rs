@@ -8,6 +8,7 @@
 //!
 //! - `objects`: records, and how long each lives.
 //! - `borrowing`: keeping an object alive while refs to it are in other processes, or on their way there.
+//! - `inheritance`: keeping a saved object alive when the worker that created it is gone.
 //! - `waiting`: whether a record is ready, and those who wait until it is.
 //! - `tasks`: a task and its inputs, from its submission to its end.
 //! - `placing`: choosing a node for a task that is ready.
@@ -24,6 +25,7 @@ mod borrowing;
 mod failover;
 mod faults;
 mod inbox;
+mod inheritance;
 mod insight;
 mod link;
 mod objects;
@@ -40,6 +42,7 @@ use std::sync::Arc;
 
 pub use self::api::*;
 pub use self::faults::availability::Outage;
+use self::inheritance::lookup::Lender;
 pub use self::tasks::permit::Permit;
 use crate::Map;
 use crate::ids::{NodeId, OwnerId, RecordId};
@@ -79,6 +82,11 @@ pub struct Owner {
     borrowers: borrowing::borrowers::Borrowers,
     loans: borrowing::loans::Loans,
     grace: borrowing::grace::Grace,
+    bequests: inheritance::bequests::Bequests,
+    standby: inheritance::standby::Standby,
+    succession: inheritance::succession::Succession,
+    lookups: inheritance::lookup::Lookups,
+    handover: inheritance::handover::Handover,
     puts: objects::puts::Puts,
     readiness: waiting::readiness::Readiness,
     subscriptions: waiting::subscriptions::Subscriptions,
@@ -141,6 +149,11 @@ impl Owner {
             borrowers: Default::default(),
             loans: Default::default(),
             grace: Default::default(),
+            bequests: Default::default(),
+            standby: Default::default(),
+            succession: Default::default(),
+            lookups: Default::default(),
+            handover: Default::default(),
             puts: Default::default(),
             readiness: Default::default(),
             subscriptions: Default::default(),
@@ -192,6 +205,7 @@ impl Owner {
         Census {
             owned_records: self.records.len() - borrowed_records,
             borrowed_records,
+            standby_records: self.standby.len(),
             tables: self.tables.len(),
             loans: self.loans.len(),
             tickets: self.tickets.len(),
@@ -210,18 +224,13 @@ impl Owner {
 
     /// Whether this process decides where the record's copies are, whether it is lost, and when it is freed.
     fn owns(&self, record: RecordId) -> bool {
-        record.owner == self.id
+        let is_inherited = || self.records.get(&record).is_some_and(|it| it.lender == Lender::Nobody);
+        record.owner == self.id || (self.id.is_driver() && is_inherited())
     }
 
-    /// The process to ask about a record. It is not always the creator that the id names, so use this and not `id.owner`.
-    fn owner_of(&self, record: RecordId) -> OwnerId {
-        record.owner
-    }
-
-    /// The process without which this record cannot be read, if there is one. Its silence or death fails the record's
-    /// waiters. There is none if we own the record, or if it is saved and has an heir.
-    fn required_owner(&self, record: RecordId) -> Option<OwnerId> {
-        (!self.owns(record)).then(|| self.owner_of(record))
+    /// The bytes of the values that this process keeps in its own memory, for itself or as an heir.
+    fn held_bytes(&self) -> usize {
+        self.lifetimes.held_bytes + self.standby.value_bytes()
     }
 
     fn own_job(&self) -> &Arc<Job> {

@@ -29,6 +29,7 @@ impl Owner {
         self.register_holds();
         self.send_subscriptions();
         self.exit_if_idle();
+        self.send_inheritance_messages();
         let hand_back_at = self.hand_back_if_overdue();
         self.send_notifications();
         effects.append(&mut self.effects);
@@ -49,6 +50,7 @@ impl Owner {
             return true;
         }
         self.fire_one()
+            || self.step_inheritance()
             || self.examine_one_table()
             || self.review_one_task()
             || self.fail_one_doomed_task()
@@ -78,6 +80,7 @@ impl Owner {
             || self.callers.has_work()
             || self.nested.has_work()
             || self.holds.has_work()
+            || self.inheritance_has_work()
     }
 
     fn tick(&mut self) {
@@ -86,6 +89,7 @@ impl Owner {
         self.tend_link();
         self.tend_score();
         self.tend_grace();
+        self.tend_inheritance();
         self.tend_holds();
         self.tend_loans();
         self.look_ahead.tick(self.now);
@@ -113,6 +117,7 @@ impl Owner {
             || !self.records.is_empty()
             || !self.tickets.is_empty()
             || !self.loans.is_empty()
+            || !self.standby.is_empty()
             || self.view.needs_ticks()
             || self.drops.needs_ticks()
             || self.holds.needs_ticks()

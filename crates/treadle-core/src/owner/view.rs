@@ -240,6 +240,9 @@ impl Owner {
             self.reconsider_attempts();
             self.tend_actors();
         }
+        if owners {
+            self.reconsider_creators();
+        }
         let waiters_affected = owners && (self.holds.borrowed_records() > 0 || self.has_no_node());
         if (nodes && self.repairs.has_copies()) || waiters_affected {
             self.recovery.examine_all(self.records.len(), owners);

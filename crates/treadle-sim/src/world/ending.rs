@@ -178,7 +178,8 @@ impl World {
             if jobs_are_over {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
-            let kept = owned_records + borrowed_records + tables + loans + tickets + backlog_bytes;
+            let kept =
+                owned_records + borrowed_records + census.standby_records + tables + loans + tickets + backlog_bytes;
             // A driver may have been disowned, or have outlived every node that it knew of.
             let has_a_cluster =
                 self.ledger.is_alive((*id).into()) && self.daemons.contains_key(&process.owner.node().id);

@@ -74,6 +74,7 @@ impl Node {
                 self.leaving = Leaving::Draining(Drain { started_at, deadline, is_shutdown: false, siblings_told });
                 self.publish_own(Standing::Draining, self.roster.own().edition.max(Listing::FIRST_DRAINING_EDITION));
                 self.hand_back_queued_tasks();
+                self.hurry_retiring_workers();
                 self.assess_replicas();
             }
             Leaving::Draining(drain) => drain.deadline = deadline,

@@ -183,7 +183,7 @@ impl Node {
         for owner in lodgers {
             self.announce_death(owner);
             self.liveness.forget(owner.into());
-            self.store.remove_owner(owner);
+            self.release_copies_of(owner);
             self.subscriptions.remove_owner(owner);
             self.end_actors_of(owner);
             self.close_score(owner);

@@ -1,26 +1,31 @@
 //! From a result to the news of it. A small one goes straight to its owner. A large one is stored here and striped
 //! over other nodes, and its owner hears of it only when every stripe has been acknowledged. If there is no room
-//! here, each stripe goes to one more node instead.
+//! here, each stripe goes to one more node instead. A result that has refs inside also waits for its worker to supply
+//! their records (`owner/inheritance/bequests`), which the worker does once their bytes are stored.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::replica_table::{ReplicaSet, StripeId};
 use super::replicate::Replica;
-use crate::Map;
 use crate::failure::Failure;
-use crate::ids::{JobId, NodeId, Version};
-use crate::message::{Body, Ended, Fate, NodeToOwner, Product};
+use crate::ids::{JobId, NodeId, OwnerId, Version};
+use crate::message::{Body, Ended, Fate, NodeToOwner, Product, SavedRecord};
 use crate::node::Node;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::{Holders, Row, Seal};
 use crate::segment::Segment;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(crate) struct Sealing {
     unsealed: Map<Version, Unsealed>,
     /// The news from each task that has something unsealed, in order: a stream's items must not pass each other.
     lines: Map<Version, VecDeque<Ended>>,
+    /// The results in those lines that wait for records, each with the worker that is to supply them.
+    awaiting_records: Map<Version, OwnerId>,
+    /// The results in those lines that cannot be reported as they are, each with what to report instead, if anything.
+    voided: Map<Version, Option<Fate>>,
 }
 
 #[derive(Debug)]
@@ -46,7 +51,19 @@ pub(crate) struct Storage {
 
 impl Sealing {
     pub fn is_empty(&self) -> bool {
-        self.unsealed.is_empty()
+        self.lines.is_empty()
+    }
+
+    /// The attempts whose results wait for this worker to supply records.
+    pub fn tasks_awaiting(&self, worker: OwnerId) -> impl Iterator<Item = Version> {
+        self.awaiting_records
+            .iter()
+            .filter(move |(_, supplier)| **supplier == worker)
+            .map(|(version, _)| version.task())
+    }
+
+    fn is_ready(&self, version: Version) -> bool {
+        !self.unsealed.contains_key(&version) && !self.awaiting_records.contains_key(&version)
     }
 }
 
@@ -59,6 +76,12 @@ impl Node {
     }
 
     pub(crate) fn report_result(&mut self, ended: Ended, storage: Storage) {
+        if let Fate::Made(Product { nested: Some(nested), .. }) = &ended.fate
+            && nested.records.is_none()
+        {
+            self.sealing.awaiting_records.insert(ended.version, nested.worker);
+            self.sealing.lines.entry(ended.version.task()).or_default();
+        }
         if let Fate::Made(Product { body: Body::Inline(segment), .. }) = &ended.fate
             && segment.data.len() > storage.inline_bytes as usize
             && !self.transport.is_dead(ended.version.record.owner.into())
@@ -80,7 +103,7 @@ impl Node {
 
     fn start_sealing(&mut self, version: Version, segment: Segment, storage: Storage) {
         self.note_job_of(version, storage.job);
-        let (pieces, bytes) = (segment.contents.count() as u32, segment.contents.bytes());
+        let (pieces, bytes) = (segment.contents.index_limit(), segment.contents.bytes());
         let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
         let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };
         let destined = |stripe| Some((stripe, seal.indices_of(stripe), seal.second_holder(stripe)?));
@@ -161,26 +184,68 @@ impl Node {
     fn finish_sealing(&mut self, version: Version) {
         let Unsealed { seal, no_room, job, .. } = self.sealing.unsealed.remove(&version).expect("it was just counted");
         self.count_unsealed(job, -(seal.bytes as i64));
-        let mut line = self.sealing.lines.remove(&version.task()).expect("what is unsealed stands in a line");
-        let ended = line.iter_mut().find(|ended| ended.version == version).expect("what is unsealed stands in a line");
-        let Fate::Made(product) = &mut ended.fate else { unreachable!("only products are sealed") };
         if no_room {
-            // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by audit.
-            if let Some(nested) = &product.nested {
-                let worker = nested.0;
-                self.tell_owner(worker, NodeToOwner::Discarded(version));
-            }
-            ended.fate = Fate::Failed { failure: Failure::NoRoom { node: self.me.id }, retryable: true };
-            self.store.remove(version);
+            self.void_result(version, Some(no_room_for_result(Failure::NoRoom { node: self.me.id })));
         } else {
-            product.body = Body::Stored(Arc::new(seal));
+            self.product_in_line(version).body = Body::Stored(Arc::new(seal));
         }
+        self.advance_line(version.task());
+    }
 
-        while let Some(ended) = line.pop_front_if(|ended| !self.sealing.unsealed.contains_key(&ended.version)) {
-            self.tell_owner(version.record.owner, NodeToOwner::Ended(ended));
+    fn product_in_line(&mut self, version: Version) -> &mut Product {
+        let line = self.sealing.lines.get_mut(&version.task());
+        match line.and_then(|line| line.iter_mut().find(|ended| ended.version == version)) {
+            Some(Ended { fate: Fate::Made(product), .. }) => product,
+            _ => unreachable!("a result stands in a line until it is sealed and has its records"),
+        }
+    }
+
+    pub(crate) fn on_bequest(&mut self, version: Version, records: Result<Vec<SavedRecord>, Failure>) {
+        if self.sealing.awaiting_records.remove(&version).is_none() {
+            return;
+        }
+        match records {
+            Ok(records) => self.product_in_line(version).nested.as_mut().expect("it has refs").records = Some(records),
+            Err(failure) => self.void_result(version, Some(no_room_for_result(failure))),
+        }
+        self.advance_line(version.task());
+    }
+
+    /// A worker has exited before it supplied the records for some of its results. Each of those attempts ends with
+    /// `fate`, and the items that it yielded from that result on are not reported.
+    pub(crate) fn void_results_awaiting(&mut self, worker: OwnerId, fate: &Fate) {
+        let orphaned = self.sealing.awaiting_records.extract_if(|_, supplier| *supplier == worker);
+        let orphaned: Set<Version> = orphaned.map(|(version, _)| version).collect();
+        for task in orphaned.iter().map(|version| version.task()).collect::<Set<_>>() {
+            let line = self.sealing.lines[&task].iter().map(|ended| ended.version);
+            for version in line.skip_while(|version| !orphaned.contains(version)).collect::<Vec<_>>() {
+                self.void_result(version, (version == task).then(|| fate.clone()));
+            }
+            self.advance_line(task);
+        }
+    }
+
+    fn void_result(&mut self, version: Version, instead: Option<Fate>) {
+        self.sealing.voided.entry(version).or_insert(instead);
+    }
+
+    /// Reports the news at the front of a task's line, as far as the first result that is not ready.
+    fn advance_line(&mut self, task: Version) {
+        let mut line = self.sealing.lines.remove(&task).expect("the caller has seen a result in it");
+        while let Some(mut ended) = line.pop_front_if(|ended| self.sealing.is_ready(ended.version)) {
+            if let Some(instead) = self.sealing.voided.remove(&ended.version) {
+                // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by audit.
+                if let Fate::Made(Product { nested: Some(nested), .. }) = &ended.fate {
+                    self.tell_owner(nested.worker, NodeToOwner::Discarded(ended.version));
+                }
+                self.store.remove(ended.version);
+                let Some(fate) = instead else { continue };
+                ended.fate = fate;
+            }
+            self.tell_owner(task.record.owner, NodeToOwner::Ended(ended));
         }
         if !line.is_empty() {
-            self.sealing.lines.insert(version.task(), line);
+            self.sealing.lines.insert(task, line);
         }
     }
 
@@ -190,4 +255,8 @@ impl Node {
             self.dispatch.stir();
         }
     }
+}
+
+fn no_room_for_result(failure: Failure) -> Fate {
+    Fate::Failed { failure, retryable: true }
 }

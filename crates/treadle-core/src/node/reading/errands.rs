@@ -198,7 +198,7 @@ impl Node {
     }
 
     pub(super) fn report_missing(&mut self, version: Version, index: u32) {
-        self.tell_owner(version.record.owner, NodeToOwner::CopyLost { version, indices: index..index + 1 });
+        self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices: index..index + 1 });
     }
 
     fn settle(&mut self, want: &Want, piece: Option<Bytes>) {

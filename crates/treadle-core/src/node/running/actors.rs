@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use crate::ids::{Attempt, OwnerId, RecordId, Version};
-use crate::message::{Call, Children, Fate, NodeToOwner};
+use crate::message::{Call, Children, Fate, NodeToOwner, Retire};
 use crate::node::Node;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::tasks::Task;
@@ -160,7 +160,7 @@ impl Node {
         if let Some(reason) = reason.map(str::to_owned) {
             self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: false });
         }
-        self.retire(worker, true);
+        self.retire(worker, Retire::WhenIdle);
         self.workers.set_deadline(worker, Some(self.now + EXIT_WITHIN));
     }
 

@@ -12,6 +12,8 @@ impl Node {
         let Some(mut worker) = self.workers.remove(id) else { return };
         self.give_back(worker.job, worker.grant.take());
         let crash = Fate::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
+        let lost_result = if worker.actor.is_some() { Fate::ActorGone { may_have_run: true } } else { crash.clone() };
+        self.void_results_awaiting(id, &lost_result);
         self.end_sent_tasks(id, &worker, &crash);
         for version in worker.unsent {
             if worker.attached && self.jobs.contains_key(&worker.job) {

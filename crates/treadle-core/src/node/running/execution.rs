@@ -4,7 +4,7 @@ use std::mem;
 
 use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
-use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces};
+use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces, Retire};
 use crate::node::Node;
 use crate::node::copying::sealing::Storage;
 use crate::node::scheduling::inputs::Inputs;
@@ -120,7 +120,7 @@ impl Node {
             let calls = worker.calls.entry(template.function).or_default();
             *calls += 1;
             if *calls >= template.max_calls {
-                self.retire(id, false);
+                self.retire(id, Retire::WhenItsTasksEnd);
             }
         }
     }

@@ -4,6 +4,7 @@
 //! gives up its slot. The tasks that it has not been sent go back to the queue. It may have started the others, so they
 //! stay with it, and their owners are told: only an owner knows whether a task may run twice.
 
+use crate::Set;
 use crate::ids::{OwnerId, Version};
 use crate::member::Health;
 use crate::message::NodeToOwner;
@@ -49,7 +50,8 @@ impl Node {
             let job = worker.job;
             self.give_back(job, Some(grant));
         }
-        for version in sent {
+        // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
+        for version in sent.into_iter().chain(self.sealing.tasks_awaiting(id)).collect::<Set<_>>() {
             self.tell_owner(version.record.owner, NodeToOwner::WorkerFrozen { version, is_given_up });
         }
     }

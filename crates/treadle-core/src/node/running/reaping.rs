@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::failure::Failure;
 use crate::ids::{JobId, OwnerId, Version};
-use crate::message::NodeToOwner;
+use crate::message::{NodeToOwner, Retire};
 use crate::node::{Effect, Node};
 use crate::timing::TICK;
 
@@ -22,9 +22,9 @@ impl Node {
         }
     }
 
-    pub(super) fn retire(&mut self, id: OwnerId, now: bool) {
+    pub(super) fn retire(&mut self, id: OwnerId, when: Retire) {
         self.stop_using(id);
-        self.tell_owner(id, NodeToOwner::Retire { now });
+        self.tell_owner(id, NodeToOwner::Retire(when));
     }
 
     pub(super) fn retire_long_idle_workers(&mut self) {
@@ -38,13 +38,22 @@ impl Node {
                 }
             }
         }
-        unneeded.into_iter().for_each(|id| self.retire(id, false));
+        unneeded.into_iter().for_each(|id| self.retire(id, Retire::WhenUnneeded));
     }
 
     pub(crate) fn retire_idle_workers(&mut self) {
         let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied());
+        let when = if self.is_leaving() { Retire::WhenItsTasksEnd } else { Retire::WhenUnneeded };
         for id in idle.filter(|id| self.workers.all[id].attached).collect::<Vec<_>>() {
-            self.retire(id, false);
+            self.retire(id, when);
+        }
+    }
+
+    /// For a node that starts to drain. Workers that retired earlier may have stayed only to serve their objects.
+    pub(crate) fn hurry_retiring_workers(&mut self) {
+        let retiring = self.workers.all.iter().filter(|(_, worker)| worker.retiring && worker.attached);
+        for id in retiring.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.retire(id, Retire::WhenItsTasksEnd);
         }
     }
 

@@ -5,6 +5,7 @@
 
 use crate::Map;
 use crate::ids::{JobId, OwnerId, Version};
+use crate::message::NodeToOwner;
 use crate::node::Node;
 
 /// The job of each worker whose copies this node has stored or sent on. An entry lasts until its job ends.
@@ -30,8 +31,13 @@ impl WorkerJobs {
 
 impl Node {
     /// The process that decides whether this copy is still wanted, and that is told when it moves or is lost.
+    /// That is its creator, or the job's driver once the creator has died.
     pub(crate) fn responsible_for(&self, version: Version) -> OwnerId {
-        version.record.owner
+        let creator = version.record.owner;
+        match self.transport.is_dead(creator.into()) {
+            true => self.worker_jobs.job_of(creator).map_or(creator, |job| job.driver),
+            false => creator,
+        }
     }
 
     /// Whether nobody is left who could want this copy, so that it should be neither accepted nor sent on.
@@ -43,6 +49,23 @@ impl Node {
     pub(crate) fn note_job_of(&mut self, version: Version, job: Option<JobId>) {
         if let Some(job) = job.filter(|job| !self.transport.is_dead(job.driver.into())) {
             self.worker_jobs.note(version.record.owner, job);
+        }
+    }
+
+    /// A process has died. A worker's copies are kept for its job's driver, which may inherit them, and which says at an
+    /// audit if it has not.
+    pub(crate) fn release_copies_of(&mut self, creator: OwnerId) {
+        match self.worker_jobs.job_of(creator).filter(|job| !self.transport.is_dead(job.driver.into())) {
+            Some(job) if self.store.restart_audits_of(self.now, creator) => self.make_contact(job.driver),
+            _ => self.store.remove_owner(creator),
+        }
+    }
+
+    pub(crate) fn report_replicas_to_heir(&mut self, heir: OwnerId, versions: &[Version]) {
+        let of = |&version: &Version| self.store.parts_of(version).iter().map(move |it| (version, it.indices.clone()));
+        let replicas: Vec<_> = versions.iter().flat_map(of).collect();
+        if !replicas.is_empty() {
+            self.tell_owner(heir, NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas });
         }
     }
 

@@ -79,7 +79,7 @@ impl Node {
     fn report_stall(&mut self) {
         let mut by_owner = Map::<OwnerId, Vec<(Version, Range<u32>)>>::default();
         for (version, part) in self.store.iter().filter(|(_, part)| has_bytes_on_disk(part)) {
-            by_owner.entry(version.record.owner).or_default().push((version, part.indices.clone()));
+            by_owner.entry(self.responsible_for(version)).or_default().push((version, part.indices.clone()));
         }
         for (owner, copies) in by_owner {
             self.stall.told.insert(owner);

@@ -1,4 +1,4 @@
-//! The copies that this node keeps, in memory or on disk. It keeps them until their owner says otherwise, or dies.
+//! The copies that this node keeps, in memory or on disk. It keeps them until their owner says otherwise, or its job ends.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -134,6 +134,16 @@ impl Store {
             let owned: Vec<_> = self.parts.keys().copied().filter(|version| version.record.owner == owner).collect();
             owned.into_iter().for_each(|version| self.remove(version));
         }
+    }
+
+    /// Has this owner's copies audited as often as new ones are. Returns whether there are any.
+    pub fn restart_audits_of(&mut self, now: Time, owner: OwnerId) -> bool {
+        let has_parts = self.parts_by_owner.contains_key(&owner);
+        if has_parts {
+            let owned = self.parts.iter_mut().filter(|(version, _)| version.record.owner == owner);
+            owned.flat_map(|(_, parts)| parts).for_each(|part| part.stored_at = now);
+        }
+        has_parts
     }
 
     pub fn take_dead_files(&mut self) -> Vec<FileId> {

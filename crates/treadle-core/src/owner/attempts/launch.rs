@@ -71,10 +71,11 @@ impl Owner {
     ) {
         self.introduce(id, node);
         self.set_blocked_by(id, None);
+        let held_bytes = self.held_bytes();
         let record = &mut self.records[&id];
         // A rerun is there to replace copies, so its result is stored however small it is.
         let is_rerun = !record.is_pending() && !self.actors.is_alive(id);
-        let inline_bytes = if is_rerun { 0 } else { inline_limit(self.lifetimes.held_bytes) };
+        let inline_bytes = if is_rerun { 0 } else { inline_limit(held_bytes) };
         let task = record.task.as_mut().expect("it is queued");
         let order = task.next_order(id.serial, may_bounce);
         self.flights.add(id.serial, Flight { node, attempt: order.attempt, sent_at: self.now, work, backed_up: false });
@@ -131,7 +132,7 @@ impl Owner {
     }
 }
 
-fn inline_limit(held_bytes: usize) -> u32 {
+pub(crate) fn inline_limit(held_bytes: usize) -> u32 {
     if held_bytes < HELD_BYTES { INLINE_BYTES } else { INLINE_BYTES_WHEN_FULL }
 }
 

@@ -14,6 +14,9 @@ use crate::task::Kind;
 impl Owner {
     pub(crate) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
         let id = version.record;
+        if self.bequests.is_storing(version) {
+            return self.on_stored_for_heirs(version, fate);
+        }
         if self.is_stranded(version, &fate) {
             self.discard(version, fate);
             self.abandon(version.task());
@@ -96,8 +99,8 @@ impl Owner {
     }
 
     fn take_product(&mut self, version: Version, product: Product) -> State {
-        if let Some((worker, nested)) = product.nested.map(|boxed| *boxed) {
-            self.take_nested(version, worker, nested);
+        if let Some(nested) = product.nested {
+            self.take_nested(version, *nested);
         }
         match product.body {
             Body::Stored(seal) => State::Stored(seal),
@@ -111,7 +114,7 @@ impl Owner {
     pub(crate) fn discard(&mut self, version: Version, fate: Fate) {
         let Fate::Made(product) = fate else { return };
         if let Some(nested) = product.nested {
-            self.tell_owner(nested.0, OwnerToOwner::Unpin(version));
+            self.tell_owner(nested.worker, OwnerToOwner::Unpin(version));
         }
         if let Body::Stored(seal) = product.body {
             self.drop_copies(version.record, seal);
@@ -126,6 +129,7 @@ impl Owner {
             self.set_state(id, state);
             self.records[&id].rare().trimmed = Default::default();
             self.lifetimes.unsettle(id);
+            self.update_heirs(id);
         } else {
             self.discard(version, Fate::Made(product));
         }

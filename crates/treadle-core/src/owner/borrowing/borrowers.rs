@@ -41,6 +41,11 @@ impl Borrowers {
         self.all.values().filter_map(|borrower| borrower.died_at)
     }
 
+    /// Every record that anyone borrows. A record may be listed more than once.
+    pub fn records(&self) -> impl Iterator<Item = RecordId> {
+        self.all.values().flat_map(|borrower| borrower.holds.keys().copied())
+    }
+
     pub fn of(&self, record: RecordId) -> impl Iterator<Item = OwnerId> {
         self.all.iter().filter(move |(_, borrower)| borrower.holds.contains_key(&record)).map(|(id, _)| *id)
     }
@@ -51,7 +56,15 @@ impl Owner {
         self.hold(spans);
         let borrower = self.borrowers.all.entry(from).or_default();
         spans.iter().for_each(|span| borrower.holds.entry(span.record).or_default().add(span.indices()));
-        self.tell_owner(from, OwnerToOwner::Held(id));
+        if self.handover.has_begun() {
+            return;
+        }
+        // The driver also counts holds on records that it borrows. Its own hold with their creator must cover those.
+        if spans.iter().all(|&span| self.owns(span.record) || self.is_hold_confirmed(span)) {
+            self.tell_owner(from, OwnerToOwner::Held(id));
+        } else {
+            self.holds.once_registered(from, OwnerToOwner::Held(id));
+        }
         for span in spans {
             if let Some(cause) = self.recovery.loss(span.record) {
                 self.tell_owner(from, OwnerToOwner::Lost { record: span.record, cause });

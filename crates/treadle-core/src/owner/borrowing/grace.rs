@@ -65,7 +65,8 @@ impl Owner {
         }
         let wants_a_call = |since: Time| now - since >= CALL_AFTER && !self.grace.has_cleared(since);
         let may_call = self.grace.call.is_none() && now >= self.grace.next_call_from;
-        if may_call && self.borrowers.in_grace_since().chain(self.loans.in_grace_since()).any(wants_a_call) {
+        let in_grace = self.borrowers.in_grace_since().chain(self.loans.in_grace_since());
+        if may_call && in_grace.chain(self.succession.in_grace_since()).any(wants_a_call) {
             self.grace.call = Some(Call { id: self.new_request(), began: now, awaited: Set::default() });
             self.call_on(self.node().id.into(), true);
         }

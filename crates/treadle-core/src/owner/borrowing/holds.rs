@@ -4,13 +4,15 @@
 //!
 //! Holds are registered late, so a ref that a task uses and drops costs no message at all.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use super::lull::Lull;
 use crate::ids::{OwnerId, RecordId, Span};
 use crate::message::{OwnerToOwner, RequestId, Runs};
 use crate::owner::Owner;
+use crate::owner::inheritance::lookup::Lender;
+use crate::tally::Tally;
 use crate::{BUDGET, Map, Set};
 
 type Letter = (OwnerId, OwnerToOwner);
@@ -30,6 +32,8 @@ pub(crate) struct Holds {
     /// The round under way: the records still to register, and the letters that wait for it.
     round: Option<(Vec<RecordId>, Vec<Letter>)>,
     unconfirmed: BTreeMap<RequestId, OwnerId>,
+    /// Other requests that hold letters back in the same way until they are confirmed.
+    barriers: BTreeSet<RequestId>,
     /// Letters that wait for every hold up to that one.
     gated: VecDeque<(RequestId, Vec<Letter>)>,
 }
@@ -51,6 +55,35 @@ impl Holds {
 
     pub fn confirm(&mut self, id: RequestId) {
         self.unconfirmed.remove(&id);
+        self.barriers.remove(&id);
+    }
+
+    pub fn let_go_of_nothing_until(&mut self, confirmed: RequestId) {
+        self.barriers.insert(confirmed);
+    }
+
+    /// We no longer borrow one of the records that this process lent us.
+    pub fn remove_borrowed(&mut self, lender: OwnerId) {
+        crate::count_down(&mut self.lenders, lender);
+        self.lull.lost_a_lender(self.lenders.len());
+    }
+
+    /// Our hold on this record is to be registered with `lender` instead of its creator.
+    pub fn change_lender(&mut self, record: RecordId, lender: OwnerId) {
+        self.remove_borrowed(record.owner);
+        *self.lenders.entry(lender).or_default() += 1;
+        self.note(record, false);
+        // Letters that waited for the creator's confirmation must now wait for the new lender's.
+        if self.awaits_confirmation_from(record.owner) {
+            let gated = self.gated.drain(..).flat_map(|(_, letters)| letters);
+            let in_round = self.round.iter_mut().flat_map(|(_, letters)| mem::take(letters));
+            self.letting_go.splice(0..0, gated.chain(in_round));
+            self.round_due = true;
+        }
+    }
+
+    fn awaits_confirmation_from(&self, lender: OwnerId) -> bool {
+        self.unconfirmed.values().any(|&asked| asked == lender)
     }
 
     pub fn borrows_from(&self, owner: OwnerId) -> bool {
@@ -66,7 +99,7 @@ impl Holds {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        self.has_work() || !self.unconfirmed.is_empty()
+        self.has_work() || !self.unconfirmed.is_empty() || !self.barriers.is_empty()
     }
 }
 
@@ -84,7 +117,9 @@ impl Owner {
 
     /// Whether we hold anything that its owner may not know of.
     pub(crate) fn has_unconfirmed_holds(&mut self) -> bool {
-        self.holds.changed.retain(|record| self.records.contains_key(record));
+        let mut changed = mem::take(&mut self.holds.changed);
+        changed.retain(|&record| self.records.contains_key(&record) && !self.owns(record));
+        self.holds.changed = changed;
         self.holds.round_due |= !self.holds.changed.is_empty();
         self.holds.needs_ticks() && self.has_borrowed_refs()
     }
@@ -99,8 +134,7 @@ impl Owner {
         let record = &self.records[&id];
         if record.refs.is_empty() && record.pins == 0 && record.rare.as_ref().is_none_or(|it| it.registered.is_empty())
         {
-            crate::count_down(&mut self.holds.lenders, id.owner);
-            self.holds.lull.lost_a_lender(self.holds.lenders.len());
+            self.holds.remove_borrowed(self.lender_of(id));
             self.recovery.forget(id);
             self.remove_record(id);
         } else {
@@ -112,8 +146,11 @@ impl Owner {
     pub(crate) fn tend_holds(&mut self) {
         self.holds.round_due |= !self.holds.changed.is_empty() && (self.holds.has_dropped || !self.holds.lull.is_on());
         // A hold protects nothing once its owner is dead, or we have dropped all that we had of that owner's.
-        let Holds { unconfirmed, lenders, .. } = &mut self.holds;
-        unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.transport.is_dead((*owner).into()));
+        // But the holds that a dead owner had yet to confirm must first have been moved to the driver.
+        if !self.lookups.has_work() {
+            let Holds { unconfirmed, lenders, .. } = &mut self.holds;
+            unconfirmed.retain(|_, owner| lenders.contains_key(owner) && !self.transport.is_dead((*owner).into()));
+        }
         self.bury_dead_borrowers();
     }
 
@@ -130,19 +167,51 @@ impl Owner {
                 self.holds.gated.push_back((RequestId(self.last_request), letters));
             }
         }
-        let oldest = self.holds.unconfirmed.keys().next().copied();
+        let oldest = self.holds.unconfirmed.keys().next().into_iter().chain(self.holds.barriers.first()).min().copied();
         while let Some((_, letters)) = self.holds.gated.pop_front_if(|(last, _)| oldest.is_none_or(|id| id > *last)) {
             letters.into_iter().for_each(|(to, message)| self.tell_owner(to, message));
         }
+    }
+
+    /// Registers those of a result's refs that its own worker created. The worker keeps them alive until our `Unpin`,
+    /// which follows on the same channel, so nothing waits for its confirmation. If it did, a worker that vanished just
+    /// after its result would keep this process from ever letting go of anything.
+    pub(crate) fn register_with_sender(&mut self, worker: OwnerId, spans: &[Span]) {
+        let mut gained = Vec::new();
+        for span in spans.iter().filter(|span| span.record.owner == worker && worker != self.id) {
+            let record = &mut self.records[&span.record];
+            if record.lender == Lender::Creator {
+                let (registered, mut returned) = (&mut record.rare().registered, Tally::default());
+                returned.add(span.indices());
+                for indices in returned.without(registered) {
+                    registered.add(indices.clone());
+                    gained.push(span.record.span(indices));
+                }
+            }
+        }
+        if !gained.is_empty() {
+            let id = self.new_request();
+            self.tell_owner(worker, OwnerToOwner::Hold { id, spans: Runs::of(&gained) });
+        }
+    }
+
+    /// Whether the creator of these borrowed objects can no longer free them without hearing from us.
+    pub(super) fn is_hold_confirmed(&self, span: Span) -> bool {
+        let (creator, rare) = (span.record.owner, self.records[&span.record].rare.as_ref());
+        let is_registered = rare.is_some_and(|rare| rare.registered.covers(span.indices()));
+        (is_registered && !self.holds.awaits_confirmation_from(creator)) || self.transport.is_dead(creator.into())
     }
 
     /// Owners count holds, so a hold may safely overtake an earlier release of the same object.
     fn register(&mut self, records: Vec<RecordId>) {
         let mut changes = Map::<OwnerId, (Vec<Span>, Vec<Span>)>::default();
         for id in records {
-            let Some(record) = self.records.get_mut(&id) else { continue };
+            if !self.records.contains_key(&id) || self.owns(id) {
+                continue;
+            }
+            let (gained, lost) = changes.entry(self.lender_of(id)).or_default();
+            let record = &mut self.records[&id];
             let registered = &mut record.rare.get_or_insert_default().registered;
-            let (gained, lost) = changes.entry(id.owner).or_default();
             for indices in record.refs.without(registered) {
                 registered.add(indices.clone());
                 gained.push(id.span(indices));
@@ -170,10 +239,12 @@ impl Owner {
     /// For a process that is ending with nothing on loan, so that its holds need not wait out the grace period.
     pub(crate) fn release_all_holds(&mut self) {
         let mut held = Map::<OwnerId, Vec<Span>>::default();
+        let driver = self.job.as_ref().map(|job| job.id.driver);
         for (id, record) in self.records.iter_mut() {
+            let lender = driver.filter(|_| record.lender == Lender::Driver).unwrap_or(id.owner);
             let registered = record.rare.as_mut().map(|rare| mem::take(&mut rare.registered)).unwrap_or_default();
             for indices in registered.support() {
-                held.entry(id.owner).or_default().push(id.span(indices));
+                held.entry(lender).or_default().push(id.span(indices));
             }
         }
         let Holds { letting_go, round, gated, .. } = &mut self.holds;

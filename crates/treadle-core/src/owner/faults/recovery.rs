@@ -67,6 +67,11 @@ impl Recovery {
         self.to_examine.push_back(id);
     }
 
+    /// Has everyone who is waiting look at their objects again, at the next tick.
+    pub fn sweep_soon(&mut self) {
+        self.sweep_due = true;
+    }
+
     pub fn examine_all(&mut self, records: usize, owners_changed: bool) {
         self.unscanned = records;
         self.sweep_due |= owners_changed;
@@ -126,7 +131,9 @@ impl Owner {
 
     /// Works out afresh how one of our own records stands, from its seal and what we believe of its holders.
     pub(super) fn examine(&mut self, id: RecordId) {
-        let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty()) else { return };
+        let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty() && self.owns(id)) else {
+            return;
+        };
         let Some(health) = self.health_of_copies(id, record) else { return };
         if self.awaits_replica_reports(id, health) {
             self.recovery.trouble(self.now, id);
@@ -219,7 +226,7 @@ impl Owner {
         self.fire_watchers(id);
     }
 
-    fn end_trouble(&mut self, id: RecordId) {
+    pub(crate) fn end_trouble(&mut self, id: RecordId) {
         if let Some(mut trouble) = self.recovery.take_trouble(id) {
             self.recovery.sweep_due |= trouble.loss.is_some();
             trouble.concerned.extend(self.borrowers.of(id));
@@ -246,7 +253,11 @@ impl Owner {
         if self.is_gone(object) {
             self.tell_owner(from, OwnerToOwner::Gone(object));
         }
-        self.examine(id);
+        if self.owns(id) {
+            self.examine(id);
+        } else if self.answer_locate_as_heir(from, object) {
+            return;
+        }
         let Some(trouble) = self.recovery.troubles.get_mut(&id) else {
             return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
         };
@@ -257,19 +268,16 @@ impl Owner {
     }
 
     pub(crate) fn on_located(&mut self, id: RecordId, outcome: Outcome) {
-        if let Some(record) = self.records.get_mut(&id) {
-            record.state = outcome.into();
-            self.recovery.sweep_due |= self.recovery.loss(id).is_some();
-            self.recovery.forget(id);
+        if self.records.contains_key(&id) && !self.owns(id) {
+            self.records[&id].state = outcome.into();
+            self.end_trouble(id);
             self.fire_watchers(id);
         }
     }
 
     pub(crate) fn on_lost(&mut self, id: RecordId, cause: Loss) {
-        if self.records.contains_key(&id) {
-            self.recovery.trouble(self.now, id).loss = Some(cause);
-            self.recovery.sweep_due = true;
-            self.fire_watchers(id);
+        if self.records.contains_key(&id) && !self.owns(id) {
+            self.declare_lost(id, cause);
         }
     }
 

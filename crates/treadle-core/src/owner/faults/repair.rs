@@ -6,6 +6,7 @@
 //!
 //! Reports can lag behind the news of a death, above all when the owner has been paused. So before the owner concludes
 //! that a record has no holder left, it makes one round trip to every node, which flushes out any reports on their way.
+//! An heir has missed the reports that went to a record's creator, so its round trip also asks who has those replicas.
 
 use std::mem;
 use std::ops::Range;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use crate::Set;
 use crate::ids::{NodeId, RecordId, Version};
 use crate::member::Health;
-use crate::message::{OwnerToNode, RequestId};
+use crate::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
 use crate::seal::{Holders, Seal};
@@ -68,6 +69,11 @@ impl Repairs {
         self.holders.iter().copied()
     }
 
+    /// Has the next flush ask who holds this record, which another process created.
+    pub fn search_for_holders(&mut self, id: RecordId) {
+        self.awaiting_flush.insert(id);
+    }
+
     fn forget_flush_of(&mut self, id: RecordId) {
         if !self.flushed.is_empty() {
             self.flushed.remove(&id);
@@ -91,17 +97,19 @@ impl Owner {
 
     /// Whether this attempt's result has yet to arrive, and may still be accepted.
     fn is_expected(&self, version: Version) -> bool {
-        self.puts.is_storing(version) || self.flights.is_out(version)
+        let is_ours = version.record.owner == self.id;
+        is_ours && (self.puts.is_storing(version) || self.bequests.is_storing(version) || self.flights.is_out(version))
     }
 
     pub(crate) fn on_replicas(&mut self, node: NodeId, stamp: u64, replicas: Vec<(Version, Range<u32>)>) {
         let mut versions = Vec::new();
         for (version, indices) in replicas {
+            let is_on_standby = self.standby.add_holder(node, version, indices.clone());
             if self.seal_of(version).is_some() {
                 self.list_holder(node, version, indices);
             } else if self.is_expected(version) {
                 self.repairs.early_reports.insert((node, version, indices));
-            } else {
+            } else if !is_on_standby && !self.may_yet_inherit(version.record) {
                 versions.push(version);
             }
         }
@@ -191,14 +199,18 @@ impl Owner {
         let awaited: Vec<NodeId> = awaited.collect();
         if awaited.is_empty() || self.now >= flush.ends_at {
             for id in flush.records {
-                if self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
+                if self.owns(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
                     self.repairs.flushed.insert(id);
                     self.recovery.examine_soon(id);
                 }
             }
             return;
         }
+        let sought: Vec<Version> = flush.records.iter().filter_map(|&id| self.version_as_heir(id)).collect();
         for node in awaited.into_iter().filter(|&node| flush.asked.insert(node)) {
+            for versions in sought.chunks(LIST_LIMIT) {
+                self.tell_node(node, OwnerToNode::FindReplicas(versions.to_vec()));
+            }
             self.tell_node(node, OwnerToNode::FlushReports(flush.id));
         }
         self.repairs.flush = Some(flush);

@@ -32,6 +32,7 @@ impl Owner {
         let (mentioned, stored) = (record.mentions > 0, record.seal().is_some());
         self.release_nested(nested);
         self.recovery.forget(id);
+        self.bequests.on_freed(id);
         // A small value is kept for reruns, since nothing could make it again.
         if stored || !mentioned {
             self.set_state(id, State::Freed);

@@ -6,8 +6,8 @@ use super::record::{Record, State};
 use super::take_next;
 use crate::failure::{Loss, lost};
 use crate::ids::{RecordId, Span};
-use crate::message::Sources;
 use crate::outcome::Outcome;
+use crate::owner::inheritance::lookup::{Heir, Lender};
 use crate::owner::{Hints, Owner};
 use crate::{BUDGET, Set};
 
@@ -41,9 +41,8 @@ impl Owner {
     /// Counts one more ref to each object: for refs that were just unpickled.
     pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
         self.hold(spans);
-        for (record, outcome) in hints.0.0 {
-            self.learn(record, outcome);
-        }
+        hints.from_creators.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome));
+        hints.from_driver.0.into_iter().for_each(|(record, outcome)| self.borrow_from_driver(record, outcome));
     }
 
     pub(crate) fn hold(&mut self, spans: &[Span]) {
@@ -53,7 +52,7 @@ impl Owner {
             if new {
                 let state = match span.record {
                     _ if owned => State::Failed(lost(span.first(), Loss::Freed)),
-                    record if record.is_run_of_puts() => State::WithOwner,
+                    record if is_always_with_owner(record) => State::WithOwner,
                     _ => State::Pending,
                 };
                 self.records.insert(span.record, Record { state, ..Record::default() });
@@ -63,6 +62,9 @@ impl Owner {
             record.refs.add(span.indices());
             if widens {
                 self.holds.note(span.record, new);
+                if new && !span.record.owner.is_driver() {
+                    self.on_borrowed_from_worker(span.record);
+                }
             }
         }
     }
@@ -80,7 +82,7 @@ impl Owner {
             return record.rare().dropped.add(span.indices());
         }
         record.refs.subtract(span.indices(), 1);
-        if record.refs.is_empty() && span.record.owner != self.id {
+        if record.refs.is_empty() && span.record.owner != self.id && record.lender != Lender::Nobody {
             // At once, so that a task that has dropped its arguments is seen to have kept nothing.
             self.settle_borrowed(span.record);
         } else if !record.refs.covers(span.indices()) {
@@ -101,14 +103,32 @@ impl Owner {
 
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
     pub fn hints(&self, spans: &[Span]) -> Hints {
-        let hint = |spans: &[Span]| {
-            let id = Some(spans[0].record).filter(|id| !id.is_run_of_puts())?;
-            match self.records.get(&id)?.outcome().filter(|_| !self.recovery.is_troubled(id))? {
-                Outcome::Value(piece) if piece.len() > HINT_VALUE_BYTES => Some((id, Outcome::WithOwner)),
-                Outcome::Failed(_) => None,
-                outcome => Some((id, outcome)),
+        let mut hints = Hints::default();
+        for id in spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record) {
+            let is_worth_a_hint = |_: &&Record| !is_always_with_owner(id) && !self.recovery.is_troubled(id);
+            let Some(record) = self.records.get(&id).filter(is_worth_a_hint) else { continue };
+            let driver_has_it = match record.lender {
+                Lender::Creator => self.id.is_driver() && record.heir == Heir::Known,
+                Lender::Driver => record.heir == Heir::Known,
+                Lender::Nobody => true,
+            };
+            match record.outcome() {
+                None | Some(Outcome::Failed(_)) => {}
+                // The creator may have moved such a value to the store, or be gone.
+                Some(Outcome::Value(piece)) if piece.len() > HINT_VALUE_BYTES && driver_has_it => {}
+                Some(Outcome::Value(piece)) if piece.len() > HINT_VALUE_BYTES => {
+                    hints.from_creators.0.push((id, Outcome::WithOwner));
+                }
+                Some(outcome) if driver_has_it => hints.from_driver.0.push((id, outcome)),
+                Some(outcome) => hints.from_creators.0.push((id, outcome)),
             }
-        };
-        Hints(Sources(spans.chunk_by(|left, right| left.record == right.record).filter_map(hint).collect()))
+        }
+        hints
     }
+}
+
+/// A driver's run of puts was saved in its memory before anyone had its id, and stays there, so nobody need ask about
+/// it. A worker's run moves to the store if a task returns a ref to it.
+fn is_always_with_owner(id: RecordId) -> bool {
+    id.is_run_of_puts() && id.owner.is_driver()
 }

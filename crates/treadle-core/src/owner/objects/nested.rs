@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 
 use crate::BUDGET;
-use crate::ids::{OwnerId, Span, Version};
-use crate::message::OwnerToOwner;
+use crate::ids::{OwnerId, RecordId, Span, Version};
+use crate::message::{self, OwnerToOwner};
 use crate::owner::Owner;
 
 #[derive(Debug, Default)]
@@ -26,11 +26,22 @@ impl Nested {
     pub fn has_work(&self) -> bool {
         !self.unheld.is_empty()
     }
+
+    /// The refs inside this record's pieces that have yet to be held, and so are not yet listed in the record.
+    pub fn unheld_in(&self, id: RecordId) -> impl Iterator<Item = (u32, Vec<Span>)> {
+        self.unheld.iter().filter(move |unheld| unheld.version.record == id).flat_map(|unheld| {
+            let mut by_piece = unheld.by_piece.clone();
+            by_piece.last_mut().into_iter().for_each(|(_, spans)| drop(spans.drain(..unheld.held)));
+            by_piece
+        })
+    }
 }
 
 impl Owner {
     /// The first part is held at once, so that the record is known to have refs inside.
-    pub(crate) fn take_nested(&mut self, version: Version, worker: OwnerId, by_piece: Vec<(u32, Vec<Span>)>) {
+    pub(crate) fn take_nested(&mut self, version: Version, nested: message::Nested) {
+        let message::Nested { worker, by_piece, records } = nested;
+        self.accept_bequest(records.expect("a node reports a result only once it has its records"));
         self.hold_part_of(Unheld { version, worker, by_piece, held: 0 });
     }
 
@@ -50,6 +61,8 @@ impl Owner {
             }
             let part = &spans[unheld.held..spans.len().min(unheld.held + budget)];
             self.hold(part);
+            self.register_with_sender(unheld.worker, part);
+            part.iter().for_each(|span| self.request_bequest(span.record));
             self.records[&id].rare().nested.push((*index, part.to_vec()));
             (budget, unheld.held) = (budget - part.len(), unheld.held + part.len());
             if unheld.held == spans.len() {

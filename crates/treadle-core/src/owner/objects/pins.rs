@@ -21,6 +21,10 @@ impl Pins {
     pub fn has_work(&self) -> bool {
         !self.to_unpin.is_empty()
     }
+
+    pub fn unpin_later(&mut self, records: impl IntoIterator<Item = RecordId>) {
+        self.to_unpin.extend(records);
+    }
 }
 
 impl Owner {

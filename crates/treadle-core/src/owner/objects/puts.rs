@@ -36,6 +36,11 @@ impl Puts {
         self.storing.contains_key(&record)
     }
 
+    /// Lets no more values join this record.
+    pub fn close_run(&mut self, record: RecordId) {
+        self.run.take_if(|(open, _)| *open == record);
+    }
+
     pub fn is_storing(&self, version: Version) -> bool {
         self.storing.get(&version.record).is_some_and(|storing| storing.attempt == version.attempt)
     }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::failure::Failure;
 use crate::ids::{NodeId, Span, TableId, Ticket};
 use crate::outcome::Outcome;
+use crate::owner::inheritance::lookup::{Heir, Lender};
 use crate::owner::tasks::task::Task;
 use crate::seal::Seal;
 use crate::tally::Tally;
@@ -23,6 +24,9 @@ pub(crate) struct Record {
     /// Tables that name it, if only for a rerun. While there are any, it is not forgotten, though its copies may go.
     pub mentions: u32,
     pub state: State,
+    /// These two matter only if a worker other than this process created it.
+    pub lender: Lender,
+    pub heir: Heir,
     /// Each is fired once, when the record can be used or has failed.
     pub watchers: SmallVec<[Watcher; 1]>,
     /// Until it ends, and then for as long as it could be run again.
@@ -71,6 +75,8 @@ pub(crate) enum Watcher {
         token: u64,
     },
     Subscriber(NodeId),
+    /// Callers that were returned a ref to it while it was pending, and are to be sent the record.
+    Heirs,
 }
 
 impl Record {

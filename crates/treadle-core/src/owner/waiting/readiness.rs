@@ -99,7 +99,7 @@ impl Owner {
             Watcher::Task(serial) => self.is_loose(self.own_record(serial)),
             Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
             Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
-            Watcher::Subscriber(_) => true,
+            Watcher::Subscriber(_) | Watcher::Heirs => true,
         }
     }
 
@@ -129,8 +129,11 @@ impl Owner {
         }
     }
 
-    /// Takes in news of a borrowed record.
+    /// Takes in news of a borrowed record. If we have asked to be its heir, it is ready here only once we are.
     pub(crate) fn learn(&mut self, id: RecordId, outcome: Outcome) {
+        if self.standby.is_requested(id) {
+            return;
+        }
         if let Some(record) = self.records.get_mut(&id).filter(|record| record.is_pending() && id.owner != self.id) {
             record.state = outcome.into();
             self.fire_watchers(id);
@@ -163,6 +166,7 @@ impl Owner {
             Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
             Watcher::Feed { feed, token } => self.feed(feed, token),
             Watcher::Subscriber(node) => self.subscriptions.owe(node, id),
+            Watcher::Heirs => self.on_requested_record_changed(id),
         }
         true
     }

@@ -1,25 +1,23 @@
 //! When a worker that has been asked to exit does so.
 
-use crate::message::{Fate, OwnerToNode};
+use crate::message::{Fate, OwnerToNode, Retire};
 use crate::owner::{Effect, Owner};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Retirement {
     #[default]
     No,
-    WhenUnneeded,
-    /// Even if others still need what it owns.
-    WhenIdle,
+    Asked(Retire),
     Exiting,
 }
 
 impl Retirement {
     pub fn is_under_way(self) -> bool {
-        matches!(self, Self::WhenUnneeded | Self::WhenIdle)
+        matches!(self, Self::Asked(_))
     }
 
     pub fn refuses_tasks(self) -> bool {
-        self >= Self::WhenIdle
+        self >= Self::Asked(Retire::WhenIdle)
     }
 }
 
@@ -27,12 +25,12 @@ impl Owner {
     /// Ends the actor that this worker hosts, for good. No more calls start; those that are running may finish.
     pub fn exit_actor(&mut self) {
         self.tell_own_node(OwnerToNode::ExitActor);
-        self.on_retire(true);
+        self.on_retire(Retire::WhenIdle);
     }
 
-    pub(crate) fn on_retire(&mut self, now: bool) {
-        self.retirement = self.retirement.max(if now { Retirement::WhenIdle } else { Retirement::WhenUnneeded });
-        if now {
+    pub(crate) fn on_retire(&mut self, when: Retire) {
+        self.retirement = self.retirement.max(Retirement::Asked(when));
+        if when == Retire::WhenIdle {
             self.return_queue(Fate::ActorGone { may_have_run: false });
         }
         self.tend_retirement();
@@ -40,25 +38,30 @@ impl Owner {
 
     /// A worker that is to go at once does not wait for a tick.
     pub(crate) fn exit_if_idle(&mut self) {
-        if self.retirement == Retirement::WhenIdle {
+        if self.retirement == Retirement::Asked(Retire::WhenIdle) {
             self.tend_retirement();
         }
     }
 
     pub(crate) fn tend_retirement(&mut self) {
         let may_exit = match self.retirement {
-            Retirement::WhenUnneeded => !self.is_needed(),
-            Retirement::WhenIdle => true,
+            Retirement::Asked(Retire::WhenUnneeded) => !self.is_needed(),
+            Retirement::Asked(Retire::WhenItsTasksEnd) => !self.has_tasks_or_loans(),
+            Retirement::Asked(Retire::WhenIdle) => true,
             Retirement::No | Retirement::Exiting => false,
         };
-        if may_exit && self.work.is_idle() {
+        if may_exit && self.work.is_idle() && self.bequests.is_idle() && self.hand_over() {
             self.retirement = Retirement::Exiting;
             self.effects.push(Effect::Exit);
         }
     }
 
-    /// Whether another process would lose anything if this one ended.
+    /// Whether another process relies on this one to keep anything alive.
     pub(crate) fn is_needed(&self) -> bool {
-        self.tasks.active > 0 || !self.loans.is_empty() || !self.borrowers.is_empty()
+        self.has_tasks_or_loans() || !self.borrowers.is_empty()
+    }
+
+    pub(crate) fn has_tasks_or_loans(&self) -> bool {
+        self.tasks.active > 0 || !self.loans.is_empty()
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use crate::Map;
 use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
-use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, OwnerToNode, Product};
+use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, Nested, OwnerToNode, Product, Retire};
 use crate::owner::waiting::tickets::Question;
 use crate::owner::{Answer, Assignment, Effect, Ending, Outage, Output, Owner, Step, Target};
-use crate::task::{Function, Kind, Template};
+use crate::task::{Function, Kind};
 use crate::time::Time;
 use crate::wire::Blobs;
 
@@ -43,11 +43,14 @@ pub(crate) struct Running {
     pub abandoned: bool,
     may_be_retried: bool,
     items: u32,
+    /// The largest value that the caller takes into its own memory.
+    inline_bytes: u32,
     unreadable: Option<ObjectId>,
 }
 
 impl Running {
-    fn new(template: &Template, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+    fn new(batch: &Batch, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+        let Batch { template, inline_bytes, .. } = batch;
         Self {
             kind: template.kind,
             attempt,
@@ -57,6 +60,7 @@ impl Running {
             abandoned: false,
             may_be_retried: template.retries > 0,
             items: 0,
+            inline_bytes: *inline_bytes,
             unreadable: None,
         }
     }
@@ -131,7 +135,7 @@ impl Owner {
         })?;
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
             execution;
-        running.insert(task, Running::new(&batch.template, attempt, now, depth));
+        running.insert(task, Running::new(&batch, attempt, now, depth));
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -158,15 +162,19 @@ impl Owner {
         let running = self.work.running.get_mut(&task).expect("only a running task yields");
         running.items += 1;
         let version = Version { record: RecordId { item: running.items, ..task }, attempt: running.attempt };
-        let fate = Fate::Made(self.product(version, output));
+        let inline_bytes = running.inline_bytes;
+        let fate = Fate::Made(self.product(version, output, inline_bytes));
         self.tell_own_node(OwnerToNode::Ended(Ended::new(version, fate)));
     }
 
-    fn product(&mut self, version: Version, Output { segment, nested }: Output) -> Product {
-        if !nested.is_empty() {
-            self.lend_result(version, nested.iter().flat_map(|(_, spans)| spans).copied().collect());
-        }
-        let nested = (!nested.is_empty()).then(|| Box::new((self.id, nested)));
+    fn product(&mut self, version: Version, Output { segment, nested }: Output, inline_bytes: u32) -> Product {
+        let nested = (!nested.is_empty()).then(|| {
+            let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
+            let returned = spans.iter().map(|span| span.record).collect();
+            self.lend_result(version, spans);
+            let records = self.bequeath_with_result(version, returned, inline_bytes);
+            Box::new(Nested { worker: self.id, by_piece: nested, records })
+        });
         Product { digest: segment.digest(), body: Body::Inline(segment), nested }
     }
 
@@ -177,7 +185,7 @@ impl Owner {
         let version = Version { record: task, attempt: running.attempt };
         let exited = matches!(ending, Ending::ActorExited);
         let fate = match ending {
-            Ending::Returned(output) => Fate::Made(self.product(version, output)),
+            Ending::Returned(output) => Fate::Made(self.product(version, output, running.inline_bytes)),
             Ending::Blocked { error, retryable, by } if running.may_be_retried => {
                 Fate::Interrupted { error, retryable, by: Box::new(by) }
             }
@@ -195,7 +203,7 @@ impl Owner {
         let borrower = self.has_unconfirmed_holds().then_some(self.id);
         self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), at: Some(now), borrower }));
         if exited {
-            self.on_retire(true);
+            self.on_retire(Retire::WhenIdle);
         } else if self.work.queue.front().is_some_and(|(.., next)| next.version.record == task) {
             self.effects.push(Effect::TaskArrived);
         }

@@ -1,0 +1,263 @@
+//! The heir's side of inheritance: the standby copies of records that other workers created and returned to us.
+//!
+//! A standby copy is not a ref and keeps nothing alive. It lasts until the creator says that it has freed the record,
+//! even if this process has dropped its own refs, because other processes may still have some. If the creator falls
+//! silent or dies, a worker sends its standby copies to the driver, and the driver keeps them (`succession`).
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::{iter, mem};
+
+use crate::ids::{NodeId, OwnerId, RecordId, Version};
+use crate::member::Health;
+use crate::message::{Inheritance, LIST_LIMIT, Runs, SavedRecord};
+use crate::outcome::Outcome;
+use crate::owner::Owner;
+use crate::owner::attempts::launch::inline_limit;
+use crate::owner::objects::record::State;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct Standby {
+    by_creator: Map<OwnerId, OfCreator>,
+    /// The bytes of the values that are kept here.
+    value_bytes: usize,
+    unsent: Map<OwnerId, Unsent>,
+}
+
+/// Never empty.
+#[derive(Debug, Default)]
+struct OfCreator {
+    records: Map<RecordId, SavedRecord>,
+    /// The records that the creator has been asked for, and has yet to send or decline.
+    requested: Set<RecordId>,
+}
+
+#[derive(Debug, Default)]
+struct Unsent {
+    requested: Vec<RecordId>,
+    accepted: Vec<RecordId>,
+}
+
+impl Standby {
+    pub fn is_empty(&self) -> bool {
+        self.by_creator.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_creator.values().map(|of| of.records.len() + of.requested.len()).sum()
+    }
+
+    pub fn value_bytes(&self) -> usize {
+        self.value_bytes
+    }
+
+    pub fn get(&self, id: RecordId) -> Option<&SavedRecord> {
+        self.by_creator.get(&id.owner)?.records.get(&id)
+    }
+
+    pub fn is_requested(&self, id: RecordId) -> bool {
+        self.by_creator.get(&id.owner).is_some_and(|of| of.requested.contains(&id))
+    }
+
+    pub(super) fn creators(&self) -> impl Iterator<Item = OwnerId> {
+        self.by_creator.keys().copied()
+    }
+
+    pub(super) fn ids_of(&self, creator: OwnerId) -> Vec<RecordId> {
+        self.by_creator.get(&creator).map(|of| of.records.keys().copied().collect()).unwrap_or_default()
+    }
+
+    /// Keeps a record. Of two copies of one record, the one from the later attempt is kept.
+    fn insert(&mut self, record: SavedRecord) {
+        let id = record.id;
+        let of_creator = self.by_creator.entry(id.owner).or_default();
+        of_creator.requested.remove(&id);
+        if of_creator.records.get(&id).is_some_and(|known| known.attempt() > record.attempt()) {
+            return;
+        }
+        self.value_bytes += record.value_bytes();
+        match of_creator.records.insert(id, record) {
+            Some(replaced) => self.value_bytes -= replaced.value_bytes(),
+            None => self.unsent.entry(id.owner).or_default().accepted.push(id),
+        }
+    }
+
+    /// Notes that a node has these pieces. Returns whether they are of the attempt that a standby copy names.
+    pub fn add_holder(&mut self, node: NodeId, version: Version, indices: Range<u32>) -> bool {
+        let saved = self.by_creator.get_mut(&version.record.owner).and_then(|of| of.records.get_mut(&version.record));
+        let Some(SavedRecord { outcome: Outcome::Stored(seal), .. }) = saved else { return false };
+        if seal.attempt != version.attempt {
+            return false;
+        }
+        for stripe in seal.stripes_with(indices) {
+            let holders = seal.holders(stripe);
+            if !holders.contains(&node) {
+                Arc::make_mut(seal).set_holders(stripe, iter::once(node).chain(holders).collect());
+            }
+        }
+        true
+    }
+
+    /// Asks the creator for a record, unless it is here or has been asked for.
+    fn request(&mut self, id: RecordId) {
+        let of_creator = self.by_creator.entry(id.owner).or_default();
+        if !of_creator.records.contains_key(&id) && of_creator.requested.insert(id) {
+            self.unsent.entry(id.owner).or_default().requested.push(id);
+        }
+    }
+
+    fn cancel_request(&mut self, id: RecordId) {
+        self.change(id.owner, |of| of.requested.remove(&id));
+    }
+
+    pub(super) fn remove(&mut self, id: RecordId) -> Option<SavedRecord> {
+        let record = self.change(id.owner, |of| of.records.remove(&id)).flatten()?;
+        self.value_bytes -= record.value_bytes();
+        Some(record)
+    }
+
+    pub(super) fn take_records_of(&mut self, creator: OwnerId) -> Vec<SavedRecord> {
+        let records = self.change(creator, |of| mem::take(&mut of.records)).unwrap_or_default();
+        self.value_bytes -= records.values().map(SavedRecord::value_bytes).sum::<usize>();
+        records.into_values().collect()
+    }
+
+    fn cancel_requests_to(&mut self, creator: OwnerId) {
+        self.change(creator, |of| of.requested.clear());
+    }
+
+    fn change<T>(&mut self, creator: OwnerId, change: impl FnOnce(&mut OfCreator) -> T) -> Option<T> {
+        let of_creator = self.by_creator.get_mut(&creator)?;
+        let result = change(of_creator);
+        if of_creator.records.is_empty() && of_creator.requested.is_empty() {
+            self.by_creator.remove(&creator);
+        }
+        Some(result)
+    }
+}
+
+impl Owner {
+    /// Becomes an heir to these records, and asks for those inside them that were left out.
+    pub(crate) fn accept_bequest(&mut self, saved: Vec<SavedRecord>) {
+        let inside: Vec<RecordId> = saved.iter().flat_map(SavedRecord::records_inside).collect();
+        for record in saved {
+            let (id, outcome) = (record.id, record.outcome.clone());
+            if !self.owns(id) {
+                self.standby.insert(record);
+                self.learn_from_heir(id, outcome);
+                self.on_standby_copy_added(id);
+            }
+        }
+        inside.into_iter().for_each(|id| self.request_bequest(id));
+    }
+
+    /// A task has returned a ref to this record. If no standby copy came with the result, its creator is asked for one.
+    pub(crate) fn request_bequest(&mut self, id: RecordId) {
+        if !id.owner.is_driver() && !self.owns(id) && !self.transport.is_dead(id.owner.into()) {
+            self.standby.request(id);
+        }
+    }
+
+    pub(super) fn on_bequest(&mut self, creator: OwnerId, saved: Vec<SavedRecord>, declined: &[RecordId]) {
+        self.accept_bequest(saved);
+        for &id in declined {
+            debug_assert_eq!(id.owner, creator, "a process declines only its own records");
+            self.standby.cancel_request(id);
+            // Its outcome may have been ignored while the request was open.
+            if self.records.get(&id).is_some_and(|record| matches!(record.state, State::Watched)) {
+                self.subscriptions.subscribe_to(id);
+            }
+        }
+    }
+
+    pub(super) fn on_creator_freed(&mut self, records: &[RecordId]) {
+        records.iter().for_each(|&id| _ = self.standby.remove(id));
+    }
+
+    pub(super) fn tend_standby(&mut self) {
+        // Without a node every creator seems silent, and the driver could not be told anyway.
+        if self.standby.is_empty() || self.has_no_node() {
+            return;
+        }
+        let is_unwell = |&creator: &OwnerId| self.health(creator) != Health::Healthy;
+        for creator in self.standby.creators().filter(is_unwell).collect::<Vec<_>>() {
+            let has_died = self.health(creator) == Health::Dead;
+            if has_died {
+                self.standby.cancel_requests_to(creator);
+            }
+            if !self.id.is_driver() {
+                let saved = self.standby.take_records_of(creator);
+                self.send_to_driver(saved);
+            } else if has_died {
+                self.start_succession(creator);
+            }
+        }
+    }
+
+    pub(super) fn send_to_creators(&mut self) {
+        if self.standby.unsent.is_empty() {
+            return;
+        }
+        let inline_bytes = inline_limit(self.held_bytes());
+        for (creator, Unsent { requested, accepted }) in mem::take(&mut self.standby.unsent) {
+            for records in requested.chunks(LIST_LIMIT).map(Runs::of) {
+                self.tell_about_inheritance(creator, Inheritance::Request { records, inline_bytes });
+            }
+            for records in accepted.chunks(LIST_LIMIT).map(Runs::of) {
+                self.tell_about_inheritance(creator, Inheritance::Accepted(records));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Attempt;
+    use crate::seal::Seal;
+
+    fn record(serial: u64) -> RecordId {
+        RecordId { owner: OwnerId::worker(NodeId::from_bits(1), 1), serial, item: 0 }
+    }
+
+    fn stored(attempt: u32) -> SavedRecord {
+        let (attempt, home) = (Attempt(attempt), NodeId::from_bits(1));
+        let seal = Seal { attempt, pieces: 1, bytes: 1, home, row: Default::default(), moved: Vec::new() };
+        SavedRecord { outcome: Outcome::Stored(Arc::new(seal)), ..SavedRecord::sample(record(1), b"") }
+    }
+
+    #[test]
+    fn a_record_is_requested_and_accepted_once_and_leaves_nothing_behind() {
+        let (mut standby, id) = (Standby::default(), record(1));
+        standby.request(id);
+        standby.request(id);
+        assert!(standby.is_requested(id));
+        standby.insert(SavedRecord::sample(id, b"value"));
+        standby.insert(SavedRecord::sample(id, b"value"));
+        standby.request(id);
+        let Unsent { requested, accepted } = &standby.unsent[&id.owner];
+        assert_eq!((&requested[..], &accepted[..]), (&[id][..], &[id][..]));
+        assert!(!standby.is_requested(id) && standby.value_bytes() == 5);
+        standby.remove(id);
+        assert!(standby.is_empty() && standby.value_bytes() == 0);
+    }
+
+    #[test]
+    fn a_stale_copy_from_another_heir_does_not_replace_a_later_attempt() {
+        let mut standby = Standby::default();
+        [0, 2, 1].into_iter().for_each(|attempt| standby.insert(stored(attempt)));
+        assert_eq!(standby.get(record(1)), Some(&stored(2)));
+    }
+
+    #[test]
+    fn open_requests_outlast_a_hand_over_since_a_silent_creator_may_yet_answer() {
+        let mut standby = Standby::default();
+        standby.insert(SavedRecord::sample(record(1), b"value"));
+        standby.request(record(2));
+        assert_eq!(standby.take_records_of(record(1).owner).len(), 1);
+        assert!(standby.is_requested(record(2)) && standby.value_bytes() == 0);
+        standby.cancel_requests_to(record(1).owner);
+        assert!(standby.is_empty());
+    }
+}

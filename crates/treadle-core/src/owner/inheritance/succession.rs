@@ -1,0 +1,304 @@
+//! The driver's side of inheritance: taking over the records of a worker that has died, and answering those who ask.
+//!
+//! The driver does not know who borrowed from the dead worker. So it frees nothing that it has inherited, and lets no
+//! node delete that worker's copies, until the grace period (`borrowing/grace`) has shown that every borrower has had
+//! its hold confirmed here and every heir has sent its standby copies. The worker's estate is then *settled*.
+
+use std::mem;
+
+use super::lookup::Lender;
+use crate::failure::Loss;
+use crate::ids::{ObjectId, OwnerId, RecordId, Version};
+use crate::member::Health;
+use crate::message::{Inheritance, LIST_LIMIT, OwnerToOwner, RequestId, Runs, SavedRecord, Sources};
+use crate::outcome::Outcome;
+use crate::owner::Owner;
+use crate::owner::objects::record::{Record, State};
+use crate::time::Time;
+use crate::timing::HEIRS_REPORT_WITHIN;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct Succession {
+    estates: Map<OwnerId, Estate>,
+    settled: Set<OwnerId>,
+    /// The workers that said, as they exited, that nobody but the driver borrowed from them. They need no grace period.
+    without_other_borrowers: Set<OwnerId>,
+    /// For each creator, the processes that asked for a record of its that we did not have.
+    askers: Map<OwnerId, Set<OwnerId>>,
+    to_inherit: Vec<RecordId>,
+}
+
+/// What a worker that is said to have died has left.
+#[derive(Debug)]
+struct Estate {
+    /// When we were first told of the death.
+    opened_at: Time,
+    /// When our own node confirmed it.
+    died_at: Option<Time>,
+    /// Whether heirs have had time to send their standby copies, so that a record that is not here is reported lost.
+    heirs_are_overdue: bool,
+    inherited: Vec<RecordId>,
+}
+
+impl Succession {
+    pub(super) fn has_work(&self) -> bool {
+        !self.to_inherit.is_empty()
+    }
+
+    pub fn in_grace_since(&self) -> impl Iterator<Item = Time> {
+        self.estates.values().filter_map(|estate| estate.died_at)
+    }
+
+    pub(super) fn unconfirmed_deaths(&self) -> impl Iterator<Item = OwnerId> {
+        self.estates.iter().filter(|(_, estate)| estate.died_at.is_none()).map(|(creator, _)| *creator)
+    }
+
+    /// Notes that a worker is said to have died. Returns its estate, unless that has been settled.
+    fn open(&mut self, now: Time, creator: OwnerId) -> Option<&mut Estate> {
+        let new = || Estate { opened_at: now, died_at: None, heirs_are_overdue: false, inherited: Vec::new() };
+        (!self.settled.contains(&creator)).then(|| self.estates.entry(creator).or_insert_with(new))
+    }
+
+    /// Notes that heirs have had their time, and returns the processes that were kept waiting for them.
+    fn take_overdue_askers(&mut self, now: Time) -> Set<OwnerId> {
+        let mut askers = Set::default();
+        for (creator, estate) in &mut self.estates {
+            if now - estate.opened_at >= HEIRS_REPORT_WITHIN && !mem::replace(&mut estate.heirs_are_overdue, true) {
+                askers.extend(self.askers.remove(creator).unwrap_or_default());
+            }
+        }
+        askers
+    }
+
+    /// Settles the estates that need no more grace. Returns the records inherited from them, and the processes that are
+    /// waiting to hear of others.
+    fn settle(&mut self, grace_is_over: impl Fn(Time) -> bool) -> (Vec<RecordId>, Set<OwnerId>) {
+        let (mut inherited, mut askers) = (Vec::new(), Set::default());
+        // An inherited record may be held only by another that is still to be inherited.
+        if self.has_work() {
+            return (inherited, askers);
+        }
+        let is_due = |creator: &OwnerId, estate: &mut Estate| {
+            estate.died_at.is_some_and(|at| self.without_other_borrowers.remove(creator) || grace_is_over(at))
+        };
+        for (creator, estate) in self.estates.extract_if(is_due) {
+            self.settled.insert(creator);
+            inherited.extend(estate.inherited);
+            askers.extend(self.askers.remove(&creator).unwrap_or_default());
+        }
+        (inherited, askers)
+    }
+}
+
+impl Owner {
+    /// A worker of our job has died, and we have standby copies of some of its records.
+    pub(super) fn start_succession(&mut self, creator: OwnerId) {
+        if !self.succession.has_work() {
+            self.succession.to_inherit = self.standby.ids_of(creator);
+        } else if self.succession.estates.get(&creator).is_none_or(|estate| estate.died_at.is_none()) {
+            self.succession.to_inherit.extend(self.standby.ids_of(creator));
+        }
+        self.confirm_death(creator);
+    }
+
+    fn confirm_death(&mut self, creator: OwnerId) {
+        if let Some(estate) = self.succession.open(self.now, creator) {
+            estate.died_at.get_or_insert(self.now);
+        }
+    }
+
+    pub(super) fn on_standby_copy_added(&mut self, id: RecordId) {
+        if self.id.is_driver() && self.transport.is_dead(id.owner.into()) {
+            // Late copies reopen an estate, so that their refs have the same grace as any others.
+            self.succession.settled.remove(&id.owner);
+            self.succession.to_inherit.push(id);
+            self.confirm_death(id.owner);
+        }
+        for asker in self.succession.askers.remove(&id.owner).unwrap_or_default() {
+            self.tell_about_inheritance(asker, Inheritance::LookAgain);
+        }
+    }
+
+    pub(super) fn inherit_one(&mut self) -> bool {
+        let Some(id) = self.succession.to_inherit.pop() else { return false };
+        if let Some(saved) = self.standby.remove(id) {
+            self.inherit(saved);
+        }
+        true
+    }
+
+    fn inherit(&mut self, saved: SavedRecord) {
+        let (id, attempt) = (saved.id, saved.attempt());
+        let record = match self.records.get_mut(&id) {
+            Some(record) => {
+                self.holds.remove_borrowed(id.owner);
+                record.rare.iter_mut().for_each(|rare| rare.registered = Default::default());
+                record
+            }
+            None => self.records.insert(id, Record::default()),
+        };
+        // As a borrower we may have been told of copies that are newer than those in the standby copy.
+        let state = match mem::take(&mut record.state) {
+            State::Stored(seal) if attempt.is_some_and(|attempt| seal.attempt >= attempt) => State::Stored(seal),
+            _ => saved.outcome.into(),
+        };
+        record.lender = Lender::Nobody;
+        record.pins += 1;
+        if saved.one_copy {
+            record.rare().one_copy = true;
+        }
+        self.set_state(id, state);
+        for (index, spans) in saved.nested {
+            self.hold(&spans);
+            self.records[&id].rare().nested.push((index, spans));
+        }
+        match self.succession.open(self.now, id.owner) {
+            Some(estate) => estate.inherited.push(id),
+            None => self.pins.unpin_later([id]),
+        }
+        self.end_trouble(id);
+        self.recovery.examine_soon(id);
+        self.fire_watchers(id);
+    }
+
+    pub(super) fn tend_succession(&mut self) {
+        if self.succession.estates.is_empty() {
+            return;
+        }
+        let is_dead = |&creator: &OwnerId| self.transport.is_dead(creator.into());
+        for creator in self.succession.unconfirmed_deaths().filter(is_dead).collect::<Vec<_>>() {
+            self.start_succession(creator);
+        }
+        let overdue = self.succession.take_overdue_askers(self.now);
+        let (inherited, askers) = self.succession.settle(|since| self.grace.is_over(self.now, since));
+        inherited.iter().for_each(|&id| self.lifetimes.unsettle(id));
+        self.pins.unpin_later(inherited);
+        for &asker in overdue.union(&askers) {
+            self.tell_about_inheritance(asker, Inheritance::LookAgain);
+        }
+    }
+
+    /// A node has a copy of this record, and has come to us because the creator is dead. Whether it is too early to say
+    /// that the copy is unwanted.
+    pub(crate) fn may_yet_inherit(&mut self, id: RecordId) -> bool {
+        id.owner != self.id && !self.owns(id) && self.succession.open(self.now, id.owner).is_some()
+    }
+
+    pub(super) fn on_hand_over(&mut self, from: OwnerId, id: RequestId, saved: Vec<SavedRecord>, is_alone: bool) {
+        self.accept_bequest(saved);
+        if is_alone {
+            self.succession.without_other_borrowers.insert(from);
+            self.succession.open(self.now, from);
+        }
+        self.tell_about_inheritance(from, Inheritance::HandedOver(id));
+    }
+
+    /// Where the bytes of a record are, if we have inherited it or have a standby copy.
+    fn outcome_as_heir(&self, id: RecordId) -> Option<Outcome> {
+        match self.records.get(&id) {
+            Some(record) if self.owns(id) || (self.standby.get(id).is_some() && record.seal().is_some()) => {
+                record.outcome()
+            }
+            _ => self.standby.get(id).map(|saved| saved.outcome.clone()),
+        }
+    }
+
+    /// The attempt that counts, if another process created the record and its bytes are on nodes.
+    pub(crate) fn version_as_heir(&self, id: RecordId) -> Option<Version> {
+        match self.outcome_as_heir(id) {
+            Some(Outcome::Stored(seal)) if id.owner != self.id => Some(seal.version(id)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn on_lookup(&mut self, from: OwnerId, creator_died: bool, records: Vec<RecordId>) {
+        let (mut found, mut missing) = (Vec::new(), Vec::new());
+        for id in records {
+            if let Some(outcome) = self.outcome_as_heir(id) {
+                found.push((id, outcome));
+                continue;
+            }
+            let estate = if creator_died { self.succession.open(self.now, id.owner) } else { None };
+            missing.extend(estate.is_none_or(|estate| estate.heirs_are_overdue).then_some(id));
+            if !self.succession.settled.contains(&id.owner) {
+                self.succession.askers.entry(id.owner).or_default().insert(from);
+            }
+        }
+        if !found.is_empty() {
+            self.tell_about_inheritance(from, Inheritance::Found(Sources(found)));
+        }
+        for records in missing.chunks(LIST_LIMIT).map(Runs::of) {
+            self.tell_about_inheritance(from, Inheritance::NotFound { creator_died, records });
+        }
+    }
+
+    /// A process could not read an object that we stand in for but do not own. Returns whether it has been answered.
+    /// If not, the creator has been asked, and its answer is to be passed on.
+    pub(crate) fn answer_locate_as_heir(&mut self, from: OwnerId, object: ObjectId) -> bool {
+        let (record, health) = (object.record, self.health(object.record.owner));
+        if health == Health::Healthy && self.borrowers.of(record).any(|borrower| borrower == from) {
+            self.doubt(object);
+            return false;
+        }
+        // The holders may have changed since we were told of them. The reader will ask again if it misses again.
+        self.repairs.search_for_holders(record);
+        let cause = if health == Health::Healthy { Loss::Freed } else { Loss::OwnerDied };
+        let answer = match self.outcome_as_heir(record) {
+            Some(outcome) => OwnerToOwner::Located { record, outcome },
+            None => OwnerToOwner::Lost { record, cause },
+        };
+        self.tell_owner(from, answer);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::ids::NodeId;
+
+    fn worker(nth: u32) -> OwnerId {
+        OwnerId::worker(NodeId::from_bits(1), nth)
+    }
+
+    fn with_one_estate(died_at: Option<Time>) -> (Succession, RecordId) {
+        let (mut succession, id) = (Succession::default(), RecordId { owner: worker(1), serial: 1, item: 0 });
+        let estate = succession.open(Time(0), id.owner).expect("it is new");
+        (estate.died_at, estate.inherited) = (died_at, vec![id]);
+        succession.askers.entry(id.owner).or_default().insert(worker(2));
+        (succession, id)
+    }
+
+    #[test]
+    fn an_estate_is_settled_only_after_a_confirmed_death_and_the_grace_period() {
+        assert_eq!(with_one_estate(None).0.settle(|_| true).0, []);
+        let (mut succession, id) = with_one_estate(Some(Time(0)));
+        assert_eq!(succession.settle(|_| false).0, []);
+        succession.to_inherit.push(id);
+        assert_eq!(succession.settle(|_| true).0, []);
+        succession.to_inherit.clear();
+        assert_eq!(succession.settle(|_| true), (vec![id], Set::from_iter([worker(2)])));
+        assert!(succession.open(Time(0), id.owner).is_none());
+    }
+
+    #[test]
+    fn a_worker_that_lent_only_to_the_driver_needs_no_grace_but_must_have_died() {
+        for (died_at, settled) in [(None, 0), (Some(Time(0)), 1)] {
+            let (mut succession, id) = with_one_estate(died_at);
+            succession.without_other_borrowers.insert(id.owner);
+            assert_eq!(succession.settle(|_| false).0.len(), settled);
+        }
+    }
+
+    #[test]
+    fn askers_are_told_to_look_again_once_when_heirs_have_had_their_time() {
+        let (mut succession, _) = with_one_estate(None);
+        let due = Time(0) + HEIRS_REPORT_WITHIN;
+        assert!(succession.take_overdue_askers(due.earlier_by(Duration::from_millis(1))).is_empty());
+        assert_eq!(succession.take_overdue_askers(due), Set::from_iter([worker(2)]));
+        assert!(succession.take_overdue_askers(due).is_empty());
+    }
+}

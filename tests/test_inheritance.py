@@ -1,0 +1,250 @@
+"""A saved object outlives the worker that made it, once a task or a method has returned a ref to it."""
+
+import contextlib
+import os
+import pickle
+import random
+import signal
+import time
+
+import psutil
+import pytest
+
+import treadle
+from support import KIB, MIB, ON_RAY, eventually
+from support.needs import need
+from support.signals import Gate
+from support.tasks import Keeper, after, echo
+from treadle.exceptions import OwnerDiedError, RayError
+
+if ON_RAY:
+    pytest.skip("treadle_only: on Ray an object is lost with the worker that made it", allow_module_level=True)
+
+from drills.shuffle import Shuffle
+from drills.waiters import pinned
+from faultkit import Fleet
+
+PROMISE_S = 30
+# Either side of the sizes at which a value travels to the caller, stays in its creator's memory, or is stored at once.
+SIZES = [10, 3 * KIB, 3 * KIB, 50 * KIB, 2 * MIB]
+
+
+def noise(size):
+    return random.Random(size).randbytes(size)
+
+
+@treadle.remote(num_cpus=0)
+def make(size):
+    return noise(size)
+
+
+@treadle.remote(num_cpus=0, num_returns=2)
+def make_two(size):
+    return noise(size), noise(size + 1)
+
+
+def every_kind_of_ref(_=None):
+    """Runs in the creator. `EVERY_KIND` is what these refs resolve to."""
+    puts = [treadle.put(noise(size)) for size in SIZES]
+    results = [make.remote(size) for size in SIZES] + make_two.remote(100)
+    treadle.wait(results, num_returns=len(results))
+    inside = treadle.put([treadle.put([treadle.put(noise(size)) for size in SIZES])])
+    return [puts, results, inside]
+
+
+EVERY_KIND = [[*map(noise, SIZES)], [*map(noise, [*SIZES, 100, 101])], [[*map(noise, SIZES)]]]
+
+
+def resolve(value):
+    """Replaces each ref, at any depth, with its value."""
+    if isinstance(value, treadle.ObjectRef):
+        return resolve(treadle.get(value, timeout=PROMISE_S))
+    return [resolve(item) for item in value] if isinstance(value, list) else value
+
+
+@treadle.remote(max_retries=0)
+def run(function, *arguments):
+    return function(*arguments)
+
+
+@contextlib.contextmanager
+def driving(nodes=3, **options):
+    with Fleet(**options) as fleet:
+        treadle.init(address=fleet.start(nodes)[0].address)
+        try:
+            yield fleet
+        finally:
+            treadle.shutdown()
+
+
+def created_on(node, **options):
+    """A result with every kind of ref inside, and the pid of the worker that created them."""
+    pid, result = pinned(run, node, num_returns=2, **options).remote(lambda: (os.getpid(), every_kind_of_ref()))
+    return result, treadle.get(pid)
+
+
+def await_exit(pid):
+    def is_gone():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+        return True
+
+    eventually(is_gone)
+
+
+def kill(pid):
+    os.kill(pid, signal.SIGKILL)
+    await_exit(pid)
+
+
+def check_every_reader(fleet, result):
+    """A task that reads the result itself is told nothing about the refs inside, unlike one that the driver passes them to."""
+    reader = pinned(run, fleet.members[1])
+    assert treadle.get(reader.remote(resolve, result), timeout=PROMISE_S) == EVERY_KIND
+    refs = treadle.get(result)
+    assert resolve(refs) == EVERY_KIND
+    assert treadle.get(reader.remote(resolve, refs), timeout=PROMISE_S) == EVERY_KIND
+    assert treadle.get([echo.remote(ref) for ref in refs[0]], timeout=PROMISE_S) == EVERY_KIND[0]
+
+
+def stored_bytes(fleet):
+    return fleet.total("store_memory_bytes")
+
+
+@pytest.mark.parametrize("fault", ["kill the worker", "kill the node", "drain", "timeout", "cancel", "stop the worker"])
+def test_returned_refs_outlive_their_creator(fault, tmp_path):
+    with driving() as fleet:
+        node, gate = fleet.members[2], Gate(tmp_path / "gate")
+        result, pid = created_on(node)
+        if fault == "kill the worker":
+            kill(pid)
+        elif fault == "kill the node":
+            fleet.kill(node)
+        elif fault == "drain":
+            started = time.monotonic()
+            node.drain()
+            assert time.monotonic() - started < PROMISE_S / 2, "the drain waited for a worker that had heirs"
+        elif fault == "stop the worker":
+            node.freeze_worker(pid)
+        else:
+            # Other workers there may be idle too, so tasks are started until the creator has one.
+            options, unrelated = {"timeout": 3} if fault == "timeout" else {}, []
+            while pid not in gate.arrivals():
+                unrelated.append(pinned(after, node, max_retries=0, **options).remote(gate))
+                gate.wait_for(len(unrelated))
+            if fault == "cancel":
+                treadle.cancel(unrelated[-1], force=True)
+            with pytest.raises(RayError):
+                treadle.get(unrelated[-1])
+            await_exit(pid)
+        check_every_reader(fleet, result)
+
+
+def test_returned_refs_stay_readable_after_a_power_loss_and_then_a_second_death():
+    need(networked=True)
+    with driving(5, networked=True) as fleet:
+        result, _ = created_on(fleet.members[2])
+        fleet.power_off(fleet.members[2].host)
+        lost_at = time.monotonic()
+        check_every_reader(fleet, result)
+        time.sleep(max(0, lost_at + PROMISE_S - time.monotonic()))
+        fleet.kill(fleet.members[3])
+        check_every_reader(fleet, result)
+
+
+def test_a_worker_that_has_reached_max_calls_exits_and_its_objects_are_freed_with_their_last_ref():
+    with driving() as fleet:
+        once = treadle.remote(max_calls=1)(lambda: (os.getpid(), [treadle.put(noise(size)) for size in SIZES]))
+        pid, refs = treadle.get(pinned(once, fleet.members[2]).remote())
+        await_exit(pid)
+        assert resolve(refs) == EVERY_KIND[0]
+        assert stored_bytes(fleet) >= 4 * MIB
+        del refs
+        eventually(lambda: fleet.total("stored_parts") == 0)
+
+
+def test_a_ref_that_was_pending_when_it_was_returned_is_inherited_once_it_is_saved(tmp_path):
+    with driving() as fleet:
+        saved, never = Gate(tmp_path / "saved"), Gate(tmp_path / "never")
+        creator = pinned(Keeper, fleet.members[2]).remote()
+        later = after.options(num_cpus=0)
+        submit = lambda _: [*(later.remote(saved, noise(size)) for size in SIZES), later.remote(never)]  # noqa: E731
+        *refs, pending = treadle.get(creator.call.remote(submit))
+        saved.open()
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        treadle.kill(creator)
+        with pytest.raises(OwnerDiedError):
+            treadle.get(pending, timeout=PROMISE_S)
+        assert resolve(refs) == treadle.get(run.remote(resolve, refs)) == EVERY_KIND[0]
+
+
+def test_refs_that_a_generator_yields_are_inherited():
+    @treadle.remote(num_returns="streaming")
+    def generate():
+        yield os.getpid()
+        for size in SIZES:
+            yield [treadle.put(noise(size)), treadle.put(noise(size + 1))]
+
+    with driving() as fleet:
+        pid, *items = treadle.get(list(pinned(generate, fleet.members[2]).remote()))
+        kill(pid)
+        assert resolve(items) == [[noise(size), noise(size + 1)] for size in SIZES]
+
+
+@pytest.mark.parametrize("first", ["creator", "caller"])
+def test_refs_that_a_worker_returns_on_outlive_both_workers(first):
+    with driving(4) as fleet:
+        creator, caller = (pinned(Keeper, node).remote() for node in fleet.members[2:])
+        treadle.get(caller.call.remote(lambda kept: kept.append(treadle.get(creator.call.remote(every_kind_of_ref)))))
+        pids = treadle.get([creator.pid.remote(), caller.pid.remote()])
+        if first == "creator":
+            kill(pids.pop(0))
+            assert treadle.get(caller.call.remote(resolve)) == [EVERY_KIND]
+        result = caller.call.remote(lambda kept: kept[0])
+        treadle.wait([result], fetch_local=False)
+        for pid in reversed(pids):
+            kill(pid)
+        check_every_reader(fleet, result)
+
+
+def test_a_process_that_had_a_ref_from_the_creator_keeps_it_alive_after_the_caller_has_let_go():
+    with driving() as fleet:
+        third, creator = (pinned(Keeper, node).remote() for node in fleet.members[1:])
+
+        def share_and_return(_):
+            refs = every_kind_of_ref()
+            treadle.get(third.add.remote(refs))
+            return refs
+
+        treadle.get(creator.call.remote(share_and_return))
+        orphan = pickle.loads(treadle.get(creator.call.remote(lambda _: pickle.dumps(treadle.put(noise(MIB))))))
+        treadle.get(third.pid.remote())
+        treadle.kill(creator)
+        with pytest.raises(OwnerDiedError):
+            treadle.get(orphan, timeout=PROMISE_S)
+        # The copies of the object that had no heir go when the grace period is over. The others must outlast that.
+        before = fleet.total("stored_parts")
+        eventually(lambda: fleet.total("stored_parts") < before, 2 * PROMISE_S + 10)
+        assert treadle.get(third.call.remote(resolve)) == [EVERY_KIND]
+        treadle.get(third.clear.remote())
+        eventually(lambda: fleet.total("stored_parts") == 0)
+
+
+@pytest.mark.parametrize("victim", ["node", "worker"])
+def test_a_shuffle_of_puts_gives_the_right_answer_whenever_one_is_killed(victim):
+    job = Shuffle(300, seed=7, form="puts")
+    with Fleet() as fleet:
+        home, *others = fleet.start(5)
+        job.run(home)
+        undisturbed_s = job.run(home)
+        for part, node in zip([0.3, 0.55, 0.8], others, strict=False):
+            eventually(lambda: fleet.total("jobs") == 0)
+            with job.running(home) as running:
+                running.await_first_task(node)
+                time.sleep(part * undisturbed_s)
+                if victim == "node":
+                    fleet.kill(node)
+                for worker in node.workers()[:1] if victim == "worker" else []:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        worker.kill()
+                running.finish()
