@@ -1,6 +1,7 @@
 """Lost copies are replaced without their owner, a restarted node waits for that, and a drain loses nothing."""
 
 import os
+import socket
 import time
 import urllib.error
 import urllib.request
@@ -56,9 +57,10 @@ def test_a_rolling_restart_that_waits_for_status_loses_nothing():
         assert repair.restart_each(fleet, count=100, size=MIB, mbit_s=100, gap_s=0)["lost"] == 0
 
 
-def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_status_counts():
+def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_status_counts(monkeypatch):
     need(networked=True)
-    with Fleet(networked=True) as fleet:
+    with Fleet(networked=True) as fleet, socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(fleet.folder / "notify"))
         first, second = fleet.start(2)
         with repair.holding(fleet, count=20) as holder:
             fleet.kill(second)
@@ -66,10 +68,13 @@ def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_sta
             assert "short of their second copy" in run("status", "--address", first.address)
 
             fleet.network.throttle(second.host, 20)
+            monkeypatch.setenv("NOTIFY_SOCKET", systemd.getsockname())
             second = fleet.restart(second)
             row = repair.status(first)[second.node_id]
             assert (row["state"], readiness(row), second.metrics()["catching_up"]) == ("catching up", 503, 1)
-            eventually(lambda: readiness(row) == 200)
+            assert [listed["node_id"] for listed in first.roster() if listed["alive"]] == [first.node_id]
+            systemd.settimeout(30)
+            assert systemd.recv(100).split() == [b"READY=1"] and readiness(row) == 200
             assert repair.status(first)[first.node_id]["usage"]["under_replicated_bytes"] == 0
             fleet.kill(first)
             assert repair.count_lost(holder) == 0

@@ -13,6 +13,8 @@ use treadle_core::resources::{Resources, UNIT};
 
 use crate::daemon::admin::Account;
 
+/// The state of a node that has taken the place of a lost one, whose copies are still being replaced.
+pub const CATCHING_UP: &str = "catching up";
 const MOST_FAILURES: usize = 50;
 
 #[derive(Debug, Serialize)]
@@ -29,6 +31,7 @@ pub struct NodeRow {
     pub node_id: String,
     pub address: String,
     pub pid: u32,
+    /// False while a node is catching up, so that a script which waits for this before the next restart is safe.
     pub alive: bool,
     pub state: &'static str,
     pub resources: BTreeMap<String, f64>,
@@ -97,8 +100,8 @@ fn node(Listing { member, standing, .. }: &Listing, account: Option<&Account>) -
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
-        alive: standing.is_running(),
-        state: if is_catching_up { "catching up" } else { standing.name() },
+        alive: standing.is_running() && !is_catching_up,
+        state: if is_catching_up { CATCHING_UP } else { standing.name() },
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),

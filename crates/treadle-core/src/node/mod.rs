@@ -290,7 +290,7 @@ impl Node {
             memory_bytes: self.store.memory_bytes + self.cache.bytes(),
             spilled_bytes: self.store.spilled_bytes,
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
-            is_catching_up: self.catch_up.is_under_way(),
+            is_catching_up: self.gossip.is_joining() || self.catch_up.is_under_way(),
             drain: self.drain_report(),
             subscriptions: self.subscriptions.count(),
             counters: self.counters.clone(),

@@ -48,13 +48,29 @@ impl ClusterOptions {
 
     /// Asks each node that `first` lists as alive.
     pub fn survey(&self, first: &mut Admin) -> Result<Overview, Error> {
-        let (roster, directory) = (first.roster()?, self.directory()?);
+        let roster = first.roster()?;
+        self.survey_those(roster, |_| true)
+    }
+
+    /// Asks only the nodes that were restarted at the address of another, since those may be catching up.
+    pub fn survey_restarted(&self, first: &mut Admin) -> Result<Overview, Error> {
+        let (roster, mut tenants) = (first.roster()?, HashMap::<String, usize>::new());
+        roster.iter().for_each(|listing| *tenants.entry(listing.member.address()).or_default() += 1);
+        if tenants.len() == roster.len() {
+            return Ok(Overview::new(roster, &Default::default()));
+        }
+        self.survey_those(roster, |member| tenants[&member.address()] > 1)
+    }
+
+    fn survey_those(&self, roster: Vec<Listing>, is_asked: impl Fn(&Member) -> bool) -> Result<Overview, Error> {
+        let directory = self.directory()?;
         let ask = |member: &&Member| {
             let node = directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH).ok();
             // Another node may have started at its address since.
             Some((member.id, node.filter(|node| node.member().id == member.id)?.account().ok()?))
         };
-        let running: Vec<_> = roster.iter().filter(|it| it.standing.is_running()).map(|it| &*it.member).collect();
+        let running = roster.iter().filter(|it| it.standing.is_running()).map(|it| &*it.member);
+        let running: Vec<_> = running.filter(|member| is_asked(member)).collect();
         let accounts = in_parallel(&running, ask).into_iter().flatten().collect();
         Ok(Overview::new(roster, &accounts))
     }

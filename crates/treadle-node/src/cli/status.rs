@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use treadle_core::member::Standing;
 use treadle_core::resources::CPU;
-use treadle_node::overview::{FailureRow, NodeRow, Overview, Usage};
+use treadle_node::overview::{CATCHING_UP, FailureRow, NodeRow, Overview, Usage};
 
 use super::cluster::ClusterOptions;
 use super::{Error, count_nodes, say, text};
@@ -29,7 +29,7 @@ pub struct Status {
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
-    /// Only list the nodes, without asking each what it is doing
+    /// Only list the nodes, without asking each what it is doing. Those that were restarted are still asked
     #[arg(long)]
     brief: bool,
     #[command(flatten)]
@@ -39,11 +39,8 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let Overview { nodes, failures, .. } = if self.brief {
-            Overview::new(node.roster()?, &Default::default())
-        } else {
-            self.cluster.survey(&mut node)?
-        };
+        let Overview { nodes, failures, .. } =
+            if self.brief { self.cluster.survey_restarted(&mut node)? } else { self.cluster.survey(&mut node)? };
         if self.json {
             let address = node.member().address();
             return say(format_args!(
@@ -66,7 +63,11 @@ impl Status {
         }
         let alive = || nodes.iter().filter(|row| row.alive);
         let cpus: f64 = alive().filter_map(|row| row.resources.get(CPU)).sum();
-        say(format_args!("\n{} alive. CPUs in all: {cpus}.", count_nodes(alive().count())))
+        let catching_up = match nodes.iter().filter(|row| row.state == CATCHING_UP).count() {
+            0 => String::new(),
+            count => format!(", and {count} {CATCHING_UP}"),
+        };
+        say(format_args!("\n{} alive{catching_up}. CPUs in all: {cpus}.", count_nodes(alive().count())))
     }
 }
 

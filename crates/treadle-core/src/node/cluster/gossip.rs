@@ -43,6 +43,11 @@ impl Gossip {
         (self.told_up_to, self.quiet_until) = (None, Time(0));
     }
 
+    /// Whether this node has asked to join a cluster, and does not have its roster yet.
+    pub fn is_joining(&self) -> bool {
+        self.awaiting_welcome || self.introduced_by.is_some()
+    }
+
     pub fn followers(&self) -> impl Iterator<Item = OwnerId> {
         self.cursors.keys().filter_map(|party| if let Party::Owner(owner) = party { Some(*owner) } else { None })
     }

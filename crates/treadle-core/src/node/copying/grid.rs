@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::ids::NodeId;
-use crate::member::Standing;
+use crate::member::{Health, Standing};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::routes::layout::Layout;
@@ -17,13 +17,14 @@ use crate::time::Time;
 
 /// Fewer pieces than this are not worth spreading.
 const STRIPE_FROM_PIECES: u32 = 4;
-/// A grid that changed in mid-job would scatter stripes that belong together, so it waits for a lull, within reason.
-const LULL: Duration = Duration::from_millis(500);
+/// A grid that changed in mid-job would scatter stripes that belong together, so a change waits until no result has
+/// been stored for this long, but for no longer than `STALE_AT_MOST`.
+const IDLE_BEFORE_CHANGE: Duration = Duration::from_millis(500);
 const STALE_AT_MOST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Grid {
-    /// The one that `row` is from, in which a node that has since died still has a column to stand in for it.
+    /// The layout that `row` was taken from. A node that has died since is still in it, so its column can be found.
     layout: Arc<Layout>,
     row: Row,
     stale_since: Option<Time>,
@@ -40,7 +41,8 @@ impl Node {
     /// Brings the row up to date with the roster, if that is due.
     pub(super) fn refresh_row(&mut self) {
         let Grid { row, stale_since, used_at, .. } = &self.grid;
-        let may_change = |since| row.len() < 2 || self.now - *used_at > LULL || self.now - since > STALE_AT_MOST;
+        let may_change =
+            |since| row.len() < 2 || self.now - *used_at > IDLE_BEFORE_CHANGE || self.now - since > STALE_AT_MOST;
         if stale_since.is_some_and(may_change) {
             self.grid.layout = self.layout(Duration::ZERO).clone();
             self.grid.row =
@@ -56,7 +58,7 @@ impl Node {
 
         let (row, pieces) = (&self.grid.row, pieces as usize);
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            self.pick_holder(self.me.id, &[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
+            self.choose_target(self.me.id, &[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
         } else {
@@ -64,34 +66,48 @@ impl Node {
         }
     }
 
-    /// Who takes a stripe that was meant for `node`. Only one is tried: if that is silent too, we may be the ones cut off.
-    /// It is on a third machine, because the nodes of one machine mostly fall silent together.
-    pub(crate) fn stand_in(&self, node: NodeId, except: &[NodeId]) -> Option<NodeId> {
+    /// The node that takes a stripe which was meant for `node`: another of the same column. It is on a third machine,
+    /// because the nodes of one machine mostly fall silent together. Only one is tried, since if that is silent too,
+    /// this node may be the one that is partitioned.
+    pub(crate) fn fallback_target(&self, node: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let is_able = |other: NodeId| {
             ![node.machine(), self.me.id.machine()].contains(&other.machine())
                 && self.roster.standing(other) == Standing::Alive
         };
-        self.grid.layout.stand_in(node, is_able).filter(|&other| !except.contains(&other) && self.may_push_to(other))
+        self.grid
+            .layout
+            .fallback_in_column(node, is_able)
+            .filter(|&other| !except.contains(&other) && self.may_push_to(other))
     }
 
-    /// A node that seems able to take a copy: on another machine than `twin`, which has the other, if possible, and
-    /// then one that we already talk to.
-    pub(super) fn pick_holder(&mut self, twin: NodeId, except: &[NodeId]) -> Option<NodeId> {
-        let eligible = |node: &NodeId| !except.contains(node) && self.may_push_to(*node);
-        let apart = |node: &NodeId| node.machine() != twin.machine();
-        let afar = |node: &NodeId| apart(node) && eligible(node);
-        let mut candidates: Vec<NodeId> = self.grid.row.iter().copied().filter(afar).collect();
+    /// Chooses a node that seems able to take a replica. It prefers one on another machine than `sibling`, which has the
+    /// other replica, and among those one to which this node has a link already.
+    pub(super) fn choose_target(&mut self, sibling: NodeId, except: &[NodeId]) -> Option<NodeId> {
+        let is_eligible = |node: &NodeId| !except.contains(node) && self.may_push_to(*node);
+        let is_apart = |node: &NodeId| node.machine() != sibling.machine();
+        let is_ideal = |node: &NodeId| is_apart(node) && is_eligible(node);
+        let mut candidates: Vec<NodeId> = self.grid.row.iter().copied().filter(is_ideal).collect();
         // A node that we do not watch only seems fine, which counts for little while most that we do watch are silent.
         if candidates.is_empty() || self.local_health() >= LocalHealth::Degraded {
-            candidates = self.liveness.watched_nodes().filter(afar).collect();
+            candidates = self.liveness.watched_nodes().filter(is_ideal).collect();
         }
         if candidates.is_empty() && self.local_health() < LocalHealth::Isolated {
-            candidates = self.roster.others().filter(afar).collect();
+            candidates = self.roster.others().filter(is_ideal).collect();
         }
         if candidates.is_empty() {
-            let near = |node: &NodeId| !apart(node) || node.machine() == self.me.id.machine();
-            candidates = self.roster.others().filter(|node| near(node) && eligible(node)).collect();
+            let is_near = |node: &NodeId| !is_apart(node) || node.machine() == self.me.id.machine();
+            candidates = self.roster.others().filter(|node| is_near(node) && is_eligible(node)).collect();
+        }
+        if candidates.is_empty() {
+            candidates = self.last_resort_targets().filter(|node| !except.contains(node)).collect();
         }
         self.rng.choice(candidates)
+    }
+
+    /// Nodes whose transfers with most others fail, but which answer this one well. Any copy is better than none.
+    pub(super) fn last_resort_targets(&self) -> impl Iterator<Item = NodeId> {
+        let degraded = self.roster.listings().filter(|listing| listing.standing == Standing::Degraded);
+        let others = degraded.map(|listing| listing.member.id).filter(|&node| node != self.me.id);
+        others.filter(|&node| self.health(node.into()) == Health::Healthy)
     }
 }

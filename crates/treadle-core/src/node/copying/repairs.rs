@@ -63,12 +63,13 @@ impl Node {
             let is_there = move |node: &NodeId| (node.machine() == self.me.id.machine()) == on_this_machine;
             self.roster.others().filter(is_there).filter(|&node| self.may_push_to(node)).take(TARGET_SAMPLE)
         };
+        let targets = || sample(false).chain(sample(true)).chain(self.last_resort_targets().take(TARGET_SAMPLE));
         let has_replicas = self.replicas.groups().next().is_some();
         ClusterView {
             me: self.me.id,
             is_draining: self.is_leaving(),
             siblings: self.replicas.siblings().filter_map(describe).collect(),
-            targets: if has_replicas { sample(false).chain(sample(true)).collect() } else { Vec::new() },
+            targets: if has_replicas { targets().collect() } else { Vec::new() },
         }
     }
 

@@ -113,11 +113,11 @@ impl Node {
         }
         let apart_from = self.staying_holder(&push);
         let preferred = match push.reason {
-            Reason::SecondCopy(_, node) => self.stand_in(node, &push.except),
+            Reason::SecondCopy(_, node) => self.fallback_target(node, &push.except),
             Reason::FirstCopy(_) => None,
             Reason::Repair(_) => self.owners_node_as_target(&push),
         };
-        let to = preferred.or_else(|| self.pick_holder(apart_from, &push.except));
+        let to = preferred.or_else(|| self.choose_target(apart_from, &push.except));
         match (push.reason, to) {
             (Reason::Repair(goal), Some(node)) if goal.accepts(self.me.id, node) => self.send_push(push, to),
             // A repair does not wait for a target: the replicator tries it again later.

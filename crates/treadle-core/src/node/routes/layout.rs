@@ -68,13 +68,13 @@ impl Layout {
     pub fn row(&self, is_well: impl Fn(NodeId) -> bool) -> Row {
         let pick = |column: &[NodeId]| {
             let ours = column[self.my_place % self.rows % column.len()];
-            if is_well(ours) { Some(ours) } else { self.stand_in(ours, &is_well) }
+            if is_well(ours) { Some(ours) } else { self.fallback_in_column(ours, &is_well) }
         };
         self.nodes.chunks(self.rows).filter_map(pick).collect()
     }
 
     /// Another of its column, to which the stripe's readers have links already. Each of a row picks a different one.
-    pub fn stand_in(&self, node: NodeId, is_well: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    pub fn fallback_in_column(&self, node: NodeId, is_well: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let place = self.nodes.binary_search(&node).ok()?;
         let column = self.nodes.chunks(self.rows).nth(place / self.rows)?;
         let able: Vec<NodeId> = column.iter().copied().filter(|&other| is_well(other)).collect();
@@ -123,14 +123,14 @@ mod tests {
     fn a_silent_node_changes_one_place_in_one_row_and_its_column_shares_the_load() {
         let (nodes, layouts) = layouts(400);
         let (silent, column) = (nodes[47], &nodes[40..60]);
-        let mut stand_ins = Vec::new();
+        let mut fallbacks = Vec::new();
         for layout in layouts {
             let (before, after) = (layout.row(|_| true), layout.row(|node| node != silent));
             assert_eq!(before.len(), after.len());
-            stand_ins.extend(before.iter().zip(after.iter()).filter(|(old, new)| old != new).map(|(_, new)| *new));
+            fallbacks.extend(before.iter().zip(after.iter()).filter(|(old, new)| old != new).map(|(_, new)| *new));
         }
-        assert!(stand_ins.len() == 20 && stand_ins.iter().all(|node| column.contains(node)));
-        assert_eq!(stand_ins.iter().collect::<Set<_>>().len(), 19);
+        assert!(fallbacks.len() == 20 && fallbacks.iter().all(|node| column.contains(node)));
+        assert_eq!(fallbacks.iter().collect::<Set<_>>().len(), 19);
     }
 
     #[test]

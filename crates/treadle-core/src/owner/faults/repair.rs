@@ -216,3 +216,6 @@ impl Owner {
         self.repairs.flush = Some(flush);
     }
 }
+
+#[cfg(test)]
+mod tests;
