@@ -13,6 +13,7 @@ import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.command import alive, ask, run, up
 from support.needs import need
+from support.processes import driver
 from support.signals import Gate, Log
 
 if ON_RAY:
@@ -48,6 +49,30 @@ def test_holders_repair_between_kills_while_the_driver_is_paused(fleet, store):
 def test_nodes_drain_while_the_driver_is_paused(fleet):
     fleet.start(5)
     assert repair.drain_behind_a_paused_driver(fleet, count=100, size=256 * KIB, drains=3)["lost"] == 0
+
+
+def test_a_drain_does_not_wait_out_its_timeout_for_a_paused_driver_to_take_a_result(fleet, tmp_path):
+    first, second = fleet.start(2)
+    gate = Gate(tmp_path / "gate")
+    program = f"""
+        import os, time
+        from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as On
+        @treadle.remote(scheduling_strategy=On({second.node_id!r}, True))
+        def work():
+            open({str(gate.path)!r}, "a").write("0\\n")
+            while not os.path.exists({str(gate.path.with_suffix(".open"))!r}):
+                time.sleep(0.01)
+            return 42
+        treadle.init(address={first.address!r})
+        say(treadle.get(work.remote()))
+    """
+    with driver(program) as waiting:
+        gate.wait_for(1)
+        with repair.paused(waiting):
+            gate.open()
+            done = repair.drain(second, "--timeout=600", within_s=30)
+        assert done.returncode == 0 and "1 result that a driver or worker has not acknowledged" in done.stderr
+        assert waiting.hear() == "42"
 
 
 def test_a_rolling_restart_that_waits_for_status_loses_nothing():

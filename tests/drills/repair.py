@@ -154,10 +154,11 @@ def slow(log: Log, seconds: float) -> int:
 def chase_a_task(fleet: Fleet, folder: Path, task_s: float, *drain_options: str) -> dict[str, float]:
     """Drains each node that a task with the default three retries moves to, four times. This process is its driver."""
     log = Log(folder / "attempts")
-    ref = slow.remote(log, task_s)
+    ref, drains = slow.remote(log, task_s), []
     for attempt in range(4):
         node_id = log.wait_for(attempt + 1)[attempt]
         node = next(node for node in fleet.members if node.node_id == node_id)
-        done = drain(node, *drain_options)
-        assert done.returncode == 0 and "ended 1 task that can run again" in done.stderr, done
-    return {"answer": treadle.get(ref), "attempts": len(log.lines())}
+        drains.append(drain(node, *drain_options))
+    answer = treadle.get(ref)
+    assert all(done.returncode == 0 and "ended 1 task that can run again" in done.stderr for done in drains), drains
+    return {"answer": answer, "attempts": len(log.lines())}

@@ -45,6 +45,11 @@ impl Drain {
         if let Some(work) = list(work(&ended)) {
             eprintln!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
         }
+        if let Some(results) = undelivered_results(&ended) {
+            eprintln!(
+                "warning: the node left with {results}. Any that did not arrive counts as a task that was ended."
+            );
+        }
         let only_copies =
             (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));
         match list(only_copies.into_iter().chain(needed_workers(&ended))) {
@@ -70,7 +75,9 @@ fn say_what_is_awaited(report: &DrainReport) -> Result<(), Error> {
     if report.bytes_to_move > 0 {
         say(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)))?;
     }
-    match list(work(report).chain(needed_workers(report))).filter(|_| !report.time_left.is_zero()) {
+    match list(work(report).chain(undelivered_results(report)).chain(needed_workers(report)))
+        .filter(|_| !report.time_left.is_zero())
+    {
         Some(work) => say(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs())),
         None => Ok(()),
     }
@@ -81,9 +88,12 @@ fn work(report: &DrainReport) -> impl Iterator<Item = String> {
         counted(report.retryable_tasks, "task", " that can run again elsewhere at no cost in retries"),
         counted(report.unretryable_tasks, "task", " that cannot be retried"),
         counted(report.actors, "actor", " whose state has no copy"),
-        counted(report.undelivered_results, "result", " that a silent driver or worker has not received"),
     ];
     kinds.into_iter().flatten()
+}
+
+fn undelivered_results(report: &DrainReport) -> Option<String> {
+    counted(report.undelivered_results, "result", " that a driver or worker has not acknowledged")
 }
 
 fn needed_workers(report: &DrainReport) -> Option<String> {

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Map;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, OwnerId};
 use crate::member::{Health, Listing, Standing};
 use crate::message::{Message, NodeToNode, NodeToOwner, Rumour};
 use crate::node::running::workers::Worker;
@@ -18,6 +17,7 @@ use crate::node::{Effect, Node};
 use crate::task::Kind;
 use crate::time::Time;
 use crate::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(crate) enum Leaving {
@@ -96,7 +96,7 @@ impl Node {
         let Leaving::Draining(Drain { started_at, deadline, is_shutdown, .. }) = self.leaving else { return };
         self.retire_idle_workers();
         let siblings_know = self.tell_siblings_of_drain();
-        let is_idle = self.workers.count() == 0 && self.sealing.is_empty() && self.undelivered_results() == 0;
+        let is_idle = !self.is_delivering_results() && self.workers.count() == 0 && self.sealing.is_empty();
         // However short the timeout, an idle worker is given a moment to hand over what it owns and exit.
         let is_exiting = |worker: &Worker| self.now - worker.idle_since.max(started_at) < SUSPECT_AFTER;
         let is_out_of_time = self.now >= deadline && !self.idle_workers().any(is_exiting);
@@ -140,9 +140,19 @@ impl Node {
         self.workers.all.values().filter(move |worker| worker.attached && !has_work(worker))
     }
 
-    fn undelivered_results(&self) -> usize {
-        let is_result = |message: &&Message| matches!(message, Message::NodeToOwner(NodeToOwner::Ended(_)));
-        self.transport.undelivered_messages().filter(is_result).count()
+    /// For each result that has not been acknowledged, the owner that it was sent to.
+    fn undelivered_results(&self) -> impl Iterator<Item = OwnerId> {
+        self.transport.undelivered_messages().filter_map(|message| match message {
+            Message::NodeToOwner(NodeToOwner::Ended(ended)) => Some(ended.version.record.owner),
+            _ => None,
+        })
+    }
+
+    /// Whether a result is on its way to an owner that has not been given up on. A drain must finish without the others.
+    fn is_delivering_results(&mut self) -> bool {
+        let owners: Set<OwnerId> = self.undelivered_results().collect();
+        owners.iter().for_each(|&owner| self.liveness.watch(self.now, owner.into()));
+        owners.into_iter().any(|owner| self.health(owner.into()) < Health::GivenUp)
     }
 
     /// `None` unless the node is draining or has left.
@@ -160,7 +170,7 @@ impl Node {
             unretryable_tasks: templates().filter(|template| template.retries == 0).count(),
             actors: self.workers.all.values().filter(|worker| worker.actor.is_some()).count(),
             needed_workers: self.idle_workers().count(),
-            undelivered_results: self.undelivered_results(),
+            undelivered_results: self.undelivered_results().count(),
             bytes_to_move: shortfall.to_move,
             last_copy_bytes: shortfall.last_copies,
         })
