@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::frame::{Lane, Packet, Signals};
 use crate::ids::Party;
 use crate::message::Message;
-use crate::probing::Probing;
 use crate::time::Time;
-use crate::timing::BEAT;
+use crate::timing::{BEAT, LONGEST_PROBE_BACKOFF};
 
 /// The credit: no new packet is sent while this much is unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -32,7 +32,9 @@ pub(crate) struct Channel {
     pub acknowledged_at: Option<Time>,
     /// When the peer last acknowledged anything, or we last wanted to probe.
     quiet_since: Time,
-    probing: Probing,
+    /// A peer that does not answer is most likely behind, so unanswered probes are sent with exponential backoff.
+    probe_backoff: Duration,
+    next_probe_at: Time,
     resend_due: bool,
     resent_at: Option<Time>,
 
@@ -59,11 +61,16 @@ impl Channel {
     }
 
     pub fn probe(&mut self, now: Time) {
-        self.signals.probe |= self.probing.take_turn(now);
+        if now >= self.next_probe_at {
+            self.probe_backoff = (2 * self.probe_backoff.max(BEAT)).min(LONGEST_PROBE_BACKOFF);
+            self.next_probe_at = now + self.probe_backoff;
+            self.signals.probe = true;
+        }
     }
 
+    /// Resets the backoff, so that the next probe need not wait.
     pub fn forget_probes(&mut self) {
-        self.probing = Probing::default();
+        (self.probe_backoff, self.next_probe_at) = Default::default();
     }
 
     /// The path has changed, so whatever was on the old one may be lost.
@@ -184,3 +191,6 @@ impl Channel {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -17,7 +17,6 @@ pub mod node;
 pub mod outcome;
 pub mod owner;
 pub mod piece;
-mod probing;
 pub mod resources;
 pub mod seal;
 pub mod segment;

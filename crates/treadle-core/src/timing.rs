@@ -66,6 +66,8 @@ pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
 pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
 /// The longest gap between two test transfers on a link that is in doubt.
 pub const LONGEST_TEST_BACKOFF: Duration = Duration::from_secs(4);
+/// The longest gap between two of the probes with which a channel looks for packets that a broken link has lost.
+pub const LONGEST_PROBE_BACKOFF: Duration = Duration::from_millis(2500);
 /// A link that delivers nothing for this long is closed. The kernel's retransmissions grow further and further apart,
 /// and past this point a new link notices a healed network sooner than they do.
 pub const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(8);

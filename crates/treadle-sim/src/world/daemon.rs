@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId, Party};
+use treadle_core::link_quality::StallNotice;
 use treadle_core::member::Member;
 use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
 use treadle_core::resources::{CPU, Resources};
@@ -13,8 +14,6 @@ use treadle_core::time::Time;
 use treadle_core::timing::BEAT;
 
 use super::disk::{Disk, spoil_a_copy};
-use super::geography::Drops;
-use super::links::RANDOM_LOSS_PERCENT;
 use super::{Happening, Site, World};
 use crate::agenda::Alarm;
 use crate::ledger::End;
@@ -37,6 +36,7 @@ pub struct Daemon {
     /// How many of the next copies that it is sent will have a byte flipped in its memory.
     pub copies_to_spoil: u32,
     pub draining_since: Option<Time>,
+    pub stall_notices: Vec<(NodeId, StallNotice)>,
     inbox: VecDeque<Event>,
     watched: Vec<NodeId>,
     forgotten: Set<NodeId>,
@@ -76,6 +76,7 @@ impl World {
             told_to_leave: false,
             copies_to_spoil: 0,
             draining_since: None,
+            stall_notices: Vec::new(),
             inbox: VecDeque::new(),
             watched: Vec::new(),
             forgotten: Set::default(),
@@ -190,7 +191,7 @@ impl World {
                 }
             }
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
-            Effect::StallNotices(_) => {}
+            Effect::StallNotices(notices) => daemon.stall_notices = notices,
             Effect::StartWorker(worker) => self.start_worker(worker),
             Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
             Effect::Io { id: job_id, job } => {
@@ -220,16 +221,12 @@ impl World {
         if daemon.alarm.is_paused(now) {
             return;
         }
-        let answers = |peer: &NodeId| {
-            let mut passes = |from, to| {
-                let is_lossy = self.geography.drops(Drops::RandomPackets, now, from, to);
-                let is_dropped = is_lossy && self.chance.within(0..100) < RANDOM_LOSS_PERCENT;
-                !is_dropped && !self.geography.drops(Drops::Everything, now, from, to)
-            };
-            let running = self.daemons.get(peer).filter(|peer| !peer.alarm.is_paused(now));
-            running.is_some_and(|peer| passes(daemon.site, peer.site) && passes(peer.site, daemon.site))
-        };
-        let answered: Vec<NodeId> = daemon.watched.iter().copied().filter(answers).collect();
+        let (here, mut answered) = (daemon.site, daemon.watched.clone());
+        answered.retain(|peer| {
+            let running = self.daemons.get(peer).filter(|peer| !peer.alarm.is_paused(now)).map(|peer| peer.site);
+            running.is_some_and(|there| self.passes_datagram(here, there) && self.passes_datagram(there, here))
+        });
+        self.send_stall_notices(id);
         if !answered.is_empty() {
             let round_trip = self.chance.micros(20..2 * self.plan.slowest_hop_micros);
             self.agenda.after(round_trip, Happening::Tell(id, Event::Heartbeats(answered)));

@@ -19,7 +19,7 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most bytes of a frame that fit in a packet of 1,500.
 const SMALL_PACKET_BYTES: usize = 1400;
 /// The share of packets that a site drops at random, in percent.
-pub const RANDOM_LOSS_PERCENT: u32 = 30;
+const RANDOM_LOSS_PERCENT: u32 = 30;
 /// TCP's least retransmission timeout, which doubles with each loss in a row.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -72,6 +72,10 @@ impl Links {
         self.open.remove(&wire).is_some()
     }
 
+    pub fn has_backlog(&self, wire: Wire) -> bool {
+        self.open.get(&wire).is_some_and(|queue| !queue.is_empty()) || self.dialling.contains_key(&wire)
+    }
+
     pub fn wires_from(&self, party: Party) -> Vec<Wire> {
         self.open.keys().copied().filter(|wire| wire.from == party).collect()
     }
@@ -82,6 +86,7 @@ impl World {
         let between_nodes = matches!((from, to), (Party::Node(_), Party::Node(_)));
         let wire = Wire { from, to, lane: if between_nodes { frame.lane() } else { Lane::Main } };
         assert_ne!(from, to, "a node sent a frame to itself: {frame:?}");
+        self.note_sent(wire, &frame);
         if self.links.open.contains_key(&wire) {
             let frame = if self.chance.one_in(8) { through_the_codec(&frame) } else { frame };
             self.load(wire, Cargo::Frame(frame));
@@ -118,11 +123,12 @@ impl World {
 
     pub(super) fn arrive(&mut self, wire: Wire) {
         let now = self.now();
-        let (from, to) = (self.site_of(wire.from), self.site_of(wire.to));
-        let too_large =
-            self.geography.drops(Drops::LargePackets, now, from, to) && self.packets_in_first_frame(wire) > 1;
-        let clear = self.geography.carries(now, from, to) && !too_large;
-        if clear && self.is_crawling(wire) {
+        let clear = self.lets_first_frame_through(wire);
+        let is_crawling = clear && self.is_crawling(wire);
+        if is_crawling || !clear {
+            self.start_sampling(wire);
+        }
+        if is_crawling {
             return;
         }
         let Some(queue) = self.links.open.get_mut(&wire) else { return };
@@ -137,11 +143,40 @@ impl World {
         if let Some(&(due, _)) = queue.front() {
             self.agenda.at(due, Happening::Arrive(wire));
         }
+        if let Cargo::Frame(frame) = &cargo {
+            self.note_delivered(wire, frame);
+        }
         match (cargo, wire.to) {
             (Cargo::Frame(frame), Party::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
             (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, wire.from, frame),
             (Cargo::Hangup, _) => self.break_link(wire),
         }
+    }
+
+    /// Whether the first frame on a wire can get through just now.
+    fn lets_first_frame_through(&self, wire: Wire) -> bool {
+        let (now, from, to) = (self.now(), self.site_of(wire.from), self.site_of(wire.to));
+        let too_large =
+            self.geography.drops(Drops::LargePackets, now, from, to) && self.packets_in_first_frame(wire) > 1;
+        self.geography.carries(now, from, to) && !too_large
+    }
+
+    /// Whether lost packets are keeping a wire, or the dial that is to open it, from making progress.
+    pub(super) fn is_held_up(&self, wire: Wire) -> bool {
+        if self.links.open.contains_key(&wire) {
+            self.links.has_backlog(wire)
+                && (!self.lets_first_frame_through(wire) || self.links.crawling.contains_key(&wire))
+        } else {
+            let (here, there) = (self.site_of(wire.from), self.site_of(wire.to));
+            self.links.dialling.contains_key(&wire) && !self.geography.connects(self.now(), here, there)
+        }
+    }
+
+    /// Whether one heartbeat gets through.
+    pub(super) fn passes_datagram(&mut self, from: Site, to: Site) -> bool {
+        let is_lossy = self.geography.drops(Drops::RandomPackets, self.now(), from, to);
+        let is_dropped = is_lossy && self.chance.within(0..100) < RANDOM_LOSS_PERCENT;
+        !is_dropped && !self.geography.drops(Drops::Everything, self.now(), from, to)
     }
 
     fn packets_in_first_frame(&self, wire: Wire) -> usize {
@@ -228,6 +263,7 @@ impl World {
             _ if stalled || !self.geography.connects(self.now(), here, there) => {
                 let kept = if self.chance.one_in(4) { Vec::new() } else { waiting };
                 self.links.dialling.insert(wire, kept);
+                self.start_sampling(wire);
                 self.agenda.after(self.chance.millis(200..1_000), Happening::Dial(wire));
             }
             None if !self.plan.loopback => self.tell(caller, Event::Refused(wanted)),

@@ -10,6 +10,7 @@ mod inspection;
 mod links;
 mod operations;
 mod process;
+mod sampling;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -27,6 +28,7 @@ pub use self::geography::{Site, Sites};
 use self::links::{Links, Wire};
 use self::operations::Operation;
 use self::process::Process;
+use self::sampling::Sampler;
 use crate::agenda::Agenda;
 use crate::chance::Chance;
 use crate::ledger::{Ledger, Tally};
@@ -40,6 +42,7 @@ enum Happening {
     /// The first frame on this wire reaches the other end, if nothing is in its way.
     Arrive(Wire),
     Dial(Wire),
+    Sample(Wire),
     Heartbeat(NodeId),
     Tell(NodeId, Event),
     DoIo(NodeId, IoJobId, IoJob),
@@ -65,6 +68,7 @@ pub struct World {
     budget: Budget,
     geography: Geography,
     links: Links,
+    samplers: BTreeMap<Wire, Sampler>,
     daemons: BTreeMap<NodeId, Daemon>,
     processes: BTreeMap<OwnerId, Process>,
     /// When the next fault may strike; never, while one is on the agenda.
@@ -92,6 +96,7 @@ impl World {
             ledger,
             phase: Phase::Forming,
             links: Links::default(),
+            samplers: BTreeMap::new(),
             daemons: BTreeMap::new(),
             processes: BTreeMap::new(),
             next_fault_from: Some(Time(0)),
@@ -140,6 +145,7 @@ impl World {
             Happening::OwnerTurn(owner) => self.owner_turn(owner),
             Happening::Arrive(wire) => self.arrive(wire),
             Happening::Dial(wire) => self.dial(wire),
+            Happening::Sample(wire) => self.sample(wire),
             Happening::Heartbeat(node) => self.heartbeat(node),
             Happening::Tell(node, event) => self.tell(node, event),
             Happening::DoIo(node, id, job) => self.do_io(node, id, job),
