@@ -56,11 +56,11 @@ impl LinkSample {
     }
 }
 
-/// Carried by the heartbeats to a peer for as long as this node's transfers to it are failing. Only the sender can see
-/// that, and it cannot say so over the failing link.
+/// Carried by the heartbeats to a peer while transfers with it are failing, and for a little longer. Only the sender
+/// can see that a link fails, and it cannot say so over that link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StallNotice {
-    /// Whether the sender's own transfers to the addressee are failing. Otherwise only the reverse direction is.
+    /// Whether the sender's own transfers to the addressee are failing.
     pub is_sending_stalled: bool,
     /// The edition of the sender's listing, if it has listed itself as degraded. Its gossip may be stalled too.
     pub degraded_edition: Option<u32>,

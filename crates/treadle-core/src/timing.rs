@@ -60,12 +60,14 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
 pub const STALLED_AFTER: Duration = Duration::from_millis(1500);
-/// That excess is capped here. So this is also how long a failing link must work again before it is trusted.
+/// That excess is capped here. So this is also the longest that a failing link must work again before it is trusted.
 pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
 /// How long the receiving end of a failing link believes that, after the last heartbeat that said so.
 pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
-/// The longest gap between two test transfers on a link that is in doubt.
-pub const LONGEST_TEST_BACKOFF: Duration = Duration::from_secs(4);
+/// The longest gap between two tests of a link that is in doubt.
+pub const LINK_TEST_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node that has a failing link tests its control group again.
+pub const CONTROL_TEST_INTERVAL: Duration = Duration::from_secs(10);
 /// The longest gap between two of the probes with which a channel looks for packets that a broken link has lost.
 pub const LONGEST_PROBE_BACKOFF: Duration = Duration::from_millis(2500);
 /// A link that delivers nothing for this long is closed. The kernel's retransmissions grow further and further apart,

@@ -1,7 +1,8 @@
 //! Judges each peer by the progress of the transfers between it and this node, whatever its heartbeats say.
 //!
 //! A link that has one bad sample is put in doubt, and is sent test transfers until it has either proved itself or
-//! failed. Each bad sample adds its period to the link's score, and each good one takes its period off. The monitor
+//! failed. Each bad sample adds its period to the link's score, and each good one takes its period off, or twice
+//! that if it is full-size and needed no retransmission. The monitor
 //! guarantees that:
 //!
 //! - A link whose score reaches [`STALLED_AFTER`] makes its peer suspect, at both ends, and the peer is given up on
@@ -9,7 +10,7 @@
 //! - The verdict is lifted only when the score is back at zero and a full-size transfer has got through. Small
 //!   messages and new connections do not lift it.
 //! - A peer that is silent altogether is left to the failure detector, and so is not held back when it returns.
-//! - Test transfers are bounded: by backoff for each link, and by one budget for the whole node.
+//! - Test transfers are bounded: only an idle link is sent padding, and the whole node has one budget of tests.
 //!
 //! A failing link does not show which end is at fault. So the node also tests a few other peers at random, the control
 //! group, and considers itself degraded if most of those fail too. Acting on all this is left to `transfers`.
@@ -24,7 +25,7 @@ use crate::link_quality::LinkSample;
 use crate::member::Health;
 use crate::time::Time;
 use crate::timing::{
-    GIVE_UP_AFTER, LINK_SAMPLE_PERIOD, LONGEST_TEST_BACKOFF, MOST_STALL_SCORE, STALL_NOTICE_LASTS, STALLED_AFTER,
+    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, STALL_NOTICE_LASTS, STALLED_AFTER,
     UNACKNOWLEDGED_LIMIT,
 };
 
@@ -48,6 +49,8 @@ pub(crate) struct TransferMonitor {
 pub(crate) struct Test {
     pub node: NodeId,
     pub lane: Lane,
+    /// A link that has a backlog is already being tested by it. An empty test only asks for its samples.
+    pub is_padded: bool,
     /// Whether the peer is to send one back, which tests the other direction.
     pub echo: bool,
 }
@@ -61,6 +64,8 @@ struct Peer {
     notice: Option<Notice>,
     /// After a silence TCP takes a while to try again. Until this time, a lack of progress is put down to that.
     excused_until: Time,
+    /// Its heartbeats carry a notice until this time. That outlasts a failure, so that the peer hears when it is over.
+    notify_until: Time,
 }
 
 #[derive(Debug)]
@@ -70,7 +75,7 @@ struct DoubtedLink {
     delivered_since_bad: u64,
     is_failing: bool,
     next_test_at: Time,
-    test_backoff: Duration,
+    has_backlog: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +87,7 @@ struct Notice {
 impl DoubtedLink {
     fn new(last_good: Time) -> Self {
         let (score, delivered_since_bad, is_failing, next_test_at) = Default::default();
-        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, test_backoff: LINK_SAMPLE_PERIOD }
+        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, has_backlog: false }
     }
 
     fn add(&mut self, now: Time, sample: &LinkSample) {
@@ -90,14 +95,17 @@ impl DoubtedLink {
             self.score = (self.score + sample.period).min(MOST_STALL_SCORE);
             self.delivered_since_bad = 0;
         } else if sample.delivered_bytes > 0 {
-            self.score = self.score.saturating_sub(sample.period);
+            let is_flawless =
+                sample.retransmitted_segments == 0 && sample.delivered_bytes >= TEST_TRANSFER_BYTES as u64;
+            self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { sample.period });
             self.delivered_since_bad += sample.delivered_bytes;
         }
         if self.score.is_zero() {
             self.last_good = now;
         }
+        self.has_backlog = sample.has_backlog;
         if !sample.has_backlog {
-            (self.next_test_at, self.test_backoff) = (now, LINK_SAMPLE_PERIOD);
+            self.next_test_at = now;
         }
     }
 
@@ -108,7 +116,13 @@ impl DoubtedLink {
 
 impl Peer {
     fn new() -> Self {
-        Self { health: Health::Healthy, links: Map::default(), notice: None, excused_until: Time(0) }
+        Self {
+            health: Health::Healthy,
+            links: Map::default(),
+            notice: None,
+            excused_until: Time(0),
+            notify_until: Time(0),
+        }
     }
 
     /// This is `None` unless a link is failing, in one direction or the other.
@@ -126,6 +140,9 @@ impl Peer {
             Some(at) if now - at < GIVE_UP_AFTER => Health::Suspect,
             Some(_) => Health::GivenUp,
         };
+        if health != Health::Healthy {
+            self.notify_until = now + STALL_NOTICE_LASTS;
+        }
         (mem::replace(&mut self.health, health) != health).then_some(health)
     }
 
@@ -152,12 +169,14 @@ impl TransferMonitor {
         self.update(now, node, |peer| peer.links.values_mut().for_each(judge));
     }
 
-    /// The peer says that its transfers to this node are failing.
-    pub fn on_stall_notice(&mut self, now: Time, node: NodeId) {
-        self.peers.entry(node).or_insert_with(Peer::new);
+    /// The peer says whether its transfers to this node are failing.
+    pub fn on_stall_notice(&mut self, now: Time, node: NodeId, is_stalled: bool) {
+        if is_stalled {
+            self.peers.entry(node).or_insert_with(Peer::new);
+        }
         self.update(now, node, |peer| {
             let last_good = peer.notice.map_or(now.earlier_by(STALLED_AFTER), |notice| notice.last_good);
-            peer.notice = Some(Notice { last_good, heard_at: now });
+            peer.notice = is_stalled.then_some(Notice { last_good, heard_at: now });
         });
     }
 
@@ -181,7 +200,7 @@ impl TransferMonitor {
         self.tests_left = TESTS_PER_TICK;
         self.peers.retain(|&node, peer| {
             self.changes.extend(peer.judge(now).map(|health| (node, health)));
-            is_member(node) && (peer.is_in_doubt() || now < peer.excused_until)
+            is_member(node) && (peer.is_in_doubt() || now < peer.excused_until.max(peer.notify_until))
         });
         let is_needed = self.unhealthy().next().is_some();
         self.control_group.retain(|&node| is_needed && is_member(node));
@@ -206,18 +225,17 @@ impl TransferMonitor {
     pub fn take_tests(&mut self, now: Time) -> Vec<Test> {
         let mut tests = Vec::new();
         if now >= self.control_group_test_at && self.tests_left >= self.control_group.len() {
-            self.control_group_test_at = now + LONGEST_TEST_BACKOFF;
+            self.control_group_test_at = now + CONTROL_TEST_INTERVAL;
             let untested = self.control_group.iter().filter(|&&node| self.health(node) == Health::Healthy);
-            tests.extend(untested.map(|&node| Test { node, lane: Lane::Bulk, echo: true }));
+            tests.extend(untested.map(|&node| Test { node, lane: Lane::Bulk, is_padded: true, echo: true }));
         }
         let heard = self.peers.iter_mut().filter(|(_, peer)| now >= peer.excused_until);
         let links = heard.flat_map(|(&node, peer)| peer.links.iter_mut().map(move |(&lane, link)| (node, lane, link)));
         let mut due: Vec<_> = links.filter(|(.., link)| link.next_test_at <= now).collect();
         due.sort_by_key(|(.., link)| link.next_test_at);
         for (node, lane, link) in due.into_iter().take(self.tests_left - tests.len()) {
-            link.test_backoff = (2 * link.test_backoff).min(LONGEST_TEST_BACKOFF);
-            link.next_test_at = now + link.test_backoff;
-            tests.push(Test { node, lane, echo: false });
+            link.next_test_at = now + LINK_TEST_INTERVAL;
+            tests.push(Test { node, lane, is_padded: !mem::replace(&mut link.has_backlog, true), echo: false });
         }
         self.tests_left -= tests.len();
         tests
@@ -236,9 +254,10 @@ impl TransferMonitor {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Healthy).map(|(&node, _)| node)
     }
 
-    /// Whether one of this node's own links to the peer is failing, as opposed to one of the peer's links to it.
-    pub fn is_sending_stalled(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.links.values().any(|link| link.is_failing))
+    /// The peers that are due a notice, each with whether one of this node's own links to it is failing.
+    pub fn notices(&self, now: Time) -> impl Iterator<Item = (NodeId, bool)> {
+        let due = self.peers.iter().filter(move |(_, peer)| now < peer.notify_until);
+        due.map(|(&node, peer)| (node, peer.links.values().any(|link| link.is_failing)))
     }
 
     /// Whether the fault is most likely this node's own. One failing control proves nothing, since it has two ends.
@@ -270,6 +289,7 @@ impl TransferMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::LINK_SAMPLE_PERIOD;
 
     const PERIOD: Duration = LINK_SAMPLE_PERIOD;
 
@@ -333,6 +353,8 @@ mod tests {
         assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
         bench.run(&[node(1)], LinkSample::clean(PERIOD, TEST_TRANSFER_BYTES as u64), PERIOD);
         assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
+        assert_eq!(bench.monitor.notices(bench.now).collect::<Vec<_>>(), [(node(1), false)]);
+        bench.stall(&[], STALL_NOTICE_LASTS);
         assert!(bench.monitor.is_idle());
     }
 
@@ -353,11 +375,15 @@ mod tests {
     #[test]
     fn the_receiving_end_shares_the_verdict_for_as_long_as_it_is_told() {
         let mut bench = Bench::default();
-        bench.monitor.on_stall_notice(bench.now, node(1));
+        bench.monitor.on_stall_notice(bench.now, node(1), true);
         assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
-        assert!(!bench.monitor.is_sending_stalled(node(1)), "two ends must not keep each other's notices alive");
+        assert!(bench.monitor.notices(bench.now).all(|(_, is_stalled)| !is_stalled), "a notice must not be echoed");
         bench.stall(&[], STALL_NOTICE_LASTS + PERIOD);
         assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
+        for (is_stalled, health) in [(true, Health::Suspect), (false, Health::Healthy)] {
+            bench.monitor.on_stall_notice(bench.now, node(1), is_stalled);
+            assert_eq!(bench.monitor.health(node(1)), health);
+        }
     }
 
     #[test]
@@ -379,10 +405,12 @@ mod tests {
     }
 
     #[test]
-    fn tests_back_off_and_stay_within_the_budget_and_reach_every_link() {
+    fn tests_add_nothing_to_a_backlog_and_share_one_budget_fairly() {
         let mut bench = Bench::default();
-        bench.stall(&[node(1)], 10 * LONGEST_TEST_BACKOFF);
-        assert!(bench.tests.len() <= 13, "{} tests", bench.tests.len());
+        bench.stall(&[node(1)], 10 * LINK_TEST_INTERVAL);
+        assert_eq!(bench.tests.iter().map(|test| test.is_padded).collect::<Vec<_>>(), [false; 10]);
+        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
+        assert!(bench.tests[10].is_padded);
 
         let (mut bench, peers) = (Bench::default(), (0..400).map(node).collect::<Vec<_>>());
         bench.stall(&peers, 50 * PERIOD);

@@ -26,9 +26,7 @@ impl Node {
 
     pub(crate) fn on_stall_notice(&mut self, node: NodeId, notice: StallNotice) {
         let Some(member) = self.member(node).filter(|_| self.is_addressable(node)).cloned() else { return };
-        if notice.is_sending_stalled {
-            self.transfers.on_stall_notice(self.now, node);
-        }
+        self.transfers.on_stall_notice(self.now, node, notice.is_sending_stalled);
         if let Some(edition) = notice.degraded_edition {
             self.hear(Rumour::Node(Listing { member, edition, standing: Standing::Degraded }), Some(node));
         }
@@ -36,7 +34,7 @@ impl Node {
 
     pub(crate) fn on_test_transfer(&mut self, node: NodeId, lane: Lane, echo: bool) {
         if echo {
-            self.send_test_transfer(Test { node, lane, echo: false });
+            self.send_test_transfer(Test { node, lane, is_padded: true, echo: false });
         }
     }
 
@@ -103,8 +101,9 @@ impl Node {
         self.transfers.take_tests(self.now).into_iter().for_each(|test| self.send_test_transfer(test));
     }
 
-    fn send_test_transfer(&mut self, Test { node, lane, echo }: Test) {
-        self.send_directly(node, Frame::TestTransfer { lane, echo, padding: PADDING.clone() });
+    fn send_test_transfer(&mut self, Test { node, lane, is_padded, echo }: Test) {
+        let padding = if is_padded { PADDING.clone() } else { Blob::default() };
+        self.send_directly(node, Frame::TestTransfer { lane, echo, padding });
     }
 
     /// A node that is draining already takes no work, and stays listed as draining.
@@ -123,9 +122,8 @@ impl Node {
     fn update_stall_notices(&mut self) {
         let own = self.roster.own();
         let degraded_edition = (own.standing == Standing::Degraded).then_some(own.edition);
-        let notice =
-            |node| StallNotice { is_sending_stalled: self.transfers.is_sending_stalled(node), degraded_edition };
-        let notices: Vec<_> = self.transfers.unhealthy().map(|node| (node, notice(node))).collect();
+        let notice = |(node, is_sending_stalled)| (node, StallNotice { is_sending_stalled, degraded_edition });
+        let notices: Vec<_> = self.transfers.notices(self.now).map(notice).collect();
         if notices != self.stall_notices {
             self.stall_notices.clone_from(&notices);
             self.effects.push(Effect::StallNotices(notices));

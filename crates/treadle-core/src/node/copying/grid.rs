@@ -101,6 +101,13 @@ impl Node {
         if candidates.is_empty() {
             candidates = self.last_resort_targets().filter(|node| !except.contains(node)).collect();
         }
+        if candidates.is_empty() {
+            // A degraded node whose link to us works is better than no second copy.
+            let is_last_resort = |node: &NodeId| {
+                self.roster.standing(*node) == Standing::Degraded && self.health((*node).into()) == Health::Healthy
+            };
+            candidates = self.roster.others().filter(|node| is_last_resort(node) && !except.contains(node)).collect();
+        }
         self.rng.choice(candidates)
     }
 
