@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import treadle
-from support import MIB, ON_RAY
+from support import MIB, ON_RAY, eventually
 from support.needs import need
 
 if ON_RAY:
@@ -41,6 +41,14 @@ def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim):
 def test_every_waiter_is_told_of_an_only_copy_behind_packet_loss(loss, way):
     with driving(4) as fleet:
         packet_loss.lose_only_copy(loss, way, fleet)
+
+
+def test_an_idle_cluster_names_the_node_too():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        good, *_, bad = fleet.start(4)
+        packet_loss.lose_packets(fleet, bad, "large", "out")
+        eventually(lambda: packet_loss.states(good)[bad.node_id] == "degraded")
 
 
 def test_a_slow_link_that_is_kept_full_is_not_taken_for_a_lossy_one():

@@ -66,6 +66,8 @@ pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
 pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
 /// The longest gap between two tests of a link that is in doubt.
 pub const LINK_TEST_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node sends a few full-size packets to one of its peers, so that even an idle cluster finds a bad link.
+pub const SPOT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a node that has a failing link tests its control group again.
 pub const CONTROL_TEST_INTERVAL: Duration = Duration::from_secs(10);
 /// The longest gap between two of the probes with which a channel looks for packets that a broken link has lost.

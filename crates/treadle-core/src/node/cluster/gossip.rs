@@ -52,6 +52,10 @@ impl Gossip {
         self.cursors.keys().filter_map(|party| if let Party::Owner(owner) = party { Some(*owner) } else { None })
     }
 
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
+        self.chosen.union(&self.chosen_by).copied()
+    }
+
     pub fn befriended_by(&mut self, node: NodeId) {
         self.chosen_by.insert(node);
         self.update_cursor(node);

@@ -25,12 +25,14 @@ use crate::link_quality::LinkSample;
 use crate::member::Health;
 use crate::time::Time;
 use crate::timing::{
-    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, STALL_NOTICE_LASTS, STALLED_AFTER,
-    UNACKNOWLEDGED_LIMIT,
+    CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, SPOT_CHECK_INTERVAL,
+    STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
 };
 
 /// The size of a test transfer. It is many packets even on a network with jumbo frames.
 pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
+/// The size of a spot check, which is more than one jumbo frame.
+const SPOT_CHECK_BYTES: usize = 16 << 10;
 const TESTS_PER_TICK: usize = 8;
 const CONTROL_GROUP_SIZE: usize = 5;
 
@@ -40,6 +42,7 @@ pub(crate) struct TransferMonitor {
     peers: Map<NodeId, Peer>,
     control_group: Vec<NodeId>,
     control_group_test_at: Time,
+    spot_check_at: Option<Time>,
     tests_left: usize,
     changes: Vec<(NodeId, Health)>,
 }
@@ -50,7 +53,7 @@ pub(crate) struct Test {
     pub node: NodeId,
     pub lane: Lane,
     /// A link that has a backlog is already being tested by it. An empty test only asks for its samples.
-    pub is_padded: bool,
+    pub padding_bytes: usize,
     /// Whether the peer is to send one back, which tests the other direction.
     pub echo: bool,
 }
@@ -227,7 +230,12 @@ impl TransferMonitor {
         if now >= self.control_group_test_at && self.tests_left >= self.control_group.len() {
             self.control_group_test_at = now + CONTROL_TEST_INTERVAL;
             let untested = self.control_group.iter().filter(|&&node| self.health(node) == Health::Healthy);
-            tests.extend(untested.map(|&node| Test { node, lane: Lane::Bulk, is_padded: true, echo: true }));
+            tests.extend(untested.map(|&node| Test {
+                node,
+                lane: Lane::Bulk,
+                padding_bytes: TEST_TRANSFER_BYTES,
+                echo: true,
+            }));
         }
         let heard = self.peers.iter_mut().filter(|(_, peer)| now >= peer.excused_until);
         let links = heard.flat_map(|(&node, peer)| peer.links.iter_mut().map(move |(&lane, link)| (node, lane, link)));
@@ -235,10 +243,22 @@ impl TransferMonitor {
         due.sort_by_key(|(.., link)| link.next_test_at);
         for (node, lane, link) in due.into_iter().take(self.tests_left - tests.len()) {
             link.next_test_at = now + LINK_TEST_INTERVAL;
-            tests.push(Test { node, lane, is_padded: !mem::replace(&mut link.has_backlog, true), echo: false });
+            let padding_bytes = if mem::replace(&mut link.has_backlog, true) { 0 } else { TEST_TRANSFER_BYTES };
+            tests.push(Test { node, lane, padding_bytes, echo: false });
         }
         self.tests_left -= tests.len();
         tests
+    }
+
+    /// Every few seconds this returns a small test of the link to the peer that `choose` picks. Probes and heartbeats
+    /// are too small to show a bad link, so without this only the next job would find it.
+    pub fn take_spot_check(&mut self, now: Time, choose: impl FnOnce() -> Option<NodeId>) -> Option<Test> {
+        if now < *self.spot_check_at.get_or_insert(now + SPOT_CHECK_INTERVAL) {
+            return None;
+        }
+        self.spot_check_at = Some(now + SPOT_CHECK_INTERVAL);
+        let node = choose().filter(|node| !self.peers.contains_key(node))?;
+        Some(Test { node, lane: Lane::Main, padding_bytes: SPOT_CHECK_BYTES, echo: false })
     }
 
     pub fn health(&self, node: NodeId) -> Health {
@@ -408,9 +428,9 @@ mod tests {
     fn tests_add_nothing_to_a_backlog_and_share_one_budget_fairly() {
         let mut bench = Bench::default();
         bench.stall(&[node(1)], 10 * LINK_TEST_INTERVAL);
-        assert_eq!(bench.tests.iter().map(|test| test.is_padded).collect::<Vec<_>>(), [false; 10]);
+        assert_eq!(bench.tests.iter().map(|test| test.padding_bytes).collect::<Vec<_>>(), [0; 10]);
         bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
-        assert!(bench.tests[10].is_padded);
+        assert_eq!(bench.tests[10].padding_bytes, TEST_TRANSFER_BYTES);
 
         let (mut bench, peers) = (Bench::default(), (0..400).map(node).collect::<Vec<_>>());
         bench.stall(&peers, 50 * PERIOD);

@@ -34,7 +34,7 @@ impl Node {
 
     pub(crate) fn on_test_transfer(&mut self, node: NodeId, lane: Lane, echo: bool) {
         if echo {
-            self.send_test_transfer(Test { node, lane, is_padded: true, echo: false });
+            self.send_test_transfer(Test { node, lane, padding_bytes: TEST_TRANSFER_BYTES, echo: false });
         }
     }
 
@@ -56,6 +56,7 @@ impl Node {
             self.liveness.watch(self.now, node.into());
         }
         self.send_test_transfers();
+        self.send_spot_check();
         self.publish_degradation();
         self.update_stall_notices();
     }
@@ -97,12 +98,20 @@ impl Node {
         self.transfers.add_controls(candidates);
     }
 
+    /// Neighbours have a link anyway, and every node is the neighbour of several.
+    fn send_spot_check(&mut self) {
+        let is_suitable =
+            |node: &NodeId| node.machine() != self.me.id.machine() && !self.liveness.is_late(self.now, *node);
+        let choose = || self.rng.choice(self.gossip.neighbours().filter(is_suitable).collect::<Vec<_>>());
+        self.transfers.take_spot_check(self.now, choose).into_iter().for_each(|test| self.send_test_transfer(test));
+    }
+
     fn send_test_transfers(&mut self) {
         self.transfers.take_tests(self.now).into_iter().for_each(|test| self.send_test_transfer(test));
     }
 
-    fn send_test_transfer(&mut self, Test { node, lane, is_padded, echo }: Test) {
-        let padding = if is_padded { PADDING.clone() } else { Blob::default() };
+    fn send_test_transfer(&mut self, Test { node, lane, padding_bytes, echo }: Test) {
+        let padding = Blob(PADDING.slice(..padding_bytes));
         self.send_directly(node, Frame::TestTransfer { lane, echo, padding });
     }
 
