@@ -144,6 +144,8 @@ pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
 /// How often a driver that needs another node is offered candidates.
 pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
+/// How long a driver stays at a node that is cut off, after it has found that it fares no better at another.
+pub const STAY_AFTER_FAILED_MOVE: Duration = Duration::from_secs(60);
 /// How long a driver waits for one candidate to answer.
 pub const FAILOVER_DIAL_LIMIT: Duration = Duration::from_secs(1);
 // A driver whose machine is powered off has moved within 6 s, though it first tries another node of that machine.

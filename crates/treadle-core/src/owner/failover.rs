@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::ids::NodeId;
 use crate::member::Member;
 use crate::time::Time;
-use crate::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER};
+use crate::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER, STAY_AFTER_FAILED_MOVE};
 use crate::{Map, Set};
 
 /// How many other nodes are offered at a time. They are dialled one after another.
@@ -43,11 +43,21 @@ pub(super) struct Failover {
     /// The nodes that have said that they are cut off. They are remembered until no node has said so for a while.
     cut_off: Set<NodeId>,
     cut_off_reported_at: Time,
+    /// The latest of them. It does at least answer this driver.
+    fallback: Option<Arc<Member>>,
+    stay_until: Time,
 }
 
 impl Failover {
     pub fn new(first: Arc<Member>) -> Self {
-        Self { first, offered_at: None, cut_off: Set::default(), cut_off_reported_at: Time(0) }
+        Self {
+            first,
+            offered_at: None,
+            cut_off: Set::default(),
+            cut_off_reported_at: Time(0),
+            fallback: None,
+            stay_until: Time(0),
+        }
     }
 
     pub fn on_attached(&mut self) {
@@ -73,6 +83,10 @@ impl Failover {
     ) -> Vec<Arc<Member>> {
         if reason == Reason::NodeCutOff {
             self.leave_out_the_cut_off(now, current.id, &mut others);
+            let is_back = self.fallback.replace(current.clone()).is_some_and(|node| node.id == current.id);
+            if is_back && now < self.stay_until {
+                return Vec::new();
+            }
         }
         // Each machine's first node comes before any machine's second. Among equals the present machine comes first,
         // since a driver that runs there can share memory with its nodes.
@@ -82,13 +96,26 @@ impl Failover {
             *seen += 1;
             (!looks_healthy, *seen, member.id.machine() != current.id.machine())
         });
-        let again = (reason == Reason::LinkClosed).then(|| current.clone());
+        let again = match reason {
+            Reason::LinkClosed => Some(current.clone()),
+            Reason::NodeLost => self.fall_back(now, current.id),
+            Reason::NodeCutOff => None,
+        };
         let mut chosen: Vec<_> =
             again.into_iter().chain(others.into_iter().take(CANDIDATES).map(|other| other.member)).collect();
         if reason != Reason::NodeCutOff && chosen.iter().all(|member| member.id != self.first.id) {
             chosen.push(self.first.clone());
         }
         chosen
+    }
+
+    /// A driver that leaves a node for being cut off, and promptly loses the next, most likely shares the first node's
+    /// faulty network, as it does if it runs on that machine. It goes back there, where its job can at least go on.
+    fn fall_back(&mut self, now: Time, current: NodeId) -> Option<Arc<Member>> {
+        let is_recent = now - self.cut_off_reported_at <= GIVE_UP_AFTER;
+        let fallback = self.fallback.clone().filter(|node| is_recent && node.id != current)?;
+        self.stay_until = now + STAY_AFTER_FAILED_MOVE;
+        Some(fallback)
     }
 
     /// Leaves out the machines of the nodes that are cut off, or in a cluster on one machine only those nodes.
@@ -130,6 +157,15 @@ mod tests {
     fn a_closed_link_is_dialled_again_first_and_the_first_address_is_always_tried() {
         let chosen = Failover::new(node(9, 0)).choose(Time(0), Reason::LinkClosed, &node(1, 0), Vec::new());
         assert_eq!(chosen, [node(1, 0), node(9, 0)]);
+    }
+
+    #[test]
+    fn a_driver_that_fares_no_better_elsewhere_goes_back_and_stays_for_a_while() {
+        let mut failover = Failover::new(node(0, 0));
+        machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0));
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(1, 0))[0], 0);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0)), []);
+        assert_ne!(machines(&mut failover, Time(0) + STAY_AFTER_FAILED_MOVE, Reason::NodeCutOff, &node(0, 0)), []);
     }
 
     #[test]
