@@ -68,6 +68,11 @@ impl Ledger {
         instances.any(|&worker| self.lives[&worker.into()].ended.is_some_and(|(at, _)| at <= time))
     }
 
+    pub(super) fn actor_was_frozen(&self, id: RecordId, time: Time) -> bool {
+        let current = self.actors.get(&id).and_then(|actor| actor.current);
+        current.is_some_and(|(_, worker)| self.was_paused(worker.into(), time))
+    }
+
     pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
         self.actors.values().any(|actor| actor.instances.contains(&worker))
     }

@@ -127,7 +127,10 @@ impl Ledger {
             });
             let has_a_bad_disk = self.outages_at(time).any(|it| matches!(it, Outage::DiskFailing(_)));
             let nodes = self.nodes_with_room(owner, time).count();
-            self.was_alive(owner, time) && (is_tied_down || nodes < if has_a_bad_disk { 2 } else { 1 })
+            self.was_alive(owner, time)
+                && (is_tied_down
+                    || self.actor_was_frozen(task.actor.unwrap_or(id), time)
+                    || nodes < if has_a_bad_disk { 2 } else { 1 })
         };
         let open: Vec<RecordId> = self.tasks.keys().copied().filter(|&id| is_open(id)).collect();
         self.moments(period).any(|time| open.iter().any(|&id| cannot_run(id, time)))

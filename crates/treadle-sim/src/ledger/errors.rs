@@ -64,7 +64,7 @@ impl Ledger {
                             .unwrap_or(*object),
                     };
                     let truth = if named == *object { truth } else { format!("{truth}\n{}", self.truth_about(named)) };
-                    panic!("{headline}: {reader:?} read {object:?} as {failure:?}\n{truth}");
+                    panic!("{headline}: {reader:?} read {object:?} as {failure:?} at {:?}\n{truth}", self.now);
                 }
             }
         }

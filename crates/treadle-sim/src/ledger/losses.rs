@@ -39,7 +39,8 @@ impl Ledger {
     ) -> Option<Exception> {
         let is_actor = self.tasks.get(&object.record).is_some_and(|task| task.template.kind == Kind::Actor);
         let needs_inputs = is_actor || !self.was_saved(object.record, period.from);
-        let own = || self.excuse_final_loss(object).or_else(|| self.excuse_passing_loss(reader, object, period));
+        let own =
+            || self.excuse_final_loss(object, period).or_else(|| self.excuse_passing_loss(reader, object, period));
         let host = || is_actor.then(|| self.excuse_silent_actor(reader, object.record, period))?;
         own()
             .or_else(host)
@@ -54,7 +55,8 @@ impl Ledger {
         let is_silent = |time| {
             let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
             let mut parties = self.parties_reading(reader, time).into_iter().chain([actor.owner.into()]);
-            host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
+            self.actor_was_frozen(actor, time)
+                || host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
         };
         self.moments(period).any(is_silent).then_some(Exception::CopiesOutOfReach)
     }
@@ -68,25 +70,27 @@ impl Ledger {
         let task = self.tasks.get(&id).filter(|_| visited.insert((id, period.until.0)))?;
         let inputs = || task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0)));
         let mut search = |period| inputs().find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited));
-        // Only a task that may not be retried can keep as its outcome an error that was not final.
-        let kept = || {
-            let period = match self.failed_at(id) {
-                Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
-                None => self.life_of(id),
-            };
-            (!self.has_retry_left(id)).then_some(period)
+        let when_it_failed = match self.failed_at(id) {
+            Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
+            None => self.life_of(id),
         };
-        let by_input = search(period).or_else(|| search(kept()?).map(|_| Exception::NoRetryLeft));
+        // Only a task that may not be retried can keep as its outcome an error that was not final.
+        let kept = |exception: Exception| match exception {
+            _ if exception.is_final() => Some(exception),
+            _ => (!self.has_retry_left(id)).then_some(Exception::NoRetryLeft),
+        };
+        let by_input = search(period).or_else(|| search(when_it_failed).and_then(kept));
         // These hold a task up only for as long as they are themselves held up, and never become its outcome.
         let mut others = self.earlier_calls(id).map(|call| call.object(0)).chain(task.interrupted_by.iter().copied());
         by_input.or_else(|| others.find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited)))
     }
 
-    fn excuse_final_loss(&self, object: ObjectId) -> Option<Exception> {
+    fn excuse_final_loss(&self, object: ObjectId, period: Period) -> Option<Exception> {
         if self.owner_died_without_heir(object) {
             return Some(Exception::OwnerDiedWithoutHeir);
         }
-        self.excused_destruction(object).filter(|_| !self.can_surely_be_recomputed(object.record))
+        let destroyed = [period.from, period.until].into_iter().find_map(|time| self.excused_destruction(object, time));
+        destroyed.filter(|_| !self.can_surely_be_recomputed(object.record))
     }
 
     /// A worker that owns live futures is never retired, so that is no excuse, unless it left them to an heir that died.

@@ -156,8 +156,8 @@ impl Ledger {
     }
 
     /// The exception under which a fault destroyed the last replica, if one did and was allowed to.
-    pub(super) fn excused_destruction(&self, object: ObjectId) -> Option<Exception> {
-        self.pieces.get(&self.accepted_piece(object, self.now)?)?.destroyed?
+    pub(super) fn excused_destruction(&self, object: ObjectId, time: Time) -> Option<Exception> {
+        self.pieces.get(&self.accepted_piece(object, time)?)?.destroyed?
     }
 
     pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {

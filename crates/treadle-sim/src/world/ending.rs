@@ -49,6 +49,9 @@ impl World {
         for (&id, process) in &self.processes {
             process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));
         }
+        if has_waiters && self.ledger.calm_for().min(self.now() - self.ledger.last_activity) > CLEARING_LIMIT {
+            self.restart_vanished_nodes();
+        }
         if let Some(next) = self.next_phase() {
             self.check_nobody_healthy_was_given_up_on();
             self.check_no_intact_replica_was_condemned();
@@ -157,6 +160,18 @@ impl World {
         let limit = CLEARING_LIMIT + if some_death_is_unproved { FORGET_AFTER } else { Duration::ZERO };
         assert!(self.now() - since.max(self.ledger.last_activity) < limit, "{leak}, in {:?}", self.phase);
         false
+    }
+
+    /// A task that is tied to a silent node waits for it without limit, until an operator brings its machine back.
+    fn restart_vanished_nodes(&mut self) {
+        self.geography.heal_every_cut();
+        for node in self.vanished_nodes() {
+            let site = self.site_of(node.into());
+            if self.geography.tenant(site) == Some(node) {
+                self.start_node(site);
+            }
+        }
+        self.ledger.active_until(self.now());
     }
 
     /// The dead nodes whose deaths nobody can prove.

@@ -103,6 +103,10 @@ impl Geography {
         self.cuts.push(Cut { drops, from, to, until });
     }
 
+    pub fn heal_every_cut(&mut self) {
+        self.cuts.clear();
+    }
+
     /// When packets from one site to another will cease to be dropped in this way, if they are being dropped now.
     pub fn dropping_until(&self, drops: Drops, now: Time, from: Site, to: Site) -> Option<Time> {
         let applies =
