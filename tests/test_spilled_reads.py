@@ -1,33 +1,27 @@
 """Reading what has spilled: which I/O errors cost a copy, and how much memory a large read may take."""
 
 import contextlib
+import os
+import signal
 import threading
 import time
 
-import numpy as np
 import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
+from support.signals import Gate, Log
+from support.tasks import Keeper
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
+from drills import spilled
+from drills.spilled import OVERHEAD, STORE, Maker, noise
 from drills.waiters import pinned
 from faultkit import Fleet, out_of_descriptors
-
-
-def noise(seed, size):
-    return np.random.default_rng(seed).bytes(size)
-
-
-@treadle.remote
-class Maker:
-    """What an actor returns is never computed again, so a read succeeds only if a copy has been kept."""
-
-    def make(self, seed, size):
-        return noise(seed, size)
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 @contextlib.contextmanager
@@ -99,3 +93,82 @@ def test_a_missing_or_short_spill_file_condemns_its_copy(harm):
             treadle.get(refs, timeout=60)
         assert time.monotonic() - began <= 30
         assert holder.metrics()["corrupt_copies_total"] > 0
+
+
+@pytest.mark.parametrize(
+    ("how", "count", "size", "readers"),
+    [("task", 60, 7 * MIB, 1), ("get", 1500, 280 * KIB, 1), ("task", 60, 7 * MIB, 0), ("get", 50, 5 * MIB, 4)],
+    ids=["a task", "a get of small objects", "on the holder", "many readers"],
+)
+def test_no_node_holds_a_large_read_in_its_memory(how, count, size, readers):
+    with driving(object_store_memory=STORE) as fleet:
+        holder, *others = fleet.start(1 + readers)
+        peaks = spilled.read(holder, others or [holder], how, count, size)
+        assert max(peaks.holder, peaks.reader) <= STORE + OVERHEAD, peaks
+
+
+def test_an_object_far_larger_than_the_credit_is_served_in_ranges():
+    with driving(object_store_memory=STORE) as fleet:
+        holder, reader = fleet.start(2)
+        peaks = spilled.read(holder, [reader], "task", 1, 300 * MIB)
+        assert peaks.holder <= STORE + OVERHEAD and peaks.reader <= 300 * MIB + OVERHEAD, peaks
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_inputs_are_read_again_when_the_worker_that_they_were_streamed_to_is_lost(signal_number):
+    with driving(object_store_memory=STORE) as fleet:
+        holder, reader = fleet.start(2)
+        refs, sums = spilled.spill(holder, 100, 4 * MIB)
+        worker = treadle.get(pinned(treadle.remote(lambda: os.getpid()), reader).remote())
+        task = pinned(spilled.sum_arguments, reader).remote(*refs)
+        eventually(lambda: reader.metrics()["fetched_bytes_total"] > 0)
+        os.kill(worker, signal_number)
+        try:
+            assert treadle.get(task, timeout=60) == sums
+            assert spilled.memory(reader, "VmHWM") <= STORE + OVERHEAD
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker, signal.SIGKILL)
+
+
+@treadle.remote
+def hold(started, gate, *values):
+    started.add()
+    gate.hold()
+    return sum(map(len, values))
+
+
+def test_tasks_are_admitted_by_the_size_of_their_inputs():
+    with driving(object_store_memory=STORE, cpus=4) as fleet:
+        refs, _ = spilled.spill(fleet.members[0], 3, 40 * MIB)
+        started, gate = Log(fleet.folder / "started"), Gate(fleet.folder / "gate")
+        # The first is larger than the store. The second adds no object to it, and the third does.
+        tasks = [hold.remote(started, gate, *inputs) for inputs in (refs[:2], refs[:1], refs[2:])]
+        started.wait_for(2)
+        small = hold.options(num_cpus=0).remote(started, gate)
+        started.wait_for(3)
+        time.sleep(2)
+        assert len(started.lines()) == 3
+        gate.open()
+        assert treadle.get([*tasks, small], timeout=60) == [80 * MIB, 40 * MIB, 40 * MIB, 0]
+
+
+def test_a_task_with_large_inputs_can_wait_for_another():
+    @treadle.remote
+    def outer(value, refs):
+        return len(value) + treadle.get(treadle.remote(lambda other: len(other)).remote(refs[0]))
+
+    with driving(object_store_memory=STORE) as fleet:
+        refs, _ = spilled.spill(fleet.members[0], 2, 50 * MIB)
+        assert treadle.get(outer.remote(refs[0], refs[1:]), timeout=60) == 100 * MIB
+
+
+def test_an_actor_goes_elsewhere_when_a_stalled_disk_keeps_its_worker_from_starting():
+    need(disk=True)
+    with driving() as fleet:
+        disk = fleet.add_disk(64 * MIB)
+        [stalled] = fleet.start(dir=disk.path / "node")
+        eventually(lambda: len(treadle.nodes()) == 2)
+        disk.stall()
+        there = NodeAffinitySchedulingStrategy(stalled.node_id, soft=True)
+        assert treadle.get(Keeper.options(scheduling_strategy=there).remote(7).all.remote(), timeout=30) == [7]

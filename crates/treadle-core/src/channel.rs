@@ -25,6 +25,10 @@ const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 pub(crate) struct Channel {
     waiting: VecDeque<(Message, usize)>,
     waiting_bytes: usize,
+    /// The weight of every message that has ever been sent.
+    sent_bytes: u64,
+    /// The last packet of the next flush asks the peer to acknowledge at once.
+    wants_acknowledgement: bool,
     /// The first has the sequence number `acknowledged`.
     in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
     in_flight_bytes: usize,
@@ -57,6 +61,7 @@ pub(crate) struct Delivery {
 impl Channel {
     pub fn send(&mut self, message: Message, weight: usize) {
         self.waiting_bytes += weight;
+        self.sent_bytes += weight as u64;
         self.waiting.push_back((message, weight));
     }
 
@@ -83,6 +88,16 @@ impl Channel {
         self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
     }
 
+    /// Returns the mark to give to `has_delivered`, for all that has been sent so far.
+    pub fn request_acknowledgement(&mut self) -> u64 {
+        self.wants_acknowledgement |= !self.is_delivered();
+        self.sent_bytes
+    }
+
+    pub fn has_delivered(&self, mark: u64) -> bool {
+        self.is_delivered() || self.sent_bytes - (self.waiting_bytes + self.in_flight_bytes) as u64 >= mark
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -103,6 +118,7 @@ impl Channel {
     pub fn has_output(&self) -> bool {
         self.resend_due
             || self.acknowledge_due
+            || (self.wants_acknowledgement && self.waiting.is_empty())
             || self.signals != Signals::default()
             || (!self.waiting.is_empty() && self.in_flight_bytes < WINDOW_BYTES)
     }
@@ -168,6 +184,9 @@ impl Channel {
             out.push(packet(first, None));
         }
         out.extend((first..self.in_flight.len()).map(|offset| packet(offset, Some(self.in_flight[offset].0.clone()))));
+        if let Some(last) = out.last_mut().filter(|_| self.waiting.is_empty()) {
+            last.signals.probe |= mem::take(&mut self.wants_acknowledgement);
+        }
         (self.owed_bytes, self.acknowledge_due) = (0, false);
     }
 

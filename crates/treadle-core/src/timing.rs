@@ -83,9 +83,29 @@ const _: () = assert!(fit_within(&[CONNECT_LIMIT, BEAT, TICK, BEAT, GIVE_UP_AFTE
 
 // Disks and the store.
 
-/// How long a stalled disk is waited for when it has the last copy. Readers then miss, and try again until the above, so
-/// this must fit after it: the last of their tries may be the first to meet the stall.
-pub const GIVE_UP_ON_DISK_AFTER: Duration = Duration::from_secs(5);
+/// A disk that holds copies and has not been read for this long is probed.
+pub const DISK_PROBE_EVERY: Duration = Duration::from_secs(2);
+/// A read of the disk that makes no progress for this long is failed, so that another copy is tried.
+pub const DISK_SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// A disk that makes no progress for this long is not waited for. Reads of its last copies miss, their owners are told,
+/// new copies that need it for room are refused, and tasks that wait for a worker to start are handed back.
+pub const DISK_UNUSABLE_AFTER: Duration = Duration::from_secs(5);
+/// The pause before a read is retried after a transient error. It doubles each time.
+pub const FIRST_READ_BACKOFF: Duration = TICK;
+/// The pause before a spill, and before a compaction, is retried after a transient error.
+pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
+pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
+/// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
+pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);
+/// How long a redirected fetch waits for a piece that is still on its way. Two holders can redirect their readers to each
+/// other, and only this ends such a cycle.
+pub const REDIRECT_WAIT: Duration = Duration::from_secs(9);
+const _: () = assert!(fit_within(&[DISK_SUSPECT_AFTER, TICK, DISK_SUSPECT_AFTER, TICK], LONGEST_STALLED_READ));
+const _: () = assert!(fit_within(&[DISK_UNUSABLE_AFTER, TICK], LONGEST_STALLED_READ));
+const _: () = assert!(fit_within(&[LAST_HOLDER_WAIT, TICK], LONGEST_STALLED_READ));
+// Owners hear of a stalled disk before they would give up on it, even if only a probe meets the stall.
+const _: () = assert!(fit_within(&[DISK_PROBE_EVERY, TICK, DISK_SUSPECT_AFTER, TICK], GIVE_UP_AFTER));
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, REDIRECT_WAIT, TICK], PROMISED_LIMIT));
 
 // The deadline for waiters.
 

@@ -23,6 +23,13 @@ pub(crate) struct Transport {
     pub packets_sent: u64,
 }
 
+/// Stands for all that had been sent to one peer at some moment, on each lane.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Receipt {
+    peer: Party,
+    marks: [(Lane, u64); 2],
+}
+
 impl Transport {
     pub fn new(me: Party) -> Self {
         let (channels, stirred, unsettled, dead) = Default::default();
@@ -104,6 +111,21 @@ impl Transport {
 
     pub fn has_credit(&self, to: Party) -> bool {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
+    }
+
+    /// Asks the peer to acknowledge promptly all that has been sent to it so far.
+    pub fn request_receipt(&mut self, peer: Party) -> Receipt {
+        let marks = [Lane::Main, Lane::Bulk].map(|lane| {
+            let is_open = self.channels.contains_key(&(peer, lane));
+            (lane, is_open.then(|| self.channel(peer, lane)).flatten().map_or(0, Channel::request_acknowledgement))
+        });
+        Receipt { peer, marks }
+    }
+
+    /// Whether the messages that a receipt stands for are no longer kept: they were acknowledged, or the peer has died.
+    pub fn is_delivered(&self, Receipt { peer, marks }: Receipt) -> bool {
+        let has_delivered = |(lane, mark)| self.channels.get(&(peer, lane)).is_none_or(|it| it.has_delivered(mark));
+        self.is_dead(peer) || marks.into_iter().all(has_delivered)
     }
 
     pub fn has_unsent(&self, to: Party) -> bool {

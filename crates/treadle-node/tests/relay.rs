@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use treadle_core::frame::{Frame, Lane, Packet, Signals};
 use treadle_core::ids::{NodeId, Party};
 use treadle_core::member::Standing;
-use treadle_core::message::{Message, NodeToNode, RequestId};
+use treadle_core::message::{FetchStatus, Message, NodeToNode, RequestId};
 use treadle_core::wire::Blobs;
 use treadle_net::discovery::Home;
 use treadle_net::framing::Received;
@@ -94,7 +94,11 @@ fn party(driver: &Connection) -> Party {
 }
 
 fn packet(from: Party, to: Party, lane: Lane, sequence: u64, payload: &Bytes) -> Frame {
-    let message = Message::NodeToNode(NodeToNode::Fetched { id: RequestId(0), pieces: Blobs(vec![payload.clone()]) });
+    let message = Message::NodeToNode(NodeToNode::Fetched {
+        id: RequestId(0),
+        pieces: Blobs(vec![payload.clone()]),
+        status: FetchStatus::Whole,
+    });
     let messages = Some(Arc::new(vec![message]));
     Frame::Packet(Packet { from, to, lane, sequence, acknowledged: 0, signals: Signals::default(), messages })
 }

@@ -16,11 +16,12 @@ use serde::{Deserialize, Serialize};
 pub use self::inheritance::{Inheritance, SavedRecord};
 pub use self::insight::{Cause, Finding, HistoryPage, Lead, PastRun, Printed};
 pub use self::nodes::{
-    DriverState, DriverStatus, Manner, NodeToNode, PushOrigin, Reception, Referral, RepairOrigin, Rumour,
+    DriverState, DriverStatus, FetchOptions, FetchStatus, NodeToNode, PushOrigin, Reception, Redirect, RepairOrigin,
+    Rumour,
 };
 pub use self::notices::{NodeToOwner, Retire};
 pub use self::owners::OwnerToOwner;
-pub use self::pieces::Pieces;
+pub use self::pieces::{Pieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::Runs;
 pub use self::sources::{Picks, Sources};
@@ -68,7 +69,9 @@ impl Message {
             Self::OwnerToNode(Request::Ended(ended)) | Self::NodeToOwner(Notice::Ended(ended)) => ended.inline_bytes(),
             Self::OwnerToNode(Request::Fetched { pieces, .. })
             | Self::NodeToNode(Peer::Fetched { pieces, .. })
-            | Self::NodeToOwner(Notice::Gathered { result: Ok(pieces), .. }) => pieces.bytes(),
+            | Self::NodeToOwner(Notice::Gathered { result: Ok(pieces), .. } | Notice::Streamed { pieces, .. }) => {
+                pieces.bytes()
+            }
             Self::OwnerToNode(Request::Put { segment, .. }) | Self::NodeToNode(Peer::Push { segment, .. }) => {
                 segment.data.len()
             }

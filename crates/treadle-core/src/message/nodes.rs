@@ -1,6 +1,7 @@
 //! What nodes say to each other: who is in the cluster, and copies.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -60,21 +61,24 @@ pub enum NodeToNode {
     Fetch {
         id: RequestId,
         pieces: Vec<(Version, u32)>,
-        manner: Manner,
+        options: FetchOptions,
     },
     /// Fetch these for me, from holders that I cannot reach. Answered as `Fetch` is.
-    FetchFor {
+    ProxyFetch {
         id: RequestId,
         pieces: Vec<(Version, u32, Holders)>,
-        manner: Manner,
+        options: FetchOptions,
+        /// About how large they are together, for the proxy's byte credit.
+        expected_bytes: u64,
     },
-    /// A piece that could not be had is empty.
+    /// A piece that could not be had is empty. If there are fewer than were asked for, ask again for the rest.
     Fetched {
         id: RequestId,
         pieces: Blobs,
+        status: FetchStatus,
     },
     /// Instead of `Fetched`, for one large piece in demand: that node has it, or soon will.
-    Referral {
+    Redirect {
         id: RequestId,
         to: NodeId,
     },
@@ -108,23 +112,34 @@ pub enum Reception {
 
 /// How a fetch is to be served.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Manner {
-    /// Check each piece first.
-    pub careful: bool,
-    /// The reader has somewhere else to try, so do not keep it waiting on a slow disk.
-    pub hurried: bool,
-    pub referral: Referral,
+pub struct FetchOptions {
+    /// Check each piece's checksum first, and drop a copy that fails.
+    pub verify: bool,
+    /// Leave out this many bytes at the start of the piece, which the reader already has.
+    pub offset: u64,
+    pub redirect: Redirect,
 }
 
-impl Manner {
-    /// A referral speaks for a whole fetch, so a piece that may be referred is fetched alone.
+impl FetchOptions {
+    /// A redirect and an offset each apply to a whole fetch, so a piece that may need either is fetched alone.
     pub fn most_pieces(self) -> usize {
-        if self.referral == Referral::Refused { LIST_LIMIT } else { 1 }
+        if self.redirect == Redirect::Refused && self.offset == 0 { LIST_LIMIT } else { 1 }
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchStatus {
+    /// Each piece that is not empty is there to its end. The sender has no good copy of the others.
+    Whole,
+    /// The one piece is only a range. Ask again from where it ends.
+    Partial,
+    /// As `Whole`, but the sender may have copies of the empty ones on a disk that has been unreadable for this long.
+    Unavailable(Duration),
+}
+
+/// Whether a reader may be sent to an earlier reader of the same piece.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Referral {
+pub enum Redirect {
     #[default]
     Refused,
     Accepted,

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, RequestId, Runs, Sources};
+use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, Miss, RequestId, Runs, Sources, StreamId};
 use crate::ids::{Attempt, NodeId, ObjectId, Party, RecordId, Ticket, Version};
 use crate::member::Listing;
 use crate::node::Report;
@@ -57,8 +58,11 @@ pub enum NodeToOwner {
         version: Version,
         indices: Range<u32>,
     },
-    /// These copies are on a disk that has finished nothing for as long as a reader would be kept trying.
-    DiskStalled(Vec<(Version, Range<u32>)>),
+    /// These copies are on a disk that was last known to be readable `stalled_for` ago. `DiskStirred` follows if it recovers.
+    DiskStalled {
+        copies: Vec<(Version, Range<u32>)>,
+        stalled_for: Duration,
+    },
     DiskStirred,
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
@@ -75,8 +79,16 @@ pub enum NodeToOwner {
     Outcomes(Sources),
     Gathered {
         id: RequestId,
-        result: Result<Blobs, ObjectId>,
+        result: Result<Blobs, Miss>,
     },
+    /// Some pieces of a bulk read, sent ahead. The message that completes the read leaves these positions empty.
+    Streamed {
+        stream: StreamId,
+        positions: Vec<u32>,
+        pieces: Blobs,
+    },
+    /// This attempt will not be sent here after all, so drop the inputs that were streamed for it.
+    DropInputs(Version),
     /// Before a driver's first `Roster`: there are no more drivers here than CPUs, so start your tasks here.
     Uncrowded,
     Roster(Vec<Listing>),

@@ -5,8 +5,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::RequestId;
+use crate::ids::Version;
 use crate::segment::Segment;
 use crate::wire::Blobs;
+
+/// Which bulk read some streamed pieces belong to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StreamId {
+    /// The inputs of this attempt, whose `Execute` completes them.
+    Task(Version),
+    /// The request whose `Gathered` completes them.
+    Read(RequestId),
+}
 
 #[derive(Clone, Debug)]
 pub enum Pieces {

@@ -109,7 +109,7 @@ pub enum OwnerToNode {
         id: RequestId,
         sources: Sources,
         picks: Picks,
-        careful: bool,
+        verify: bool,
     },
     /// Answered by `Ended`.
     Put {

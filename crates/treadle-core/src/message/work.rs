@@ -185,7 +185,7 @@ pub enum Whereabouts {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Miss {
     pub object: ObjectId,
-    /// How long the object's sources have made no progress.
+    /// How long the object's sources have made no progress. The time that a slow but moving read took does not count.
     pub sought_for: Duration,
     /// The node hears from none of those who have it.
     pub cut_off: bool,

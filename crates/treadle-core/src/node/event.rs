@@ -44,6 +44,8 @@ pub enum Event {
     WorkerStopped(OwnerId),
     /// The process is gone, or could not be started. Comes after the last frame that it sent.
     Exited { owner: OwnerId, reason: String },
+    /// An I/O job is still moving bytes to or from the disk. A long job says so about once a beat.
+    IoProgress(IoJobId),
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.
     IoDone { id: IoJobId, results: Vec<IoResult> },
     /// The machine is short of memory: retire idle workers.

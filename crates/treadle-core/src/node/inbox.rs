@@ -4,7 +4,7 @@ use super::Node;
 use super::copying::replica_table::StripeId;
 use super::reading::gather::Purpose;
 use crate::ids::{NodeId, OwnerId, Party};
-use crate::message::{Message, NodeToNode, NodeToOwner, OwnerToNode};
+use crate::message::{FetchStatus, Message, NodeToNode, NodeToOwner, OwnerToNode};
 
 impl Node {
     pub(super) fn on_message(&mut self, from: Party, message: Message) {
@@ -38,7 +38,7 @@ impl Node {
             FindReplicas(versions) => self.report_replicas_to_heir(owner, &versions),
             FlushReports(id) => self.tell_owner(owner, NodeToOwner::ReportsFlushed(id)),
             Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
-            Fetched { id, pieces } => self.on_fetched(id, pieces),
+            Fetched { id, pieces } => self.on_fetched(id, pieces, FetchStatus::Whole),
             CallRoll { id, job, first } => self.on_call_roll(owner, id, job, first),
             AskReport(ticket) => self.tell_owner(owner, NodeToOwner::Report(ticket, self.report().into())),
             Explain(ticket, version) => {
@@ -49,7 +49,9 @@ impl Node {
             }
 
             Watch(records) => self.on_watch(owner, records.unfold()),
-            Read { id, sources, picks, careful } => self.gather(Purpose::Read(owner, id), &sources, &picks, careful),
+            Read { id, sources, picks, verify } => {
+                self.gather(Purpose::Read(owner, id), &sources.into(), &picks, verify)
+            }
             Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
             FollowRoster => self.on_follow_roster(owner),
             Score(score) => self.on_score(owner, score),
@@ -84,10 +86,12 @@ impl Node {
             RepairsDone => self.catch_up.answered(node),
             Leaving(listing) => self.on_sibling_leaving(node, listing),
             LeavingNoted(listing) => self.on_leaving_noted(node, listing),
-            Fetch { id, pieces, manner } => self.serve(node, id, &pieces, manner),
-            FetchFor { id, pieces, manner } => self.fetch_for(node, id, pieces, manner),
-            Fetched { id, pieces } => self.on_fetched(id, pieces),
-            Referral { id, to } => self.on_referral(id, to),
+            Fetch { id, pieces, options } => self.serve(node, id, &pieces, options),
+            ProxyFetch { id, pieces, options, expected_bytes } => {
+                self.on_proxy_fetch(node, id, pieces, options, expected_bytes)
+            }
+            Fetched { id, pieces, status } => self.on_fetched(id, pieces, status),
+            Redirect { id, to } => self.on_redirect(id, to),
         }
     }
 }

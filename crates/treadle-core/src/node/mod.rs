@@ -1,8 +1,8 @@
 //! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
 //! It decides nothing about any future; all of that is its owner's business.
 //!
-//! The machine itself is `event` and `inbox`; `subscriptions` and `roll` act for its processes. Each folder lists its
-//! own modules.
+//! The machine itself is `event` and `inbox`; `subscriptions` and `roll` act for its processes; `credit` bounds the
+//! memory spent on loading and relaying. Each folder lists its own modules.
 //!
 //! - `cluster`: who is in the cluster, and who is answering.
 //! - `routes`: the way to every other party.
@@ -15,6 +15,7 @@
 
 mod cluster;
 mod copying;
+mod credit;
 mod event;
 mod inbox;
 mod insight;
@@ -85,8 +86,9 @@ pub struct Node {
     worker_jobs: storing::custody::WorkerJobs,
     upkeep: storing::upkeep::Upkeep,
     compaction: storing::compaction::Compaction,
-    io_jobs: Map<IoJobId, storing::io::Pending>,
-    stall: storing::stall::Stall,
+    io_jobs: storing::io::IoJobs,
+    disk: storing::disk_monitor::DiskMonitor,
+    told_of_stall: storing::disk_reports::ToldOfStall,
     grid: copying::grid::Grid,
     sealing: copying::sealing::Sealing,
     pushes: copying::replicate::Pushes,
@@ -95,7 +97,8 @@ pub struct Node {
     catch_up: copying::catch_up::CatchUp,
     repair_waiters: copying::catch_up::RepairWaiters,
     gathering: reading::gather::Gathering,
-    errands: reading::errands::Errands,
+    pulls: reading::pull_manager::PullManager,
+    proxy_credit: credit::ByteCredit<reading::proxy::ProxyFetch>,
     cache: reading::cache::Cache,
     subscriptions: subscriptions::Subscriptions,
 
@@ -103,6 +106,7 @@ pub struct Node {
     tasks: SerialMap<Version, Box<scheduling::tasks::Task>>,
     jobs: Map<JobId, scheduling::queues::JobQueues>,
     dispatch: scheduling::dispatch::Dispatch,
+    admitted: scheduling::admission::Admitted,
     crowding: scheduling::crowding::Crowding,
     convoys: running::convoys::Convoys,
     slots: scheduling::slots::Slots,
@@ -144,7 +148,8 @@ impl Node {
             upkeep: Default::default(),
             compaction: Default::default(),
             io_jobs: Default::default(),
-            stall: Default::default(),
+            disk: Default::default(),
+            told_of_stall: Default::default(),
             grid: Default::default(),
             sealing: Default::default(),
             pushes: Default::default(),
@@ -153,13 +158,15 @@ impl Node {
             catch_up: Default::default(),
             repair_waiters: Default::default(),
             gathering: Default::default(),
-            errands: Default::default(),
-            cache: reading::cache::Cache::new(me.store_bytes / 4),
+            pulls: Default::default(),
+            proxy_credit: Default::default(),
+            cache: reading::cache::Cache::new(me.store_bytes / 5),
             subscriptions: Default::default(),
             clients: Map::default(),
             tasks: SerialMap::default(),
             jobs: Map::default(),
             dispatch: Default::default(),
+            admitted: Default::default(),
             crowding: Default::default(),
             convoys: Default::default(),
             slots: scheduling::slots::Slots::new(me.resources.clone()),
@@ -192,6 +199,7 @@ impl Node {
             Event::Detached(owner) => self.links.detach(owner),
             Event::WorkerStopped(worker) => self.on_worker_stopped(worker),
             Event::Exited { owner, reason } => self.on_exited(owner, &reason),
+            Event::IoProgress(id) => self.disk.progressed(self.now, id),
             Event::IoDone { id, results } => self.on_io_done(id, results),
             Event::MemoryPressure => self.relieve_memory(),
             Event::StopJob(job) => self.stop_job(job),
@@ -218,8 +226,8 @@ impl Node {
             self.tend_subscriptions(),
             self.release_held_frames(),
             self.replicator.has_work().then_some(self.now),
+            self.advance_reads(),
         ];
-        self.send_errands();
         self.send_packets();
         self.finish_leaving();
         effects.append(&mut self.effects);
@@ -247,7 +255,8 @@ impl Node {
         self.tend_neighbours();
         self.tend_transfers();
         self.tend_pushes();
-        self.tend_errands();
+        self.tend_pulls();
+        self.tend_credits();
         self.tend_store();
         self.tend_disk();
         self.tend_workers();

@@ -6,7 +6,6 @@ use crate::frame::Frame;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{Message, NodeToOwner, OwnerToOwner};
 use crate::time::Time;
-use crate::timing::GIVE_UP_AFTER;
 
 impl Owner {
     /// Takes a frame from this process's node.
@@ -87,7 +86,7 @@ impl Owner {
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
             Replicas { stamp, replicas } => self.on_replicas(node, stamp, replicas),
             CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
-            DiskStalled(copies) => self.on_disk_stalled(node, GIVE_UP_AFTER, copies),
+            DiskStalled { copies, stalled_for } => self.on_disk_stalled(node, stalled_for, copies),
             DiskStirred => self.forget_stall(node),
             ReportsFlushed(id) => self.on_reports_flushed(node, id),
             Roll { id, parties } => self.on_roll(node, id, parties),
@@ -96,7 +95,12 @@ impl Owner {
             History(ticket, page) => self.answer(ticket, Answer::History(page)),
 
             Outcomes(outcomes) => outcomes.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
-            Gathered { id, result } => self.on_gathered(id, result),
+            Gathered { id, result } => {
+                let result = self.streamed.complete_read(id, result);
+                self.on_gathered(id, result);
+            }
+            Streamed { stream, positions, pieces } => self.on_streamed(stream, positions, pieces),
+            DropInputs(version) => self.streamed.drop_inputs(version),
             Uncrowded => self.view.has_node_to_itself = true,
             Roster(listings) => self.on_roster(listings),
             StillHeard(_) if node != self.node().id => {}
@@ -104,7 +108,10 @@ impl Owner {
             Job(job) => self.job = Some(job),
             Define(function) => self.work.define(function),
             ForgetFunctions => self.work.forget_functions(),
-            Execute { batch, executions } => self.on_execute(batch, executions),
+            Execute { batch, mut executions } => {
+                self.streamed.complete_inputs(&mut executions);
+                self.on_execute(batch, executions);
+            }
             Interrupt { version, children } => self.on_interrupt(version, children),
             Discarded(version) => self.end_result_loan(version),
             LeaseUntil(until) => self.on_lease(until),

@@ -14,7 +14,7 @@ use treadle_net::memory::Buffer;
 
 const MOST_OPEN_FILES: usize = 256;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
-/// Long reads and writes are made in steps of this size.
+/// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
 
 pub struct Disk {
@@ -31,39 +31,41 @@ impl Disk {
         Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
     }
 
-    pub fn perform(&self, job: IoJob) -> Vec<IoResult> {
+    /// Calls `on_progress` after each step that it reads or writes.
+    pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
         match job {
             IoJob::Spill { file, extents } => {
-                vec![self.write(file, &extents).map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
+                vec![self.write(file, &extents, on_progress).map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
             }
-            IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run)).collect(),
-            IoJob::Pack(extents) => vec![self.pack(extents)],
+            IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run, on_progress)).collect(),
+            IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
         }
     }
 
-    fn write(&self, file: FileId, extents: &[Extent]) -> Result<(), IoError> {
+    fn write(&self, file: FileId, extents: &[Extent], on_progress: &dyn Fn()) -> Result<(), IoError> {
         let mut out = File::create(self.path(file)).map_err(transient)?;
         for step in extents.iter().flat_map(steps) {
-            let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step])? };
+            let bytes = if let Extent::Memory(bytes) = step { bytes } else { self.pack(vec![step], on_progress)? };
             out.write_all(&bytes).map_err(transient)?;
+            on_progress();
         }
         Ok(())
     }
 
     /// Small pieces share a buffer from the pool. Each thread's own heap would stay as large as it had ever been.
-    fn load_together(&self, extents: &[Extent]) -> Vec<IoResult> {
-        match self.pack(extents.to_vec()) {
+    fn load_together(&self, extents: &[Extent], on_progress: &dyn Fn()) -> Vec<IoResult> {
+        match self.pack(extents.to_vec(), on_progress) {
             Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
             // Only the copy that is damaged may be condemned, so each is read again alone.
             Err(IoError::Damaged) if extents.len() > 1 => {
-                extents.chunks(1).flat_map(|it| self.load_together(it)).collect()
+                extents.chunks(1).flat_map(|it| self.load_together(it, on_progress)).collect()
             }
             Err(error) => vec![Err(error); extents.len()],
         }
     }
 
     /// Each extent is dropped as soon as it has been copied, so joining buffers does not need twice their memory.
-    fn pack(&self, extents: Vec<Extent>) -> IoResult {
+    fn pack(&self, extents: Vec<Extent>, on_progress: &dyn Fn()) -> IoResult {
         let total = extents.iter().map(length).sum();
         let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
         let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
@@ -77,6 +79,7 @@ impl Disk {
                     Extent::Memory(bytes) => buffer[place].copy_from_slice(&bytes),
                     Extent::Disk { file, range } => self.read(file, range.start, &mut buffer[place])?,
                 }
+                on_progress();
             }
         }
         Ok(buffer.freeze())
@@ -170,8 +173,14 @@ mod tests {
 
     use super::*;
 
+    impl Disk {
+        fn run(&self, job: IoJob) -> Vec<IoResult> {
+            self.perform(job, &|| {})
+        }
+    }
+
     fn spill(disk: &Disk, file: FileId, text: &'static str) {
-        assert_eq!(disk.perform(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
+        assert_eq!(disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
     }
 
     #[test]
@@ -182,13 +191,13 @@ mod tests {
         let on_disk = |range| Extent::Disk { file, range };
         spill(&disk, file, "warp and weft");
 
-        let packed = disk.perform(IoJob::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
+        let packed = disk.run(IoJob::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
         assert_eq!(packed, [Ok("weft+warp".into())]);
-        let loaded = disk.perform(IoJob::Load(vec![on_disk(5..8), on_disk(9..14)]));
+        let loaded = disk.run(IoJob::Load(vec![on_disk(5..8), on_disk(9..14)]));
         assert_eq!(loaded, [Ok("and".into()), Err(IoError::Damaged)]);
 
         disk.delete(file);
-        assert_eq!(disk.perform(IoJob::Pack(vec![on_disk(0..4)])), [Err(IoError::Damaged)]);
+        assert_eq!(disk.run(IoJob::Pack(vec![on_disk(0..4)])), [Err(IoError::Damaged)]);
     }
 
     #[test]
@@ -197,7 +206,7 @@ mod tests {
         let disk = Disk::wiped(folder.path()).unwrap();
         let file = FileId(7);
         fs::create_dir(disk.path(file)).unwrap();
-        assert_eq!(disk.perform(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
+        assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
     }
 
     #[test]
@@ -221,7 +230,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
         spill(&Disk::wiped(folder.path()).unwrap(), file, "old");
-        let loaded = Disk::wiped(folder.path()).unwrap().perform(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+        let loaded = Disk::wiped(folder.path()).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
         assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

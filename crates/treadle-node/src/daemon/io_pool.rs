@@ -1,48 +1,55 @@
-//! Gives the store's work on bytes and files to threads that may block, and tells the core loop when it is done.
+//! Gives the store's work on bytes and files to threads that may block, and tells the core loop of their progress.
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use treadle_core::node::{Event, FileId, IoJob, IoJobId};
+use treadle_core::timing::BEAT;
 
 use super::Error;
 use super::disk::Disk;
 use super::inbox::Inbox;
 
-const MOST_AT_ONCE: usize = 16;
+const MOST_DELETES_AT_ONCE: usize = 16;
 
 pub struct IoPool {
     disk: Arc<Disk>,
-    threads: Arc<Semaphore>,
+    deleting: Arc<Semaphore>,
     inbox: Inbox,
 }
 
 impl IoPool {
     pub fn new(folder: &Path, inbox: Inbox) -> Result<Self, Error> {
         let disk = Disk::wiped(folder).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
-        Ok(Self { disk: Arc::new(disk), threads: Arc::new(Semaphore::new(MOST_AT_ONCE)), inbox })
+        Ok(Self { disk: Arc::new(disk), deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 
+    /// The job starts at once. The core bounds how many run, and would take a wait for a thread for a stalled disk.
     pub fn start(&self, id: IoJobId, job: IoJob) {
-        self.run(move |disk| Some(Event::IoDone { id, results: disk.perform(job) }));
-    }
-
-    pub fn delete(&self, file: FileId) {
-        self.run(move |disk| {
-            disk.delete(file);
-            None
+        let (disk, inbox, has_moved) = (self.disk.clone(), self.inbox.clone(), Arc::new(AtomicBool::new(false)));
+        let progress = has_moved.clone();
+        let mut work = spawn_blocking(move || disk.perform(job, &|| progress.store(true, Ordering::Relaxed)));
+        tokio::spawn(async move {
+            loop {
+                match timeout(BEAT, &mut work).await {
+                    Ok(Ok(results)) => return inbox.send(Event::IoDone { id, results }).await,
+                    Ok(Err(_shutting_down)) => return,
+                    Err(_) if has_moved.swap(false, Ordering::Relaxed) => inbox.send(Event::IoProgress(id)).await,
+                    Err(_) => {}
+                }
+            }
         });
     }
 
-    fn run(&self, work: impl FnOnce(&Disk) -> Option<Event> + Send + 'static) {
-        let (disk, threads, inbox) = (self.disk.clone(), self.threads.clone(), self.inbox.clone());
+    pub fn delete(&self, file: FileId) {
+        let (disk, deleting) = (self.disk.clone(), self.deleting.clone());
         tokio::spawn(async move {
-            let _thread = threads.acquire().await;
-            if let Ok(Some(event)) = spawn_blocking(move || work(&disk)).await {
-                inbox.send(event).await;
-            }
+            let _thread = deleting.acquire().await;
+            let _ = spawn_blocking(move || disk.delete(file)).await;
         });
     }
 }

@@ -160,7 +160,7 @@ impl Node {
 
     fn route_around_the_unwell(&mut self) {
         self.tend_pushes();
-        self.tend_errands();
+        self.tend_pulls();
     }
 
     pub(crate) fn on_death(&mut self, party: Party) {

@@ -64,6 +64,10 @@ struct Lease {
 }
 
 impl Actors {
+    pub fn worker_of(&self, call: Call) -> Option<OwnerId> {
+        self.hosted.get(&call.actor).filter(|actor| actor.epoch == call.epoch).map(|actor| actor.worker)
+    }
+
     pub fn stir(&mut self, actor: RecordId, caller: OwnerId) {
         if self.stirred.last() != Some(&(actor, caller)) {
             self.stirred.push((actor, caller));

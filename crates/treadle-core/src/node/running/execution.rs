@@ -69,6 +69,7 @@ impl Node {
             let task = self.tasks.get_mut(&version).expect("it is being sent");
             self.last_id += 1;
             (task.stage, task.sent_as) = (Stage::Sent(id), self.last_id);
+            assert!(task.streamed_to.take().is_none_or(|worker| worker == id), "its inputs went to another worker");
             let inputs = match mem::replace(&mut task.inputs, Inputs::NotAskedFor) {
                 Inputs::Here(pieces) => pieces,
                 _ => Pieces::default(),

@@ -1,31 +1,27 @@
 //! The worker processes: what each is holding, and starting them.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use crate::failure::Failure;
 use crate::ids::{FunctionId, JobId, OwnerId, RecordId, Version};
 use crate::message::{Fate, NodeToOwner};
+use crate::node::reading::gather::Purpose;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::slots::Grant;
-use crate::node::scheduling::tasks::Task;
 use crate::node::{Effect, Node};
 use crate::resources::UNIT;
-use crate::task::{Kind, Strategy};
+use crate::task::Strategy;
 use crate::time::Time;
+use crate::timing::DISK_UNUSABLE_AFTER;
 use crate::{Map, Set};
 
 const MOST_WORKERS: usize = 8192;
-/// With no worker starting for this long, as on a stalled disk, the tasks that wait for one are better off elsewhere.
-const START_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Workers {
     pub all: Map<OwnerId, Worker>,
     started: u32,
     starting: usize,
-    /// When a worker last attached, or was started with no other on its way.
-    progress_at: Time,
     /// Those that may now have something to be sent.
     pub stirred: Vec<OwnerId>,
     /// Those that are running a short task, and have not been sent the next.
@@ -129,7 +125,7 @@ impl Node {
 
     pub(crate) fn start_worker(&mut self, job: JobId) -> OwnerId {
         if self.workers.starting == 0 {
-            self.workers.progress_at = self.now;
+            self.disk.note_worker_progress(self.now);
         }
         self.workers.started += 1;
         self.workers.starting += 1;
@@ -144,7 +140,7 @@ impl Node {
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
         worker.attached = true;
         self.workers.starting -= 1;
-        self.workers.progress_at = self.now;
+        self.disk.note_worker_progress(self.now);
         if let Some(job) = self.jobs.get(&worker.job) {
             self.tell_owner(id, NodeToOwner::Job(job.job.clone()));
         }
@@ -154,22 +150,22 @@ impl Node {
 
     pub(crate) fn tend_workers(&mut self) {
         self.retire_long_idle_workers();
-        if self.workers.starting > 0 && self.now - self.workers.progress_at >= START_WITHIN {
+        if self.workers.starting > 0 && self.disk.are_worker_starts_stalled(self.now) {
             self.hand_back_tasks_with_no_worker();
         }
     }
 
-    /// One whose inputs are still coming is left, so that a miss is reported as one.
+    /// Tasks and actors that wait for a worker are better off elsewhere. One whose inputs are still coming is left, so that
+    /// a miss is reported as one; but a bulk read pauses until there is a worker to stream it to.
     fn hand_back_tasks_with_no_worker(&mut self) {
-        let may_move = |task: &Task| {
-            let template = &task.batch.template;
-            template.kind == Kind::Function
-                && !matches!(template.strategy, Strategy::OnNode { .. })
-                && !matches!(task.inputs, Inputs::Coming(_))
-                && self.now - task.arrived_at >= START_WITHIN
+        let may_move = |version: Version| {
+            let task = &self.tasks[&version];
+            !matches!(task.batch.template.strategy, Strategy::OnNode { soft: false, .. })
+                && (!matches!(task.inputs, Inputs::Coming) || self.is_gather_paused(Purpose::Task(version)))
+                && self.now - task.arrived_at >= DISK_UNUSABLE_AFTER
         };
         let waiting = self.workers.all.values().filter(|worker| !worker.attached).flat_map(|worker| &worker.unsent);
-        for version in waiting.copied().filter(|version| may_move(&self.tasks[version])).collect::<Vec<_>>() {
+        for version in waiting.copied().filter(|&version| may_move(version)).collect::<Vec<_>>() {
             self.end_task(version, Fate::NoWorker);
         }
     }

@@ -23,7 +23,7 @@ pub(crate) struct Client {
 #[derive(Debug)]
 pub(crate) struct Table {
     pub id: TableId,
-    pub sources: Sources,
+    pub sources: Arc<Sources>,
     pub expected_bytes: u64,
     column_hashes: ColumnHashes,
 }
@@ -65,8 +65,10 @@ impl Client {
     pub fn set_table(&mut self, id: TableId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner of our own version encoded it");
         let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
-        self.tables
-            .insert(id, Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources, column_hashes }));
+        self.tables.insert(
+            id,
+            Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources: sources.into(), column_hashes }),
+        );
     }
 
     pub fn forget_table(&mut self, id: TableId) {

@@ -68,14 +68,16 @@ impl Node {
 
     fn grant_slots(&mut self) {
         for _ in 0..BUDGET {
+            let inputs_claimant = self.review_admissions();
             let claim = self.claim();
             let mut overdraw_at = None;
             let candidates = self.jobs.iter().filter_map(|(&id, job)| {
-                let (_, version) = self.next_of(job, claim.as_ref(), &mut overdraw_at)?;
+                let (_, version) = self.next_of(job, claim.as_ref(), inputs_claimant, &mut overdraw_at)?;
                 Some((job.driver_is_silent, job.cpu_used, job.last_turn, id, version))
             });
             let next = candidates.min();
-            self.dispatch.review_claim_at = claim.map(|_| self.now + REVIEW_CLAIM_AFTER);
+            self.dispatch.review_claim_at =
+                (claim.is_some() || inputs_claimant.is_some()).then(|| self.now + REVIEW_CLAIM_AFTER);
             self.dispatch.overdraw_at = overdraw_at;
             let Some((.., job, version)) = next else { return };
             let task = &self.tasks[&version];
@@ -98,6 +100,7 @@ impl Node {
         &self,
         job: &JobQueues,
         claim: Option<&Claim>,
+        inputs_claimant: Option<u64>,
         overdraw_at: &mut Option<Time>,
     ) -> Option<(Rank, Version)> {
         if self.is_held_back(job) {
@@ -105,7 +108,7 @@ impl Node {
         }
         let mut can_start = |demand: &Resources, task: &Task| {
             let has_idle_worker = task.batch.template.kind == Kind::Function && !job.idle_workers.is_empty();
-            if !has_idle_worker && !self.may_start_worker() {
+            if (!has_idle_worker && !self.may_start_worker()) || !self.admits(task, inputs_claimant) {
                 return false;
             }
             if self.slots.fits(demand) {
@@ -157,6 +160,7 @@ impl Node {
         let worker = idle.unwrap_or_else(|| self.start_worker(job_id));
         let grant = self.slots.take(self.now, demand);
         self.assign(worker, grant, handful);
+        self.note_admission(first);
         self.fetch_inputs(first);
     }
 }

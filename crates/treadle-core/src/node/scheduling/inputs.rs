@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use super::tasks::Task;
 use crate::ids::{ObjectId, OwnerId, Party, Version};
 use crate::member::Health;
-use crate::message::{Fate, Miss, Pieces, RequestId};
+use crate::message::{Fate, Miss, NodeToOwner, Pieces, RequestId, Sources};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::reading::gather::Purpose;
-use crate::time::Time;
 
 /// The most input that is fetched ahead for tasks that have no slot yet.
 const PREFETCH_BYTES: u64 = 256 << 20;
@@ -17,8 +15,7 @@ const PREFETCH_BYTES: u64 = 256 << 20;
 #[derive(Debug)]
 pub(crate) enum Inputs {
     NotAskedFor,
-    /// Since then.
-    Coming(Time),
+    Coming,
     Here(Pieces),
     /// Only an actor's call waits in this state, for its turn to be handed back.
     Missing(Miss),
@@ -40,7 +37,7 @@ impl Node {
             && let (Some((table, picks)), Inputs::NotAskedFor) = (&task.table, &task.inputs)
         {
             let (table, picks) = (table.clone(), picks.clone());
-            task.inputs = Inputs::Coming(self.now);
+            task.inputs = Inputs::Coming;
             match self.pick_from_shelf((version.record.owner, table.id), &table.sources, &picks) {
                 Some(column) => self.on_inputs(version, Ok(column)),
                 None => self.gather(Purpose::Task(version), &table.sources, &picks, false),
@@ -48,10 +45,29 @@ impl Node {
         }
     }
 
-    pub(crate) fn on_inputs(&mut self, version: Version, result: Result<Pieces, ObjectId>) {
-        let Some(task) = self.tasks.get(&version) else { return };
-        let result = result.map_err(|object| self.miss(task, object));
-        let task = self.tasks.get_mut(&version).expect("it was just seen");
+    /// The worker that will run this task, if that is settled and it can be sent anything.
+    pub(crate) fn worker_for_inputs(&self, version: Version) -> Option<OwnerId> {
+        let task = self.tasks.get(&version)?;
+        let worker = task.batch.call.map_or(task.worker(), |call| self.actors.worker_of(call))?;
+        self.workers.all.get(&worker).is_some_and(|worker| worker.attached).then_some(worker)
+    }
+
+    pub(crate) fn note_inputs_streamed(&mut self, version: Version, worker: OwnerId) {
+        self.tasks.get_mut(&version).expect("its worker was just looked up").streamed_to = Some(worker);
+    }
+
+    /// Call this when a task leaves a worker that it was never sent to. What was streamed there must be read again.
+    pub(super) fn withdraw_streamed_inputs(&mut self, version: Version) {
+        let Some(task) = self.tasks.get_mut(&version) else { return };
+        if let Some(worker) = task.streamed_to.take() {
+            task.inputs = Inputs::NotAskedFor;
+            self.gathering.abandon(version);
+            self.tell_owner(worker, NodeToOwner::DropInputs(version));
+        }
+    }
+
+    pub(crate) fn on_inputs(&mut self, version: Version, result: Result<Pieces, Miss>) {
+        let Some(task) = self.tasks.get_mut(&version) else { return };
         match (result, task.batch.call) {
             (result, Some(call)) => {
                 task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
@@ -65,10 +81,8 @@ impl Node {
         }
     }
 
-    fn miss(&self, task: &Task, object: ObjectId) -> Miss {
-        let sought_for = if let Inputs::Coming(since) = task.inputs { self.now - since } else { Duration::ZERO };
-        let mut sources = task.table.iter().flat_map(|(table, _)| &table.sources.0);
-        let outcome = sources.find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
+    pub(crate) fn miss(&self, sources: &Sources, object: ObjectId, sought_for: Duration) -> Miss {
+        let outcome = sources.0.iter().find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
         let is_silent = |keeper: &Party| self.health(*keeper) != Health::Healthy;
         let keepers = outcome.map(|outcome| outcome.keepers(object)).unwrap_or_default();
         let cut_off = outcome.is_some() && keepers.iter().all(is_silent);
@@ -84,7 +98,10 @@ impl Node {
     pub(crate) fn on_reread(&mut self, worker: OwnerId, id: RequestId, version: Version) {
         match self.tasks.get(&version).and_then(|task| task.table.clone()) {
             Some((table, picks)) => self.gather(Purpose::Read(worker, id), &table.sources, &picks, true),
-            None => self.deliver(Purpose::Read(worker, id), Err(version.record.object(0))),
+            None => {
+                let miss = self.miss(&Sources::default(), version.record.object(0), Duration::ZERO);
+                self.deliver(Purpose::Read(worker, id), Err(miss));
+            }
         }
     }
 }

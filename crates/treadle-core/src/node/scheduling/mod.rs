@@ -1,7 +1,8 @@
 //! A task's wait for its inputs and a slot.
 //!
-//! In the order to read them: `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `crowding`.
+//! In the order to read them: `clients`, `tasks`, `inputs`, `queues`, `slots`, `dispatch`, `claims`, `admission`, `crowding`.
 
+pub(super) mod admission;
 pub(super) mod claims;
 pub(super) mod clients;
 pub(super) mod crowding;

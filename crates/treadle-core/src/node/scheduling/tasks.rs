@@ -10,7 +10,6 @@ use crate::failure::Failure;
 use crate::ids::{JobId, OwnerId, RecordId, Version};
 use crate::message::{Batch, Children, Ended, Fate, NodeToOwner, Order, Picks};
 use crate::node::Node;
-use crate::node::reading::gather::Purpose;
 use crate::task::Function;
 use crate::time::Time;
 use crate::wire::Blob;
@@ -32,6 +31,8 @@ pub(crate) struct Task {
     pub sent_as: u64,
     pub table: Option<(Arc<Table>, Picks)>,
     pub prefetched_bytes: u64,
+    /// The worker that has been sent some of its inputs ahead of the task itself.
+    pub streamed_to: Option<OwnerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +78,7 @@ impl Node {
                 sent_as: 0,
                 table: inputs.map(|(table, picks)| (self.clients[&owner].table(table), picks)),
                 prefetched_bytes: 0,
+                streamed_to: None,
             };
             self.tasks.insert(version, Box::new(task));
             match batch.call {
@@ -95,6 +97,7 @@ impl Node {
         if self.is_leaving() {
             return self.end_task(version, Fate::Unstarted);
         }
+        self.withdraw_streamed_inputs(version);
         let task = self.tasks.get_mut(&version).expect("only a known task is queued");
         task.stage = Stage::Queued;
         match self.jobs.get_mut(&task.job) {
@@ -132,8 +135,14 @@ impl Node {
     pub(crate) fn remove_task(&mut self, version: Version) -> Option<Box<Task>> {
         let task = self.tasks.remove(&version)?;
         self.dispatch.prefetched_bytes -= task.prefetched_bytes;
-        if matches!(task.inputs, Inputs::Coming(_)) {
-            self.gathering.abandon(Purpose::Task(version));
+        if matches!(task.inputs, Inputs::Coming) {
+            self.gathering.abandon(version);
+        }
+        if let Some(worker) = task.streamed_to {
+            self.tell_owner(worker, NodeToOwner::DropInputs(version));
+        }
+        if task.has_bulk_inputs() {
+            self.dispatch.stir();
         }
         match (task.worker(), task.batch.call) {
             (Some(worker), _) => self.unassign(worker, version),

@@ -3,20 +3,36 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Part, Place};
 use crate::BUDGET;
 use crate::ids::Version;
-use crate::node::{Extent, IoJob, Node};
+use crate::node::{Effect, Extent, FileId, IoError, IoJob, IoResult, Node};
 use crate::segment::Contents;
+use crate::time::Time;
+use crate::timing::RETRY_COMPACTION_AFTER;
+
+/// What is left of a spilled copy is brought back to memory if it is no larger than this, which works on a full disk
+/// too. More than this is copied from file to file, and so needs no memory.
+const MOST_LOADED_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Compaction {
     running: usize,
     /// Each with the pieces that are still held.
     waiting: VecDeque<(Version, Vec<Range<u32>>)>,
+    /// Those that met a transient error, with when to try them again, soonest first.
+    backing_off: VecDeque<(Time, Version, Vec<Range<u32>>)>,
+}
+
+/// One part that is being compacted.
+#[derive(Debug)]
+pub(crate) struct Compacting {
+    rewrite: Rewrite,
+    live: Vec<Range<u32>>,
+    /// The spill file that is read and the one that is written, or `None` for memory.
+    from: Option<FileId>,
+    to: Option<FileId>,
 }
 
 impl Node {
@@ -25,36 +41,56 @@ impl Node {
     }
 
     pub(super) fn start_compactions(&mut self) {
+        while let Some((_, version, live)) = self.compaction.backing_off.pop_front_if(|(at, ..)| *at <= self.now) {
+            self.compact(version, live);
+        }
         for _ in 0..BUDGET {
             let has_room = self.compaction.running < IO_JOBS_AT_ONCE;
             let Some((version, live)) = self.compaction.waiting.pop_front_if(|_| has_room) else { break };
             let plans: Vec<_> = self.store.parts_of(version).iter().filter_map(|it| plan(version, it, &live)).collect();
-            for (rewrite, extents) in plans {
-                if extents.is_empty() {
-                    self.store.remove_part(version, rewrite.stamp);
-                } else {
-                    self.compaction.running += 1;
-                    self.start_io(IoJob::Pack(extents), Pending::Compact(rewrite));
-                }
-            }
+            plans.into_iter().for_each(|(compacting, extents)| self.start_compaction(compacting, extents));
         }
     }
 
-    pub(super) fn on_compacted(&mut self, Rewrite { version, stamp, contents }: Rewrite, data: Option<Bytes>) {
+    fn start_compaction(&mut self, mut compacting: Compacting, extents: Vec<Extent>) {
+        let Rewrite { version, stamp, ref contents } = compacting.rewrite;
+        if extents.is_empty() {
+            return self.store.remove_part(version, stamp);
+        }
+        let stays_on_disk = compacting.from.is_some() && contents.bytes() > MOST_LOADED_BYTES;
+        compacting.to = stays_on_disk.then(|| FileId(self.new_id()));
+        let job = match compacting.to {
+            Some(file) => IoJob::Spill { file, extents },
+            None => IoJob::Pack(extents),
+        };
+        self.compaction.running += 1;
+        self.start_io(job, Pending::Compact(compacting.into()));
+    }
+
+    pub(super) fn on_compacted(&mut self, Compacting { rewrite, live, from, to }: Compacting, result: IoResult) {
+        let Rewrite { version, stamp, contents } = rewrite;
         self.compaction.running -= 1;
         let smaller = self.store.part(version, stamp).is_some_and(|part| contents.count() < part.contents.count());
-        if let Some(data) = data.filter(|_| smaller) {
-            self.store.replace(version, stamp, contents, Place::Memory(data));
+        match result {
+            Ok(data) if smaller => {
+                self.store.replace(version, stamp, contents, to.map_or(Place::Memory(data), Place::Disk))
+            }
+            Ok(_) => self.effects.extend(to.map(Effect::Delete)),
+            Err(IoError::Damaged)
+                if self.drop_corrupt_copy(version, |part| part.stamp == stamp && part.file() == from) => {}
+            Err(_) => self.compaction.backing_off.push_back((self.now + RETRY_COMPACTION_AFTER, version, live)),
         }
     }
 }
 
 /// What is to be kept of a part, and where that is now; or `None` if it would not save a fifth.
-fn plan(version: Version, part: &Part, live: &[Range<u32>]) -> Option<(Rewrite, Vec<Extent>)> {
+fn plan(version: Version, part: &Part, live: &[Range<u32>]) -> Option<(Compacting, Vec<Extent>)> {
     let pieces: Vec<_> = live.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
     let contents = Contents::packed(pieces.iter().map(|(index, place)| (*index, place.end - place.start)));
     (contents.bytes() * 5 < part.contents.bytes() * 4).then(|| {
         let extents = pieces.into_iter().map(|(_, place)| part.extent(place)).collect();
-        (Rewrite { version, stamp: part.stamp, contents }, extents)
+        // A retry must not judge the other parts by the pieces of this one, so it keeps the whole list.
+        let (rewrite, live) = (Rewrite { version, stamp: part.stamp, contents }, live.to_vec());
+        (Compacting { rewrite, live, from: part.file(), to: None }, extents)
     })
 }

@@ -1,23 +1,49 @@
-//! Work on bytes that is given to the shell, and who is waiting for each piece of it.
+//! Running I/O jobs in the shell, and routing each result to whoever waits for it.
+//!
+//! A job that reads the disk into memory waits for byte credit and for one of a few threads. It always gets an answer in
+//! bounded time: if it stalls, or the whole disk has, it ends with a transient error so that another copy can be tried.
 
-use std::time::Duration;
+use std::mem;
 
-use super::store::Stamp;
+use super::compaction::Compacting;
+use super::store::{Part, Stamp};
+use crate::Map;
 use crate::ids::Version;
 use crate::message::RequestId;
 use crate::node::copying::repairs::RepairLoad;
-use crate::node::{Effect, FileId, IoJob, IoJobId, IoResult, Node};
+use crate::node::credit::{ByteCredit, Consumer, Grant};
+use crate::node::reading::request::PullRequest;
+use crate::node::reading::serve::Reply;
+use crate::node::{Effect, Extent, FileId, Incident, IoError, IoJob, IoJobId, IoResult, Node};
 use crate::segment::Contents;
 
-/// Of spills, and of compactions.
+/// The most reads, spills and compactions that run at once, each kind counted apart.
 pub(super) const IO_JOBS_AT_ONCE: usize = 16;
 
+#[derive(Debug, Default)]
+pub(crate) struct IoJobs {
+    running: Map<IoJobId, Running>,
+    credit: ByteCredit<(IoJob, Pending)>,
+}
+
+#[derive(Debug)]
+struct Running {
+    pending: Pending,
+    /// How many results the job gives.
+    results: usize,
+    grant: Option<Grant>,
+}
+
+/// Who waits for a job.
 #[derive(Debug)]
 pub(crate) enum Pending {
     Spill(Rewrite, FileId),
-    Compact(Rewrite),
-    Errand(RequestId),
-    Probe,
+    Compact(Box<Compacting>),
+    Pull(RequestId),
+    /// The ranges of a large piece are being joined into one buffer.
+    Join(Box<PullRequest>),
+    Serve(Box<Reply>),
+    Probe(Version, FileId),
     Repair(Box<RepairLoad>),
 }
 
@@ -29,28 +55,117 @@ pub(crate) struct Rewrite {
     pub contents: Contents,
 }
 
-/// How long a disk may take over this much before it is thought to have stalled.
-pub(crate) fn disk_patience(bytes: u64) -> Duration {
-    Duration::from_secs(3 + bytes / (20 << 20))
+impl IoJobs {
+    pub fn credit(&mut self) -> &mut ByteCredit<(IoJob, Pending)> {
+        &mut self.credit
+    }
+}
+
+impl IoJob {
+    /// The bytes that it reads from disk into memory.
+    fn loaded_bytes(&self) -> u64 {
+        let (Self::Load(extents) | Self::Pack(extents)) = self else { return 0 };
+        extents.iter().filter(|extent| matches!(extent, Extent::Disk { .. })).map(Extent::bytes).sum()
+    }
+
+    fn result_count(&self) -> usize {
+        if let Self::Load(extents) = self { extents.len() } else { 1 }
+    }
 }
 
 impl Node {
+    /// Starts a job of the node's own. Its result always comes later, never during this call.
     pub(crate) fn start_io(&mut self, job: IoJob, pending: Pending) {
+        self.start_io_for(Consumer::Maintenance, job, pending);
+    }
+
+    pub(crate) fn start_io_for(&mut self, consumer: Consumer, job: IoJob, pending: Pending) {
+        match job.loaded_bytes() {
+            0 => self.run_io(job, pending, None),
+            bytes => self.io_jobs.credit.request(consumer, bytes, (job, pending)),
+        }
+    }
+
+    /// Starts the reads that have credit. Returns whether it failed any instead, which may have made more work.
+    pub(crate) fn start_loads(&mut self) -> bool {
+        if self.disk.are_reads_stalled(self.now) {
+            let waiting = self.io_jobs.credit.take_waiting();
+            let has_failed_any = !waiting.is_empty();
+            waiting.into_iter().for_each(|(job, pending)| self.fail_io(pending, job.result_count()));
+            return has_failed_any;
+        }
+        while self.disk.reads_running() < IO_JOBS_AT_ONCE
+            && let Some((grant, (job, pending))) = self.io_jobs.credit.grant_next()
+        {
+            self.run_io(job, pending, Some(grant));
+        }
+        false
+    }
+
+    /// Gives the job to the shell at once.
+    pub(super) fn run_io(&mut self, job: IoJob, pending: Pending, grant: Option<Grant>) {
         let id = IoJobId(self.new_id());
-        self.io_jobs.insert(id, pending);
-        self.stall.note_start(self.now, id, &job);
+        if matches!(job, IoJob::Spill { .. }) {
+            self.disk.write_started(self.now, id);
+        } else if job.loaded_bytes() > 0 {
+            self.disk.read_started(self.now, id);
+        }
+        self.io_jobs.running.insert(id, Running { pending, results: job.result_count(), grant });
         self.effects.push(Effect::Io { id, job });
     }
 
     pub(crate) fn on_io_done(&mut self, id: IoJobId, results: Vec<IoResult>) {
-        let only = |mut results: Vec<IoResult>| results.pop().expect("this kind of job gives one result");
-        self.note_io_done(id);
-        match self.io_jobs.remove(&id).expect("each job ends once") {
-            Pending::Spill(rewrite, file) => self.on_spilled(rewrite, only(results).is_ok().then_some(file)),
-            Pending::Compact(rewrite) => self.on_compacted(rewrite, only(results).ok()),
-            Pending::Errand(id) => self.on_loaded(id, results),
-            Pending::Probe => {}
-            Pending::Repair(load) => self.on_loaded_for_repair(*load, only(results)),
+        self.disk.ended(self.now, id, results.iter().all(|result| *result == Err(IoError::Transient)));
+        // A job that stalled has been failed already, and its late result is dropped.
+        if let Some(Running { pending, grant, .. }) = self.io_jobs.running.remove(&id) {
+            grant.into_iter().for_each(|grant| self.io_jobs.credit.release_on_delivery(grant));
+            self.finish_io(pending, results);
         }
+    }
+
+    /// A stalled read keeps its thread, so the limit on threads bounds the memory of those that are failed here.
+    pub(super) fn fail_stalled_reads(&mut self) {
+        let mut stalled: Vec<IoJobId> = self.disk.stalled_reads(self.now).collect();
+        stalled.sort_unstable();
+        for id in stalled {
+            if let Some(Running { pending, results, grant }) = self.io_jobs.running.remove(&id) {
+                grant.into_iter().for_each(|grant| self.io_jobs.credit.release(grant));
+                self.fail_io(pending, results);
+            }
+        }
+    }
+
+    fn fail_io(&mut self, pending: Pending, results: usize) {
+        self.finish_io(pending, vec![Err(IoError::Transient); results]);
+    }
+
+    fn finish_io(&mut self, pending: Pending, mut results: Vec<IoResult>) {
+        let mut only = || mem::take(&mut results).pop().expect("this kind of job gives one result");
+        match pending {
+            Pending::Spill(rewrite, file) => self.on_spilled(rewrite, only().is_ok().then_some(file)),
+            Pending::Compact(compacting) => self.on_compacted(*compacting, only()),
+            Pending::Pull(id) => self.on_loaded(id, results),
+            Pending::Join(request) => self.on_joined(*request, only()),
+            Pending::Serve(reply) => self.on_loaded_for_reply(*reply, results),
+            Pending::Probe(version, file) => {
+                if only() == Err(IoError::Damaged) {
+                    self.drop_corrupt_copy(version, |part| part.file() == Some(file));
+                }
+            }
+            Pending::Repair(load) => self.on_loaded_for_repair(*load, only()),
+        }
+    }
+
+    /// Drops the part that has proved corrupt, and says whether it was still there. Only a failed checksum or
+    /// [`IoError::Damaged`] proves that. `is_corrupt` should name the file that was read, since compaction may have
+    /// replaced and deleted that file meanwhile.
+    pub(crate) fn drop_corrupt_copy(&mut self, version: Version, is_corrupt: impl Fn(&Part) -> bool) -> bool {
+        let Some(part) = self.store.parts_of(version).iter().find(|part| is_corrupt(part)) else { return false };
+        let (stamp, indices) = (part.stamp, part.indices.clone());
+        self.counters.corrupt_copies += 1;
+        self.note(Incident::CorruptCopy);
+        self.report_lost_replica(version, indices);
+        self.store.remove_part(version, stamp);
+        true
     }
 }

@@ -5,17 +5,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
-use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite, disk_patience};
+use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Place, Stamp};
 use crate::ids::{NodeId, Version};
 use crate::message::RequestId;
 use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
 use crate::segment::Segment;
-use crate::time::Time;
-
-const RETRY_DISK_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Upkeep {
@@ -23,9 +19,6 @@ pub(crate) struct Upkeep {
     spilling_bytes: u64,
     /// Parts up to this one are being spilled, or have been.
     spilled_up_to: Stamp,
-    /// When the disk last finished a write, or was given one while idle.
-    disk_moved_at: Time,
-    disk_failed_at: Option<Time>,
     awaiting_room: VecDeque<(Version, Stamp, Depositor)>,
 }
 
@@ -56,7 +49,7 @@ impl Node {
             let fits = self.store.memory_bytes <= self.me.store_bytes;
             let waiting = match fits {
                 true => self.upkeep.awaiting_room.pop_front(),
-                false if self.disk_is_useless() => self.upkeep.awaiting_room.pop_back(),
+                false if self.disk.is_unwritable(self.now) => self.upkeep.awaiting_room.pop_back(),
                 false => None,
             };
             let Some((version, stamp, depositor)) = waiting else { break };
@@ -71,20 +64,14 @@ impl Node {
         }
     }
 
-    fn disk_is_useless(&self) -> bool {
-        let Upkeep { spills, spilling_bytes, disk_moved_at, disk_failed_at, .. } = self.upkeep;
-        let stalled = spills > 0 && self.now - disk_moved_at > disk_patience(spilling_bytes);
-        stalled || (spills == 0 && disk_failed_at.is_some_and(|at| self.now - at < RETRY_DISK_AFTER))
-    }
-
     fn start_spills(&mut self) {
         let comfortable = self.me.store_bytes / 5 * 4;
         while self.store.memory_bytes.saturating_sub(self.upkeep.spilling_bytes) > comfortable
             && self.upkeep.spills < IO_JOBS_AT_ONCE
-            && self.upkeep.disk_failed_at.is_none_or(|at| self.now - at >= RETRY_DISK_AFTER)
+            && self.disk.may_write(self.now)
         {
             if self.upkeep.spills == 0 {
-                (self.upkeep.spilled_up_to, self.upkeep.disk_moved_at) = (0, self.now);
+                self.upkeep.spilled_up_to = 0;
             }
             let Some((version, part)) = self.store.oldest_in_memory(self.upkeep.spilled_up_to) else { break };
             let Place::Memory(data) = &part.place else { unreachable!("it is listed as in memory") };
@@ -102,13 +89,11 @@ impl Node {
     pub(super) fn on_spilled(&mut self, Rewrite { version, stamp, contents }: Rewrite, file: Option<FileId>) {
         self.upkeep.spills -= 1;
         self.upkeep.spilling_bytes -= contents.bytes();
-        self.upkeep.disk_moved_at = self.now;
         let unchanged = self.store.part(version, stamp).is_some_and(|part| part.contents == contents);
         match file {
             Some(file) if unchanged => self.store.replace(version, stamp, contents, Place::Disk(file)),
             Some(file) => self.effects.push(Effect::Delete(file)),
             None => {
-                self.upkeep.disk_failed_at = Some(self.now);
                 self.counters.spills_failed += 1;
                 self.note(Incident::SpillFailed);
             }

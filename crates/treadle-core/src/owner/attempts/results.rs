@@ -9,7 +9,7 @@ use crate::ids::{NodeId, Version};
 use crate::message::{Body, Ended, Fate, OwnerToOwner, Product};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
-use crate::task::Kind;
+use crate::task::{Kind, Strategy};
 
 impl Owner {
     pub(crate) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
@@ -74,6 +74,10 @@ impl Owner {
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
             (Fate::NoWorker, _) => {
+                // A node that starts no worker is unavailable, which is when a soft affinity gives way.
+                if matches!(self.task_mut(id).template.strategy, Strategy::OnNode { soft: true, .. }) {
+                    Arc::make_mut(&mut self.task_mut(id).template).strategy = Strategy::Default;
+                }
                 self.prefer_other_nodes(id, node);
                 self.try_again(id);
             }

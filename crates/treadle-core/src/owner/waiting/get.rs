@@ -6,7 +6,7 @@ use super::readiness::Readability;
 use super::tickets::Question;
 use crate::failure::{Loss, lost};
 use crate::ids::{ObjectId, Span, Ticket};
-use crate::message::{OwnerToNode, Picks, RequestId, Sources};
+use crate::message::{Miss, OwnerToNode, Picks, RequestId, Sources};
 use crate::owner::objects::record::Watcher;
 use crate::owner::{Answer, Outage, Owner, Step};
 use crate::time::Time;
@@ -125,7 +125,7 @@ impl Owner {
                 let (careful, picks) = (get.careful, Picks::of(objects.iter().map(|object| object.index)));
                 let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
                 self.tickets.reads.insert(id, ticket);
-                self.tell_own_node(OwnerToNode::Read { id, sources, picks, careful });
+                self.tell_own_node(OwnerToNode::Read { id, sources, picks, verify: careful });
                 if self.has_no_node() {
                     self.answer(ticket, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
                 }
@@ -133,15 +133,17 @@ impl Owner {
         }
     }
 
-    pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, ObjectId>) {
+    pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, Miss>) {
         let Some(ticket) = self.tickets.reads.remove(&id) else { return };
+        let stalled_for = result.as_ref().err().map(|miss| miss.sought_for).unwrap_or_default();
+        let result = result.map_err(|miss| miss.object);
         let is_gone = result.as_ref().is_err_and(|&object| self.is_gone(object));
         let get = match self.tickets.open.get_mut(&ticket) {
             Some(Question::Get(get)) => get,
             Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
             _ => return,
         };
-        let Stage::Reading { id: asked, mut pieces, since } = std::mem::replace(&mut get.stage, Stage::Resting) else {
+        let Stage::Reading { id: asked, mut pieces, .. } = std::mem::replace(&mut get.stage, Stage::Resting) else {
             return;
         };
         debug_assert_eq!(asked, id);
@@ -153,7 +155,7 @@ impl Owner {
                 self.answer(ticket, Answer::Pieces(pieces, outage));
             }
             Err(object) if is_gone => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Freed))),
-            Err(object) if availability.reader_missed(self.now, &mut get.outage, object.record, self.now - since) => {
+            Err(object) if availability.reader_missed(self.now, &mut get.outage, object.record, stalled_for) => {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
             Err(object) => self.doubt(object),
@@ -169,6 +171,7 @@ impl Owner {
 
     /// After a move: the old node may never answer.
     pub(crate) fn read_again(&mut self) {
+        self.streamed.drop_reads();
         for ticket in std::mem::take(&mut self.tickets.reads).into_values() {
             if let Some(get) = self.open_get(ticket) {
                 get.stage = Stage::Resting;

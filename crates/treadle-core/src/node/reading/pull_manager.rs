@@ -1,0 +1,276 @@
+//! Batches pull requests by source, and decides when each batch may be sent.
+//!
+//! Ordinary requests pile up during a turn, and go at its end as one batch for each source. Paced requests go a step at a
+//! time, under a byte window for each source, and only while their reader keeps up; readers take turns. So a bulk read
+//! never has much in flight, and an ordinary one never waits behind more than a window.
+//!
+//! The manager neither chooses sources nor sends anything. `sources` and `pull` do that.
+
+use std::collections::VecDeque;
+
+use super::STEP_BYTES;
+use super::gather::Purpose;
+use super::request::{PullRequest, Sharing};
+use crate::Map;
+use crate::ids::{NodeId, OwnerId};
+use crate::message::{FetchOptions, RequestId};
+use crate::time::Time;
+
+/// The most that is asked of one source for paced requests and not yet answered, or one piece if that is more.
+const WINDOW_BYTES: u64 = 4 * STEP_BYTES;
+/// A proxy holds all that it is asked for in memory, and may be a driver's small machine.
+const PROXY_WINDOW_BYTES: u64 = STEP_BYTES;
+/// A request looks among this many queues for one to join. If it finds none it starts another, which is only less efficient.
+const QUEUES_SEARCHED: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Source {
+    Disk,
+    Holder(NodeId),
+    /// A node that has no copy, and asks the holders for us.
+    Proxy(NodeId),
+    /// The owner of a small object, which keeps it in its own memory.
+    Owner(OwnerId),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PullManager {
+    sources: Map<Source, SourceQueues>,
+    in_flight: Map<RequestId, Batch>,
+    backing_off: Vec<(Time, PullRequest)>,
+}
+
+#[derive(Debug, Default)]
+struct SourceQueues {
+    /// How much of the window is in use.
+    charged_bytes: u64,
+    immediate: VecDeque<Queue>,
+    /// The next to have a turn first.
+    paced: VecDeque<Queue>,
+}
+
+/// Requests that can go in one batch. It is never empty.
+#[derive(Debug)]
+struct Queue {
+    options: FetchOptions,
+    /// The one reader that they are for, if that matters.
+    reader: Option<Purpose>,
+    requests: VecDeque<PullRequest>,
+}
+
+#[derive(Debug)]
+pub(super) struct Batch {
+    pub source: Source,
+    pub options: FetchOptions,
+    pub requests: VecDeque<PullRequest>,
+    pub sent_at: Time,
+    charged_bytes: u64,
+}
+
+impl PullManager {
+    pub(super) fn enqueue(&mut self, source: Source, options: FetchOptions, request: PullRequest) {
+        // The next range of a piece goes before any new piece, or every piece of a long list would be half received.
+        let waits = takes_window(source, &request) && options.offset == 0;
+        // The disk's byte credit is kept by reader, so its batches are too.
+        let reader = (source == Source::Disk || (waits && request.is_paced)).then(|| request.target.purpose());
+        let queues = self.sources.entry(source).or_default();
+        let queues = if waits { &mut queues.paced } else { &mut queues.immediate };
+        let is_its = |queue: &&mut Queue| queue.options == options && queue.reader == reader;
+        match queues.iter_mut().rev().take(QUEUES_SEARCHED).find(is_its) {
+            // Others may be waiting for it, so it must not stand behind requests that wait for their own reader.
+            Some(queue) if waits && request.sharing == Sharing::Shared => queue.requests.push_front(request),
+            Some(queue) => queue.requests.push_back(request),
+            None => queues.push_back(Queue { options, reader, requests: [request].into() }),
+        }
+    }
+
+    /// The batches that may be sent now. Each must be given back to `launch` or to `discard`.
+    pub(super) fn take_ready(&mut self, now: Time, is_paused: impl Fn(Purpose) -> bool) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        self.sources.retain(|&source, queues| {
+            queues.take_ready(now, source, &is_paused, &mut batches);
+            queues.charged_bytes > 0 || !queues.paced.is_empty()
+        });
+        batches
+    }
+
+    pub(super) fn launch(&mut self, id: RequestId, batch: Batch) {
+        self.in_flight.insert(id, batch);
+    }
+
+    pub(super) fn discard(&mut self, batch: &Batch) {
+        if batch.charged_bytes > 0 {
+            self.sources.get_mut(&batch.source).expect("a source is kept while it is charged").charged_bytes -=
+                batch.charged_bytes;
+        }
+    }
+
+    /// The batch that this answer is for, unless it has been cancelled.
+    pub(super) fn complete(&mut self, id: RequestId) -> Option<Batch> {
+        self.in_flight.remove(&id).inspect(|batch| self.discard(batch))
+    }
+
+    /// The sources that have been asked for anything, or are about to be. They may repeat.
+    pub(super) fn sources(&self) -> impl Iterator<Item = Source> {
+        self.in_flight.values().map(|batch| batch.source).chain(self.sources.keys().copied())
+    }
+
+    /// Withdraws the batches, sent or not, that `is_hopeless` picks.
+    pub(super) fn cancel(
+        &mut self,
+        now: Time,
+        is_hopeless: impl Fn(Source, &VecDeque<PullRequest>) -> bool,
+    ) -> Vec<Batch> {
+        let sent = self.in_flight.extract_if(|_, batch| is_hopeless(batch.source, &batch.requests));
+        let mut batches: Vec<Batch> = sent.map(|(_, batch)| batch).collect();
+        batches.iter().for_each(|batch| self.discard(batch));
+        for (&source, queues) in &mut self.sources {
+            queues.paced.retain_mut(|queue| {
+                if is_hopeless(source, &queue.requests) {
+                    let (options, requests) = (queue.options, std::mem::take(&mut queue.requests));
+                    batches.push(Batch { source, options, requests, sent_at: now, charged_bytes: 0 });
+                }
+                !queue.requests.is_empty()
+            });
+        }
+        batches
+    }
+
+    pub(super) fn retry_at(&mut self, time: Time, request: PullRequest) {
+        self.backing_off.push((time, request));
+    }
+
+    pub(super) fn take_due_retries(&mut self, now: Time) -> Vec<PullRequest> {
+        let due = self.backing_off.extract_if(.., |(time, _)| *time <= now).map(|(_, request)| request).collect();
+        self.backing_off.shrink_to(2 * self.backing_off.len());
+        due
+    }
+}
+
+impl SourceQueues {
+    fn take_ready(&mut self, now: Time, source: Source, is_paused: impl Fn(Purpose) -> bool, out: &mut Vec<Batch>) {
+        let most_bytes = if source == Source::Disk { STEP_BYTES } else { u64::MAX };
+        for mut queue in self.immediate.drain(..) {
+            while !queue.requests.is_empty() {
+                let batch = queue.take_batch(now, source, most_bytes, false);
+                self.charged_bytes += batch.charged_bytes;
+                out.push(batch);
+            }
+        }
+        let window = if matches!(source, Source::Proxy(_)) { PROXY_WINDOW_BYTES } else { WINDOW_BYTES };
+        let is_queue_paused = |queue: &Queue| queue.reader.is_some_and(&is_paused);
+        let may_go = |queue: &Queue| queue.requests[0].sharing == Sharing::Shared || !is_queue_paused(queue);
+        while self.charged_bytes + STEP_BYTES <= window
+            && let Some(mut queue) = self.paced.iter().position(may_go).and_then(|turn| self.paced.remove(turn))
+        {
+            let batch = queue.take_batch(now, source, STEP_BYTES, is_queue_paused(&queue));
+            self.charged_bytes += batch.charged_bytes;
+            out.push(batch);
+            self.paced.extend((!queue.requests.is_empty()).then_some(queue));
+        }
+    }
+}
+
+impl Queue {
+    /// Takes at least one request.
+    fn take_batch(&mut self, now: Time, source: Source, most_bytes: u64, only_shared: bool) -> Batch {
+        let (mut count, mut bytes, mut charged_bytes) = (0, 0, 0);
+        for request in self.requests.iter().take(self.options.most_pieces()) {
+            bytes += request.expected_bytes;
+            if count > 0 && (bytes > most_bytes || (only_shared && request.sharing != Sharing::Shared)) {
+                break;
+            }
+            count += 1;
+            charged_bytes += if takes_window(source, request) { request.expected_bytes.max(1) } else { 0 };
+        }
+        let takes_all = count == self.requests.len();
+        let requests =
+            if takes_all { std::mem::take(&mut self.requests) } else { self.requests.drain(..count).collect() };
+        Batch { source, options: self.options, requests, sent_at: now, charged_bytes }
+    }
+}
+
+fn takes_window(source: Source, request: &PullRequest) -> bool {
+    request.is_paced || matches!(source, Source::Proxy(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::reading::request::tests::request;
+
+    const NOW: Time = Time(0);
+    const MIB: u64 = 1 << 20;
+
+    fn holder() -> Source {
+        Source::Holder(NodeId::from_bits(1))
+    }
+
+    fn paced(task: u64, bytes: u64) -> PullRequest {
+        let mut request = request(task, bytes);
+        request.is_paced = true;
+        request
+    }
+
+    fn with_bulk_reads(tasks: u64) -> PullManager {
+        let mut pulls = PullManager::default();
+        for task in 0..tasks {
+            (0..1000).for_each(|_| pulls.enqueue(holder(), FetchOptions::default(), paced(task, MIB)));
+        }
+        pulls
+    }
+
+    fn tasks_of(batches: &[Batch]) -> Vec<u64> {
+        batches.iter().map(|batch| batch.requests[0].version.record.serial).collect()
+    }
+
+    #[test]
+    fn ordinary_requests_of_many_readers_go_to_a_node_as_one() {
+        let mut pulls = PullManager::default();
+        (0..2000).for_each(|task| pulls.enqueue(holder(), FetchOptions::default(), request(task, 40 << 10)));
+        assert_eq!(pulls.take_ready(NOW, |_| true).len(), 1);
+        assert_eq!(pulls.sources().count(), 0);
+    }
+
+    #[test]
+    fn bulk_reads_share_one_window_in_turn() {
+        let mut pulls = with_bulk_reads(3);
+        let batches = pulls.take_ready(NOW, |_| false);
+        assert_eq!(tasks_of(&batches), [0, 1, 2, 0]);
+        assert_eq!(batches.iter().map(|batch| batch.requests.len() as u64 * MIB).sum::<u64>(), WINDOW_BYTES);
+        assert!(pulls.take_ready(NOW, |_| false).is_empty());
+        pulls.discard(&batches[0]);
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, |_| false)), [1]);
+    }
+
+    #[test]
+    fn a_small_read_and_the_next_range_of_a_piece_pass_a_full_window() {
+        let mut pulls = with_bulk_reads(1);
+        let _in_flight = pulls.take_ready(NOW, |_| false);
+        pulls.enqueue(holder(), FetchOptions::default(), request(7, 100));
+        pulls.enqueue(holder(), FetchOptions { offset: STEP_BYTES, ..FetchOptions::default() }, paced(8, 100 * MIB));
+        assert_eq!(tasks_of(&pulls.take_ready(NOW, |_| true)), [7, 8]);
+    }
+
+    #[test]
+    fn a_paused_reader_holds_up_neither_other_readers_nor_a_piece_that_they_wait_for() {
+        let (mut pulls, paused) = (with_bulk_reads(2), request(0, 0).target.purpose());
+        let mut shared = paced(0, MIB);
+        shared.sharing = Sharing::Shared;
+        pulls.enqueue(holder(), FetchOptions::default(), shared);
+        let batches = pulls.take_ready(NOW, |reader| reader == paused);
+        assert_eq!((tasks_of(&batches), batches[0].requests.len()), (vec![0, 1, 1, 1], 1));
+    }
+
+    #[test]
+    fn a_hopeless_source_gives_back_what_was_sent_and_what_was_waiting() {
+        let mut pulls = with_bulk_reads(1);
+        for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, |_| false)) {
+            pulls.launch(id, batch);
+        }
+        let cancelled = pulls.cancel(NOW, |_, _| true);
+        assert_eq!(cancelled.iter().map(|batch| batch.requests.len()).sum::<usize>(), 1000);
+        assert!(pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, |_| false).is_empty());
+        assert_eq!(pulls.sources().count(), 0);
+    }
+}

@@ -1,0 +1,215 @@
+//! One piece that is not in this node's memory: who wants it, where it may be, and how the search has gone so far.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::gather::GatherIndex;
+use crate::ids::{Attempt, NodeId, ObjectId, Version};
+use crate::message::Redirect;
+use crate::node::FileId;
+use crate::outcome::Outcome;
+use crate::seal::Holders;
+use crate::time::Time;
+use crate::timing::{DISK_UNUSABLE_AFTER, FIRST_READ_BACKOFF};
+use crate::wire::SHARE_FROM_BYTES;
+
+#[derive(Debug)]
+pub(crate) struct PullRequest {
+    pub(super) version: Version,
+    pub(super) index: u32,
+    /// The mean size of its record's pieces, or its exact size if it is on our own disk.
+    pub(super) expected_bytes: u64,
+    /// Where the piece goes. If it is `Shared`, it goes to the cache instead, and from there to all who wait.
+    pub(super) target: GatherIndex,
+    pub(super) sharing: Sharing,
+    /// Whoever has the piece checks its checksum first, and drops its copy if that fails.
+    pub(super) verify: bool,
+    /// It is part of a bulk read, so it waits for room in its source's window, and for its reader to keep up.
+    pub(super) is_paced: bool,
+    /// It is part of a read so long that it would flush the cache.
+    pub(super) is_scan: bool,
+    /// This node is the proxy, so it must not turn to a proxy itself.
+    pub(super) is_proxied: bool,
+    pub(super) next: Next,
+    /// The holders that have yet to be tried, best first.
+    pub(super) holders: Holders,
+    /// A holder was passed over though it is only suspect. A miss will then not count against the reader, and so it need
+    /// not be avoided at any price.
+    pub(super) has_suspect_holder: bool,
+    pub(super) redirect: Redirect,
+    /// The spill file that is being read for it.
+    pub(super) file: Option<FileId>,
+    rare: Option<Box<Rare>>,
+}
+
+/// What few requests ever need, kept apart so that the others stay small.
+#[derive(Debug, Default)]
+struct Rare {
+    /// The start of a large piece that is coming in ranges.
+    ranges: Vec<Bytes>,
+    received_bytes: u64,
+    /// The nodes, perhaps including this one, that have a copy but could not read it just now.
+    unavailable: Holders,
+    retries: u32,
+    /// The latest time at which any source that has failed is known to have been good.
+    last_good: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Next {
+    Store,
+    Holders,
+    Owner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Sharing {
+    Private,
+    /// Others may want the piece too. It is entered in the cache only when it is about to be sent: if they joined it while
+    /// it was paced, they would be waiting for a reader that may be waiting for them.
+    Shareable,
+    /// The cache lists it as on its way, so others may be waiting for it.
+    Shared,
+}
+
+impl PullRequest {
+    pub(super) fn new(object: ObjectId, outcome: &Outcome, target: GatherIndex, is_shareable: bool) -> Self {
+        let request = |attempt, holders| {
+            Self::from_holders(Version { record: object.record, attempt }, object.index, holders, target)
+        };
+        let sharing = if is_shareable { Sharing::Shareable } else { Sharing::Private };
+        let Outcome::Stored(seal) = outcome else {
+            return Self { next: Next::Owner, sharing, ..request(Attempt::default(), Holders::new()) };
+        };
+        let expected_bytes = seal.mean_piece_bytes();
+        let is_large = expected_bytes >= SHARE_FROM_BYTES as u64;
+        let redirect = if is_shareable && is_large { Redirect::Accepted } else { Redirect::Refused };
+        Self { expected_bytes, sharing, redirect, ..request(seal.attempt, seal.holders(seal.stripe_of(object.index))) }
+    }
+
+    /// A private request that looks in this node's store first, and then asks `holders`.
+    pub(super) fn from_holders(version: Version, index: u32, holders: Holders, target: GatherIndex) -> Self {
+        Self {
+            version,
+            index,
+            expected_bytes: 0,
+            target,
+            sharing: Sharing::Private,
+            verify: false,
+            is_paced: false,
+            is_scan: false,
+            is_proxied: false,
+            next: Next::Store,
+            holders,
+            has_suspect_holder: false,
+            redirect: Redirect::Refused,
+            file: None,
+            rare: None,
+        }
+    }
+
+    pub(super) fn object(&self) -> ObjectId {
+        self.version.record.object(self.index)
+    }
+
+    /// Where in the piece the next range begins. Every copy has the same bytes, so any holder can send it.
+    pub(super) fn offset(&self) -> u64 {
+        self.rare.as_ref().map_or(0, |rare| rare.received_bytes)
+    }
+
+    /// Keeps a range of the piece. That is progress, so earlier failures stop counting against the request.
+    pub(super) fn add_range(&mut self, range: Bytes) {
+        self.redirect = Redirect::Refused;
+        let rare = self.rare.get_or_insert_default();
+        (rare.retries, rare.last_good) = (0, None);
+        rare.received_bytes += range.len() as u64;
+        rare.ranges.push(range);
+    }
+
+    pub(super) fn take_ranges(&mut self) -> Vec<Bytes> {
+        let Some(rare) = &mut self.rare else { return Vec::new() };
+        rare.received_bytes = 0;
+        mem::take(&mut rare.ranges)
+    }
+
+    /// Notes that a source has failed, which was good until `last_good`. Failed retries do not move that time on.
+    pub(super) fn note_failure(&mut self, last_good: Time) {
+        let rare = self.rare.get_or_insert_default();
+        if rare.retries == 0 {
+            rare.last_good = rare.last_good.max(Some(last_good));
+        }
+    }
+
+    /// As `note_failure`, for a node that still has its copy and so is worth asking again.
+    pub(super) fn note_unavailable(&mut self, node: NodeId, last_good: Time) {
+        self.note_failure(last_good);
+        let unavailable = &mut self.rare.get_or_insert_default().unavailable;
+        if !unavailable.contains(&node) {
+            unavailable.push(node);
+        }
+    }
+
+    /// How long no source has been good.
+    pub(super) fn stalled_for(&self, now: Time) -> Duration {
+        self.rare.as_ref().and_then(|rare| rare.last_good).map_or(Duration::ZERO, |last_good| now - last_good)
+    }
+
+    /// Call this when every source has been tried. It prepares another round of the nodes that were unavailable, and says
+    /// when to begin it; or it returns `None` if the read has missed.
+    pub(super) fn back_off(&mut self, now: Time, me: NodeId) -> Option<Time> {
+        let stalled_for = self.stalled_for(now);
+        let rare = self.rare.as_mut().filter(|rare| !rare.unavailable.is_empty())?;
+        let backoff = FIRST_READ_BACKOFF * (1 << rare.retries);
+        if stalled_for + backoff > DISK_UNUSABLE_AFTER {
+            return None;
+        }
+        rare.retries += 1;
+        self.holders = mem::take(&mut rare.unavailable);
+        self.next = if self.holders.contains(&me) { Next::Store } else { Next::Holders };
+        Some(now + backoff)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::ids::{OwnerId, RecordId};
+    use crate::node::reading::gather::Purpose;
+
+    /// A request of the task with this number.
+    pub fn request(task: u64, expected_bytes: u64) -> PullRequest {
+        let record = RecordId { owner: OwnerId::worker(NodeId::from_bits(0), 1), serial: task, item: 0 };
+        let version = Version { record, attempt: Attempt::default() };
+        let target = GatherIndex::first_of(Purpose::Task(version));
+        PullRequest { expected_bytes, ..PullRequest::from_holders(version, 0, Holders::new(), target) }
+    }
+
+    #[test]
+    fn an_unavailable_holder_is_asked_again_at_growing_gaps_until_it_has_failed_for_too_long() {
+        let (mut request, mut now) = (request(0, 0), Time(0));
+        let (me, holder, mut gaps) = (NodeId::from_bits(1), NodeId::from_bits(2), Vec::new());
+        request.note_unavailable(holder, now);
+        while let Some(at) = request.back_off(now, me) {
+            assert_eq!(request.holders[..], [holder]);
+            gaps.push(at - mem::replace(&mut now, at));
+            request.note_unavailable(holder, now);
+        }
+        assert!(gaps.len() > 2 && gaps.is_sorted_by(|first, second| first < second), "{gaps:?}");
+        assert_eq!(request.stalled_for(now), now - Time(0));
+        assert!(request.stalled_for(now) <= DISK_UNUSABLE_AFTER);
+    }
+
+    #[test]
+    fn a_disk_that_has_long_been_stalled_is_not_waited_for_afresh() {
+        let (mut request, now) = (request(0, 0), Time(0) + 10 * DISK_UNUSABLE_AFTER);
+        request.note_unavailable(NodeId::from_bits(2), Time(0));
+        assert_eq!(request.back_off(now, NodeId::from_bits(1)), None);
+    }
+
+    #[test]
+    fn a_request_whose_holders_have_no_copy_misses_at_once() {
+        assert_eq!(request(0, 0).back_off(Time(0), NodeId::from_bits(1)), None);
+    }
+}

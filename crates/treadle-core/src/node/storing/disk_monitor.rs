@@ -1,0 +1,166 @@
+//! The one judge of this node's disk. It goes by progress alone: the shell reports each step of a long job, so a large
+//! job needs no more time than a small one, and a disk that is slow but moving is never called stalled.
+//!
+//! It watches reads, writes and the starts of workers apart, because a disk can block one of them and not the others. It
+//! only answers questions. `io` fails the reads that have stalled, `upkeep` refuses new copies, and the scheduler
+//! hands back the tasks that wait for a worker.
+
+use std::time::Duration;
+
+use crate::node::IoJobId;
+use crate::time::Time;
+use crate::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct DiskMonitor {
+    /// The reads that are running, each with the time of its start or its latest progress.
+    reads: Map<IoJobId, Time>,
+    read_started_at: Time,
+    /// When the disk last gave any bytes. Probes keep this recent while the disk is well.
+    read_progress_at: Time,
+    /// A read has failed with a transient error, and none has made progress since.
+    are_reads_failing: bool,
+    writes: Set<IoJobId>,
+    /// When a write last made progress, or was started with no other running.
+    write_progress_at: Time,
+    write_failed_at: Option<Time>,
+    /// When a worker last attached, or was started with no other on its way.
+    worker_progress_at: Time,
+}
+
+impl DiskMonitor {
+    pub fn read_started(&mut self, now: Time, id: IoJobId) {
+        self.reads.insert(id, now);
+        self.read_started_at = now;
+    }
+
+    pub fn write_started(&mut self, now: Time, id: IoJobId) {
+        if self.writes.is_empty() {
+            self.write_progress_at = now;
+        }
+        self.writes.insert(id);
+    }
+
+    /// Jobs that do not touch the disk are ignored, here and in `ended`.
+    pub fn progressed(&mut self, now: Time, id: IoJobId) {
+        if let Some(progress_at) = self.reads.get_mut(&id) {
+            *progress_at = now;
+            self.note_readable(now);
+        } else if self.writes.contains(&id) {
+            self.write_progress_at = now;
+        }
+    }
+
+    pub fn ended(&mut self, now: Time, id: IoJobId, has_failed: bool) {
+        if self.reads.remove(&id).is_some() {
+            if has_failed { self.are_reads_failing = true } else { self.note_readable(now) }
+        } else if self.writes.remove(&id) {
+            self.write_progress_at = now;
+            self.write_failed_at = if has_failed { Some(now) } else { self.write_failed_at };
+        }
+    }
+
+    /// Also call this while nothing is on disk, since there is nothing to probe then.
+    pub fn note_readable(&mut self, now: Time) {
+        (self.read_progress_at, self.are_reads_failing) = (now, false);
+    }
+
+    pub fn note_worker_progress(&mut self, now: Time) {
+        self.worker_progress_at = now;
+    }
+
+    pub fn reads_running(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// The reads that have made no progress for too long. Others may be going well, for example from the kernel's cache.
+    pub fn stalled_reads(&self, now: Time) -> impl Iterator<Item = IoJobId> {
+        self.reads.iter().filter(move |(_, at)| now - **at >= DISK_SUSPECT_AFTER).map(|(id, _)| *id)
+    }
+
+    /// Whether a read has stalled and no other has made progress meanwhile, so that starting one more is futile.
+    pub fn are_reads_stalled(&self, now: Time) -> bool {
+        self.stalled_reads(now).any(|id| self.reads[&id] >= self.read_progress_at)
+    }
+
+    /// How long ago the disk was last known to be readable, or zero if there is no sign of trouble.
+    pub fn unreadable_for(&self, now: Time) -> Duration {
+        if self.are_reads_failing || self.are_reads_stalled(now) { now - self.read_progress_at } else { Duration::ZERO }
+    }
+
+    pub fn is_probe_due(&self, now: Time) -> bool {
+        now - self.read_started_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
+    }
+
+    /// False for a moment after a write has failed, so that a full disk is not tried in a loop.
+    pub fn may_write(&self, now: Time) -> bool {
+        self.write_failed_at.is_none_or(|at| now - at >= RETRY_SPILL_AFTER)
+    }
+
+    /// Whether waiting for spills to make room in memory is futile.
+    pub fn is_unwritable(&self, now: Time) -> bool {
+        if self.writes.is_empty() { !self.may_write(now) } else { now - self.write_progress_at >= DISK_UNUSABLE_AFTER }
+    }
+
+    /// A worker must read files in the node's folder before it can attach. Ask this only while some worker is starting.
+    pub fn are_worker_starts_stalled(&self, now: Time) -> bool {
+        now - self.worker_progress_at >= DISK_UNUSABLE_AFTER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: IoJobId = IoJobId(1);
+    const SECOND: IoJobId = IoJobId(2);
+
+    fn at(seconds: u64) -> Time {
+        Time(0) + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_job_of_any_length_is_well_while_it_makes_progress_and_stalled_soon_after_it_stops() {
+        let mut disk = DiskMonitor::default();
+        disk.read_started(at(0), FIRST);
+        disk.write_started(at(0), SECOND);
+        for second in 1..=100 {
+            assert!(!disk.are_reads_stalled(at(second)) && !disk.is_unwritable(at(second)));
+            [FIRST, SECOND].into_iter().for_each(|id| disk.progressed(at(second), id));
+        }
+        assert_eq!(disk.unreadable_for(at(100) + DISK_SUSPECT_AFTER), DISK_SUSPECT_AFTER);
+        assert!(disk.is_unwritable(at(100) + DISK_UNUSABLE_AFTER));
+    }
+
+    #[test]
+    fn one_hung_read_is_stalled_alone_while_others_go_well() {
+        let mut disk = DiskMonitor::default();
+        disk.read_started(at(0), FIRST);
+        disk.read_started(at(1), SECOND);
+        disk.ended(at(1), SECOND, false);
+        assert!(disk.stalled_reads(at(10)).eq([FIRST]));
+        assert_eq!(disk.unreadable_for(at(10)), Duration::ZERO);
+    }
+
+    #[test]
+    fn errors_are_not_progress_and_count_from_the_last_good_read() {
+        let mut disk = DiskMonitor::default();
+        disk.note_readable(at(1));
+        for second in 2..=9 {
+            disk.read_started(at(second), FIRST);
+            disk.ended(at(second), FIRST, true);
+        }
+        assert_eq!(disk.unreadable_for(at(9)), Duration::from_secs(8));
+        assert!(!disk.are_reads_stalled(at(9)), "a disk that answers with errors is still worth trying");
+    }
+
+    #[test]
+    fn reads_that_go_well_do_not_hide_stalled_writes() {
+        let mut disk = DiskMonitor::default();
+        disk.write_started(at(0), FIRST);
+        disk.read_started(at(9), SECOND);
+        disk.ended(at(9), SECOND, false);
+        assert!(disk.is_unwritable(at(9)));
+    }
+}
