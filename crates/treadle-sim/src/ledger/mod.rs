@@ -235,6 +235,10 @@ impl Ledger {
         self.lives[&party].ended.is_none()
     }
 
+    pub fn driver_of(&self, process: OwnerId) -> Option<OwnerId> {
+        self.lives[&process.into()].driver
+    }
+
     pub fn site_of(&self, party: Party) -> Site {
         self.lives[&party].site
     }

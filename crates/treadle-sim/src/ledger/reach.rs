@@ -150,9 +150,16 @@ impl Ledger {
             self.running_nodes(time).any(|peer| peer != node && self.link_is_sound(site(node), site(peer), time))
         };
         let connected: Vec<NodeId> = near.iter().copied().filter(has_a_peer).collect();
-        let choices = if connected.is_empty() { near } else { connected };
         let attached = self.node_of(driver, time);
-        if choices.contains(&attached) { vec![attached] } else { choices }
+        if connected.contains(&attached) {
+            vec![attached]
+        } else if connected.is_empty() && !near.is_empty() {
+            // With no good choice, it may also have moved to a node beyond a link that loses packets.
+            let is_usable = |&node: &NodeId| running(node) && !self.partitioned(self.site_of(party), site(node), time);
+            near.into_iter().chain(Some(attached).filter(is_usable)).collect()
+        } else {
+            connected
+        }
     }
 
     /// The node to which a process was last attached.

@@ -21,7 +21,15 @@ impl World {
         }
         let mut seals = Map::default();
         for record in self.ledger.records() {
-            if let Some(outcome) = self.processes.get(&record.owner).and_then(|it| it.owner.recorded_outcome(record)) {
+            // The job's driver inherits what a dead worker had saved.
+            let heir = || {
+                self.processes
+                    .get(&self.ledger.driver_of(record.owner)?)
+                    .filter(|_| self.ledger.was_saved(record, self.now()))
+            };
+            if let Some(outcome) =
+                self.processes.get(&record.owner).or_else(heir).and_then(|it| it.owner.recorded_outcome(record))
+            {
                 self.ledger.owner_has_recorded(record, &outcome);
                 if let Outcome::Stored(seal) = outcome {
                     seals.insert(seal.version(record), seal);
