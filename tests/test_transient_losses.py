@@ -243,3 +243,33 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
     assert any(there.node_id in line and "tied to it is waiting" in line for line in warnings)
     [warning] = [line for line in warnings if "restarted" in line]
     assert "Actor Keeper" in warning and there.node_id in warning and "state is reset" in warning
+
+
+def test_only_the_pieces_that_have_no_copy_left_are_lost():
+    """One task's results are copied to several nodes, a stripe to each. Its own node and one of those are killed."""
+    make = treadle.remote(lambda: [bytes([nth]) * 50_000 for nth in range(60)]).options(num_returns=60)
+    with driving(6) as fleet:
+        home, maker, *others = fleet.members
+        pieces = pinned(make, maker, max_retries=0).remote()
+        treadle.wait(pieces, num_returns=60, fetch_local=False)
+        borrower = pinned(Keeper, home).remote(pieces)
+        treadle.get(borrower.pid.remote())
+        victim = max(others, key=lambda node: node.metrics()["store_memory_bytes"])
+        share = round(victim.metrics()["store_memory_bytes"] / 50_000)
+        maker.freeze()
+        fleet.kill(victim, maker)
+
+        def outcomes(refs):
+            got = [timed(partial(treadle.get, ref, timeout=PROMISE_S))[0] for ref in refs]
+            return [each.is_final if isinstance(each, ObjectLostError) else each[0] for each in got]
+
+        got = outcomes(pieces)
+        lost = [ref for ref, each in zip(pieces, got, strict=True) if each is True]
+        assert 0 < len(lost) == share < 60
+        assert all(each is True or each == nth for nth, each in enumerate(got))
+        assert outcomes([pinned(echo, home).remote(piece) for piece in pieces]) == got
+        assert treadle.get(borrower.call.remote(lambda items: outcomes(items[0]))) == got
+        assert treadle.wait(pieces, num_returns=60 - share, fetch_local=False)[1] == lost
+        with pytest.raises(ObjectLostError) as raised:
+            treadle.wait(pieces, num_returns=60, fetch_local=False)
+        assert raised.value.object_refs == lost

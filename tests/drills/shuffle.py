@@ -30,7 +30,14 @@ class Shuffle:
     form: str = "returns"
 
     def command(self, *arguments: str) -> list[str]:
-        return [sys.executable, str(SCRIPT), f"--size={self.size}", f"--seed={self.seed}", f"--form={self.form}", *arguments]
+        return [
+            sys.executable,
+            str(SCRIPT),
+            f"--size={self.size}",
+            f"--seed={self.seed}",
+            f"--form={self.form}",
+            *arguments,
+        ]
 
     @cached_property
     def digest(self) -> str:

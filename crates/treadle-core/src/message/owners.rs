@@ -1,5 +1,6 @@
 //! What owners say to each other: who holds what, and where objects and actors are.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub enum OwnerToOwner {
     Present(RequestId),
     Inheritance(Inheritance),
 
-    /// I could not read this. Answered by `Located` or `Lost`.
+    /// I could not read this. Answered by `Located`, `Lost` or `PartlyLost`.
     Locate(ObjectId),
     Located {
         record: RecordId,
@@ -41,6 +42,12 @@ pub enum OwnerToOwner {
     Lost {
         record: RecordId,
         cause: Loss,
+    },
+    /// Only these pieces are lost, and the others are where `outcome` says. Holds until a `Located` or a `Lost`.
+    PartlyLost {
+        record: RecordId,
+        outcome: Outcome,
+        pieces: Vec<(Range<u32>, Loss)>,
     },
     /// This pending record is blocked by a transient loss, or, with `None`, no longer is.
     Blocked {

@@ -136,6 +136,7 @@ impl Owner {
             Gone(object) => self.on_gone(object),
             Located { record, outcome } => self.on_located(record, outcome),
             Lost { record, cause } => self.on_lost(record, cause),
+            PartlyLost { record, outcome, pieces } => self.on_partly_lost(record, outcome, pieces),
             Blocked { record, loss } => self.on_borrowed_record_blocked(record, loss),
             Cancel { record, force, children } => _ = self.stop(record, force, children),
 

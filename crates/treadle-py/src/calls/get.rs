@@ -137,7 +137,10 @@ impl<'py, 's> Reading<'py, 's> {
     }
 
     fn raise_any_failure(&self, spans: &[Span]) -> PyResult<()> {
-        let failed = |owner: &Owner, span: Span| matches!(owner.status(span.record), Status::Failed(_)).then_some(span);
+        let failed = |owner: &Owner, span: Span| match owner.status(span.record) {
+            Status::Failed(_) => Some(span),
+            _ => owner.lost_parts(span).next().map(|(part, _)| part),
+        };
         // Asking raises the failure, unless it was a loss and the object has been found again.
         for span in self.session.sift(spans, failed)? {
             self.fetch(&[span.first().span()], None, || Ok(NEVER))?;

@@ -50,7 +50,7 @@ pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
 #[pyfunction]
 pub fn failure_of(r#ref: &ObjectRef) -> PyResult<Option<Failure>> {
     let (object, session) = r#ref.locate()?;
-    Ok(match session.with(|owner| owner.status(object.record))? {
+    Ok(match session.with(|owner| owner.status_of(object))? {
         Status::Failed(failure) => Some(Failure::new(object, &failure)),
         Status::Pending | Status::Saved => None,
     })

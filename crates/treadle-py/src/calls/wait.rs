@@ -2,6 +2,7 @@
 //! once, stops asking at the last one that it needs, and builds its answer from slices.
 
 use std::hash::BuildHasher;
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use pyo3::types::PyList;
 use rustc_hash::FxBuildHasher;
 use treadle_core::Set;
 use treadle_core::failure;
-use treadle_core::ids::{RecordId, Span};
+use treadle_core::ids::{ObjectId, Span};
 use treadle_core::owner::{Owner, Status, Waited};
 use treadle_core::time::Time;
 
@@ -90,8 +91,8 @@ fn until_ready_by_feed(
     deadline: Time,
 ) -> PyResult<Lost> {
     let loss = |owner: &Owner, span: Span| match owner.status(span.record) {
-        Status::Failed(failure) if failure.is_loss() => Some((span, failure)),
-        _ => None,
+        Status::Failed(failure) if failure.is_loss() => Some(vec![(span, failure)]),
+        _ => Some(owner.lost_parts(span).collect::<Lost>()).filter(|parts| !parts.is_empty()),
     };
     let (mut feed, mut heard) = (Feed::following(session, spans)?, 0);
     loop {
@@ -105,7 +106,7 @@ fn until_ready_by_feed(
         if count(&first_ready(session, spans, needed)?) >= needed {
             return Ok(Vec::new());
         }
-        let lost = session.sift(spans, loss)?;
+        let lost = session.sift(spans, loss)?.concat();
         if !lost.is_empty() || clock::now() >= deadline {
             return Ok(lost);
         }
@@ -169,14 +170,21 @@ fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult
         let owner = &session.state()?.owner;
         for span in chunk {
             if is_ready(&owner.status(span.record)) {
-                let taken = span.count().min(needed);
-                match ready.last_mut() {
-                    Some(run) if run.end == place => run.end += taken,
-                    _ => ready.push(place..place + taken),
-                }
-                needed -= taken;
-                if needed == 0 {
-                    return Ok(ready);
+                // The pieces between one lost part and the next are ready. Nearly always that is the whole span.
+                let mut from = span.start;
+                let gaps = owner.lost_parts(*span).map(|(part, _)| part.indices());
+                for gap in gaps.chain(iter::once(span.end..span.end)) {
+                    let (first, taken) =
+                        (place + (from - span.start) as usize, needed.min((gap.start - from) as usize));
+                    match ready.last_mut() {
+                        Some(run) if run.end == first => run.end += taken,
+                        _ if taken == 0 => {}
+                        _ => ready.push(first..first + taken),
+                    }
+                    (needed, from) = (needed - taken, gap.end);
+                    if needed == 0 {
+                        return Ok(ready);
+                    }
                 }
             }
             place += span.count();
@@ -218,11 +226,11 @@ fn split<'py>(items: Bound<'py, PyList>, ready: &[Range<usize>]) -> PyResult<Lis
 }
 
 fn lost_error(items: &Bound<'_, PyList>, lost: &Lost) -> PyResult<PyErr> {
-    let records: Set<RecordId> = lost.iter().map(|(span, _)| span.record).collect();
+    let objects: Set<ObjectId> = lost.iter().flat_map(|(span, _)| span.objects()).collect();
     let mut refs = Vec::new();
     for item in items {
         let reference = ref_of(item)?;
-        if records.contains(&reference.get().id()?.record) {
+        if objects.contains(&reference.get().id()?) {
             refs.push(reference);
         }
     }

@@ -249,7 +249,7 @@ impl Script {
 
     /// Whether the owner says that this object is ready.
     fn observe(&mut self, cx: &mut Context, asked: Time, object: ObjectId) -> bool {
-        let status = cx.owner.status(object.record);
+        let status = cx.owner.status_of(object);
         cx.note(format_args!("sees {object:?} {status:?}"));
         match &status {
             Status::Pending => return false,

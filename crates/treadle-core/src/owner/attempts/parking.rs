@@ -168,7 +168,8 @@ impl Owner {
             _ => match self.readability(object) {
                 Readability::Failed(failure) => failure.is_transient(),
                 Readability::Doubted => true,
-                Readability::Pending | Readability::Readable => false,
+                Readability::Readable => self.lost_parts(object.span()).any(|(_, loss)| loss.is_transient()),
+                Readability::Pending => false,
             },
         }
     }

@@ -66,9 +66,7 @@ impl Owner {
             self.holds.once_registered(from, OwnerToOwner::Held(id));
         }
         for span in spans {
-            if let Some(cause) = self.recovery.loss(span.record) {
-                self.tell_owner(from, OwnerToOwner::Lost { record: span.record, cause });
-            }
+            self.tell_of_any_loss(span.record, from);
             if let loss @ Some(_) = self.blocked.add_borrower(span.record, from) {
                 self.tell_owner(from, OwnerToOwner::Blocked { record: span.record, loss });
             }

@@ -38,6 +38,7 @@ impl Owner {
     pub fn looks_unreadable(&mut self, span: Span) -> bool {
         match self.readability(span.first()) {
             Readability::Failed(_) => return true,
+            Readability::Readable if self.lost_parts(span).next().is_some() => return true,
             Readability::Readable if !self.owns(span.record) => {}
             _ => return false,
         }

@@ -1,6 +1,6 @@
 //! Copies that are lost or out of reach.
 //!
-//! In the order to read them: `availability`, `recovery`, `blocked`, `repair`, `cuts`, `detours`, `look_ahead`.
+//! In the order to read them: `availability`, `stripes`, `recovery`, `blocked`, `repair`, `cuts`, `detours`, `look_ahead`.
 
 pub(super) mod availability;
 pub(super) mod blocked;
@@ -9,3 +9,4 @@ pub(super) mod detours;
 pub(super) mod look_ahead;
 pub(super) mod recovery;
 pub(super) mod repair;
+pub(super) mod stripes;

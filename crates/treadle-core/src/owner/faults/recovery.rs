@@ -1,6 +1,7 @@
 //! What happens when no copy of a saved record can be reached. Only its owner decides: it runs the task again if it
 //! can, and accepts the result only if it is the same bytes; otherwise it waits for the holders until it gives up on
 //! them. A loss fails those who wait, and deletes nothing: if a copy comes back, later readers get it.
+//! Only the stripes that have no copy in reach are lost. The rest of their record can still be read.
 //!
 //! `availability` says when waiters have waited long enough. A borrower whose owner has not answered by then tells its own.
 
@@ -11,16 +12,14 @@ use std::time::Duration;
 
 use super::availability::Availability;
 use crate::failure::Loss;
-use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
+use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Span, Version};
 use crate::member::Health;
 use crate::message::OwnerToOwner;
 use crate::outcome::Outcome;
 use crate::owner::Owner;
-use crate::owner::objects::record::{Record, State};
+use crate::owner::objects::record::State;
 use crate::owner::waiting::tickets::Question;
-use crate::seal::Seal;
 use crate::time::Time;
-use crate::timing::{GIVE_UP_AFTER, LOSS_DEADLINE};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -31,6 +30,9 @@ pub(crate) struct Recovery {
     unscanned: usize,
     /// Something that was readable no longer is, and those who counted on it have not looked since.
     sweep_due: bool,
+    /// How many records are partly lost, and whether that has changed since the last sweep. Tables know nothing of pieces.
+    partly_lost: usize,
+    pieces_changed: bool,
     pub availability: Availability,
     /// Borrowed inputs whose owners have been asked where they are, since they seemed to lie beyond cuts.
     pub located_across_cuts: Set<RecordId>,
@@ -39,9 +41,18 @@ pub(crate) struct Recovery {
 
 #[derive(Debug, Default)]
 struct Trouble {
-    loss: Option<Loss>,
+    /// Until something is declared lost, readers wait.
+    declared: Option<Declared>,
     /// The borrowers that asked where it is, or were told that it is lost.
     concerned: Set<OwnerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Declared {
+    /// Every piece that anyone holds is lost.
+    Whole(Loss),
+    /// These pieces are lost, in ascending order, and the others may be read.
+    Pieces(Vec<(Range<u32>, Loss)>),
 }
 
 impl Recovery {
@@ -49,8 +60,49 @@ impl Recovery {
         !self.troubles.is_empty() && self.troubles.contains_key(&id)
     }
 
+    fn declared(&self, id: RecordId) -> Option<&Declared> {
+        if self.troubles.is_empty() { None } else { self.troubles.get(&id)?.declared.as_ref() }
+    }
+
+    /// Whether readers must wait until the record is found, made again or declared lost.
+    pub fn is_in_doubt(&self, id: RecordId) -> bool {
+        self.is_troubled(id) && self.declared(id).is_none()
+    }
+
+    /// The loss of the whole record.
     pub fn loss(&self, id: RecordId) -> Option<Loss> {
-        if self.troubles.is_empty() { None } else { self.troubles.get(&id)?.loss }
+        if let Some(&Declared::Whole(cause)) = self.declared(id) { Some(cause) } else { None }
+    }
+
+    pub fn has_partial_losses(&self) -> bool {
+        self.partly_lost > 0
+    }
+
+    /// The parts of `span` that are lost, if only some of its record is.
+    pub fn lost_parts(&self, span: Span) -> impl Iterator<Item = (Span, Loss)> {
+        let pieces = match self.has_partial_losses().then(|| self.declared(span.record)) {
+            Some(Some(Declared::Pieces(pieces))) => &pieces[..],
+            _ => &[],
+        };
+        let clip = move |(lost, cause): &(Range<u32>, Loss)| {
+            let overlap = lost.start.max(span.start)..lost.end.min(span.end);
+            (!overlap.is_empty()).then(|| (span.record.span(overlap), *cause))
+        };
+        pieces.iter().filter_map(clip)
+    }
+
+    fn is_partly_lost(&self, id: RecordId) -> bool {
+        matches!(self.declared(id), Some(Declared::Pieces(_)))
+    }
+
+    /// Replaces what has been declared of a record that is in trouble.
+    fn set_declared(&mut self, id: RecordId, declared: Option<Declared>) {
+        let (was_partial, is_partial) = (self.is_partly_lost(id), matches!(declared, Some(Declared::Pieces(_))));
+        let Some(trouble) = self.troubles.get_mut(&id).filter(|trouble| trouble.declared != declared) else { return };
+        trouble.declared = declared;
+        self.partly_lost = self.partly_lost + usize::from(is_partial) - usize::from(was_partial);
+        self.sweep_due = true;
+        self.pieces_changed |= was_partial || is_partial;
     }
 
     pub fn forget(&mut self, id: RecordId) {
@@ -60,6 +112,7 @@ impl Recovery {
     }
 
     fn take_trouble(&mut self, id: RecordId) -> Option<Trouble> {
+        self.set_declared(id, None);
         self.troubles.remove(&id).inspect(|_| self.availability.end_outage(id))
     }
 
@@ -94,6 +147,8 @@ impl Owner {
             self.examine(id);
         } else if self.records.contains_key(&id) && !self.recovery.is_troubled(id) {
             self.recovery.trouble(self.now, id);
+            self.tell_owner(self.owner_of(id), OwnerToOwner::Locate(object));
+        } else if self.recovery.is_partly_lost(id) {
             self.tell_owner(self.owner_of(id), OwnerToOwner::Locate(object));
         }
     }
@@ -131,79 +186,61 @@ impl Owner {
 
     /// Works out afresh how one of our own records stands, from its seal and what we believe of its holders.
     pub(super) fn examine(&mut self, id: RecordId) {
-        let Some(record) = self.records.get(&id).filter(|record| !record.refs.is_empty() && self.owns(id)) else {
-            return;
-        };
-        let Some(health) = self.health_of_copies(id, record) else { return };
-        if self.awaits_replica_reports(id, health) {
-            self.recovery.trouble(self.now, id);
+        if !self.records.get(&id).is_some_and(|record| !record.refs.is_empty() && self.owns(id)) {
             return;
         }
+        let Some(health) = self.health_of_copies(id) else { return };
+        let awaits_reports = self.awaits_replica_reports(id, health);
         let record = &self.records[&id];
-        // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun fails, and
-        // the pieces that were kept are as readable as ever.
+        // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun has to wait,
+        // and the pieces that were kept are as readable as ever.
         let is_overdue = || self.recovery.availability.is_overdue(self.now, id);
         let remaking = record.lacks_wanted_pieces() && record.task.is_some() && !is_overdue();
         if health == Health::Healthy && !remaking {
             return self.end_trouble(id);
         }
-        let (has_task, running) = (record.task.is_some(), record.task.as_ref().is_some_and(|task| task.is_active()));
-        let last_good = self.copies_last_good(id, record);
+        let may_rerun = record.task.as_ref().is_some_and(|task| !task.is_active());
+        let last_good = self.copies_last_good(id);
         self.recovery.trouble(self.now, id);
         self.recovery.availability.record_is_unavailable(self.now, id, last_good);
-        let is_overdue = self.recovery.availability.is_overdue(self.now, id);
-        let loss = match health {
-            _ if has_task => is_overdue.then_some(Loss::RerunTooSlow),
-            Health::Dead => Some(Loss::NoCopy),
-            _ => (health == Health::GivenUp || is_overdue).then_some(Loss::Unreachable),
-        };
-        if has_task && !running {
+        if may_rerun && !awaits_reports {
             self.recovery.reruns += 1;
             self.rerun(id);
         }
-        if let Some(cause) = loss.filter(|&cause| self.recovery.loss(id) != Some(cause)) {
-            self.declare_lost(id, cause);
+        if let Some(declared) = self.what_is_lost(id, awaits_reports) {
+            self.declare_lost(id, declared);
+        } else if !awaits_reports && self.recovery.declared(id).is_some() {
+            // What was lost is back, and another stripe has only just become suspect.
+            self.end_trouble(id);
+            self.recovery.examine_soon(id);
         }
     }
 
-    /// The health of the best holder of the worst stripe that anyone wants, or `None` if it needs no holder.
-    fn health_of_copies(&self, id: RecordId, record: &Record) -> Option<Health> {
-        let seal = match &record.state {
-            State::Stored(seal) => seal,
-            State::Freed => return Some(Health::Dead),
-            _ => return None,
+    /// For one of our records that is in trouble. `awaits_reports` if it may have holders that we do not know of.
+    fn what_is_lost(&self, id: RecordId, awaits_reports: bool) -> Option<Declared> {
+        let is_overdue = self.recovery.availability.is_overdue(self.now, id);
+        let is_partial = self.recovery.is_partly_lost(id);
+        let loss = |pieces: &Range<u32>, health| {
+            // The deadline of a stripe that was lost long ago says nothing of one that has been readable until now.
+            let is_new = is_partial && self.recovery.lost_parts(id.span(pieces.clone())).next().is_none();
+            match health {
+                Health::Healthy => None,
+                Health::Suspect if is_new => None,
+                _ if self.task(id).is_some() => is_overdue.then_some(Loss::RerunTooSlow),
+                Health::Dead if !awaits_reports => Some(Loss::NoCopy),
+                Health::GivenUp if !awaits_reports => Some(Loss::Unreachable),
+                _ => is_overdue.then_some(Loss::Unreachable),
+            }
         };
-        let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
-        let best = |stripe| {
-            let health = |node| match self.disk_stalled_since(node, id, seal, stripe) {
-                Some(since) if self.now - since >= GIVE_UP_AFTER => self.health(node).max(Health::GivenUp),
-                _ => self.health(node),
-            };
-            seal.holders(stripe).into_iter().map(health).min().unwrap_or(Health::Dead)
-        };
-        // If only trimmed pieces are wanted, no holder can fail us, but those must still be made again.
-        wanted.map(best).max().or(record.lacks_wanted_pieces().then_some(Health::Healthy))
-    }
-
-    /// When every wanted stripe was last known to have a good copy.
-    fn copies_last_good(&self, id: RecordId, record: &Record) -> Time {
-        let Some(seal) = record.seal() else { return self.now };
-        let wanted = (0..seal.stripes()).filter(|&stripe| record.wants_kept_pieces(seal.indices_of(stripe)));
-        let last_good = |stripe| {
-            let of_copy = |node| {
-                self.last_known_good(node).min(self.disk_stalled_since(node, id, seal, stripe).unwrap_or(self.now))
-            };
-            // Any silence that old was noticed long ago, so a better copy must have been struck off just now.
-            seal.holders(stripe).into_iter().map(of_copy).max().filter(|&at| self.now - at < LOSS_DEADLINE)
-        };
-        wanted.filter_map(last_good).min().unwrap_or(self.now)
-    }
-
-    fn disk_stalled_since(&self, node: NodeId, id: RecordId, seal: &Seal, stripe: u32) -> Option<Time> {
-        let availability = &self.recovery.availability;
-        availability
-            .has_stalled_disks()
-            .then(|| availability.stalled_since(node, seal.version(id), seal.indices_of(stripe).start))?
+        if matches!(self.records[&id].state, State::Freed) {
+            return loss(&(0..0), Health::Dead).map(Declared::Whole);
+        }
+        let stripes = self.health_by_stripe(id);
+        let lost = stripes.iter().filter_map(|(pieces, health)| Some((pieces.clone(), loss(pieces, *health)?)));
+        let lost: Vec<_> = lost.collect();
+        let &(_, cause) = lost.first()?;
+        let is_whole = lost.len() == stripes.len() && lost.iter().all(|&(_, other)| other == cause);
+        Some(if is_whole { Declared::Whole(cause) } else { Declared::Pieces(lost) })
     }
 
     pub(crate) fn on_disk_stalled(&mut self, node: NodeId, stalled_for: Duration, copies: Vec<(Version, Range<u32>)>) {
@@ -215,20 +252,32 @@ impl Owner {
         self.recovery.to_examine.extend(self.recovery.availability.end_stall(node));
     }
 
-    fn declare_lost(&mut self, id: RecordId, cause: Loss) {
+    fn declare_lost(&mut self, id: RecordId, declared: Declared) {
         let trouble = self.recovery.trouble(self.now, id);
-        trouble.loss = Some(cause);
-        trouble.concerned.extend(self.borrowers.of(id));
-        for borrower in trouble.concerned.clone() {
-            self.tell_owner(borrower, OwnerToOwner::Lost { record: id, cause });
+        if trouble.declared.as_ref() == Some(&declared) {
+            return;
         }
-        self.recovery.sweep_due = true;
+        trouble.concerned.extend(self.borrowers.of(id));
+        let concerned = trouble.concerned.clone();
+        self.recovery.set_declared(id, Some(declared));
+        concerned.into_iter().for_each(|borrower| self.tell_of_any_loss(id, borrower));
         self.fire_watchers(id);
+    }
+
+    pub(crate) fn tell_of_any_loss(&mut self, id: RecordId, borrower: OwnerId) {
+        let message = match self.recovery.declared(id).cloned() {
+            Some(Declared::Whole(cause)) => OwnerToOwner::Lost { record: id, cause },
+            Some(Declared::Pieces(pieces)) => {
+                OwnerToOwner::PartlyLost { record: id, outcome: self.outcome_of(id), pieces }
+            }
+            None => return,
+        };
+        self.recovery.trouble(self.now, id).concerned.insert(borrower);
+        self.tell_owner(borrower, message);
     }
 
     pub(crate) fn end_trouble(&mut self, id: RecordId) {
         if let Some(mut trouble) = self.recovery.take_trouble(id) {
-            self.recovery.sweep_due |= trouble.loss.is_some();
             trouble.concerned.extend(self.borrowers.of(id));
             for borrower in trouble.concerned {
                 self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
@@ -237,7 +286,7 @@ impl Owner {
         }
     }
 
-    /// A loss is declared for a whole record. This is for one piece of a record whose others can still be read.
+    /// Whether this one piece was freed, though others of its record live, and nothing can make it again.
     pub(crate) fn is_gone(&self, object: ObjectId) -> bool {
         self.records.get(&object.record).is_some_and(|record| record.task.is_none() && record.has_let_go(object.index))
     }
@@ -262,9 +311,7 @@ impl Owner {
             return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
         };
         trouble.concerned.insert(from);
-        if let Some(cause) = trouble.loss {
-            self.tell_owner(from, OwnerToOwner::Lost { record: id, cause });
-        }
+        self.tell_of_any_loss(id, from);
     }
 
     pub(crate) fn on_located(&mut self, id: RecordId, outcome: Outcome) {
@@ -277,7 +324,14 @@ impl Owner {
 
     pub(crate) fn on_lost(&mut self, id: RecordId, cause: Loss) {
         if self.records.contains_key(&id) && !self.owns(id) {
-            self.declare_lost(id, cause);
+            self.declare_lost(id, Declared::Whole(cause));
+        }
+    }
+
+    pub(crate) fn on_partly_lost(&mut self, id: RecordId, outcome: Outcome, pieces: Vec<(Range<u32>, Loss)>) {
+        if self.records.contains_key(&id) && !self.owns(id) {
+            self.records[&id].state = outcome.into();
+            self.declare_lost(id, Declared::Pieces(pieces));
         }
     }
 
@@ -290,7 +344,7 @@ impl Owner {
         for id in changes.records {
             if self.owns(id) {
                 self.recovery.examine_soon(id);
-            } else if self.recovery.loss(id).is_none() && self.recovery.availability.is_overdue(self.now, id) {
+            } else if self.recovery.is_in_doubt(id) && self.recovery.availability.is_overdue(self.now, id) {
                 self.on_lost(id, Loss::Unreachable);
             }
         }
@@ -299,6 +353,9 @@ impl Owner {
         if mem::take(&mut self.recovery.sweep_due) {
             self.tables.reconsider_all();
             self.loose.reconsider_all();
+            if mem::take(&mut self.recovery.pieces_changed) {
+                self.tables.all.values().for_each(|table| self.tasks.review_all(&table.tasks));
+            }
             for ticket in self.tickets.those(|question| matches!(question, Question::Wait { .. })) {
                 self.wake(ticket);
             }

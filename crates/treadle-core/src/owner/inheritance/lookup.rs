@@ -184,7 +184,7 @@ impl Owner {
 
     /// If a read has missed, whoever was asked about it may now never answer. Readers try again, and ask afresh.
     fn locate_afresh(&mut self, id: RecordId) {
-        let is_unanswered = self.recovery.loss(id).is_none() || self.health(id.owner) == Health::Dead;
+        let is_unanswered = self.recovery.is_in_doubt(id) || self.health(id.owner) == Health::Dead;
         if self.records[&id].heir == Heir::Known && self.recovery.is_troubled(id) && is_unanswered {
             self.on_located(id, self.outcome_of(id));
         }

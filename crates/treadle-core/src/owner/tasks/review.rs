@@ -31,9 +31,14 @@ impl Owner {
             return self.review(id);
         };
         let parking = self.parked.get(id.serial);
+        let lost_piece = self.lost_piece_among_inputs(task);
         let (may_start, loss) = match gate {
             _ if task.cancelled => return self.fail(id, Arc::new(Failure::Cancelled { task: id })),
             Gate::Failed(record, failure) => return self.fail(id, self.failure_of_input(task, record, failure)),
+            _ if lost_piece.as_ref().is_some_and(|loss| !loss.is_transient()) => {
+                return self.fail(id, lost_piece.expect("it was just seen"));
+            }
+            _ if lost_piece.is_some() => (false, lost_piece),
             Gate::Blocked(record, loss) => (false, Some(self.failure_of_input(task, record, loss))),
             _ if parking.is_some() => (false, parking.and_then(|parking| parking.loss.clone())),
             Gate::Closed => (false, None),
@@ -51,6 +56,13 @@ impl Owner {
         // An attempt that is still out may have its inputs already.
         let loss = loss.or_else(|| self.loss_of_target(id)).filter(|_| !is_out);
         self.set_blocked_by(id, loss);
+    }
+
+    /// A gate is for whole records. This is the loss of an input whose record is only partly lost, a final one first.
+    fn lost_piece_among_inputs(&self, task: &Task) -> Option<Arc<Failure>> {
+        let inputs = self.recovery.has_partial_losses().then(|| self.inputs(task))?;
+        let losses = inputs.flat_map(|input| self.lost_parts(input.span())).map(|(_, loss)| loss);
+        losses.min_by_key(|loss| loss.is_transient())
     }
 
     /// For a call, the transient loss of its actor, or of an earlier call that it must not pass.
@@ -77,6 +89,7 @@ impl Owner {
         }
         let Some(table) = task.table() else { return };
         let is_hopeless = match self.tables.gate(table) {
+            _ if self.task(id).and_then(|task| self.lost_piece_among_inputs(task)).is_some() => true,
             Gate::Open => self.input_beyond_cuts(id).is_some(),
             Gate::Closed => false,
             Gate::Blocked(..) | Gate::Failed(..) => true,

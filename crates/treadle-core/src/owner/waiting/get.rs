@@ -69,7 +69,11 @@ impl Owner {
         let mut unready = Vec::new();
         for &span in spans {
             match self.readability(span.first()) {
-                Readability::Readable => {}
+                Readability::Readable => {
+                    if let Some((part, loss)) = self.lost_parts(span).next() {
+                        return Survey::Answer(Answer::Failed(part.first(), loss));
+                    }
+                }
                 Readability::Pending | Readability::Doubted => unready.push(span),
                 Readability::Failed(failure) => return Survey::Answer(Answer::Failed(span.first(), failure)),
             }

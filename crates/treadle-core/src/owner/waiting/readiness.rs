@@ -9,7 +9,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::failure::{Failure, Loss, lost};
-use crate::ids::{ObjectId, RecordId};
+use crate::ids::{ObjectId, RecordId, Span};
 use crate::member::Health;
 use crate::outcome::Outcome;
 use crate::owner::objects::record::{Record, State, Watcher};
@@ -37,6 +37,7 @@ impl Readiness {
 }
 
 impl Owner {
+    /// Of the record as a whole. If only some of its pieces are lost it is `Saved`, and `status_of` tells them apart.
     pub fn status(&self, record: RecordId) -> Status {
         match self.readability(record.object(0)) {
             Readability::Pending => Status::Pending,
@@ -45,6 +46,19 @@ impl Owner {
         }
     }
 
+    pub fn status_of(&self, object: ObjectId) -> Status {
+        match self.status(object.record) {
+            Status::Saved => self.lost_parts(object.span()).next().map_or(Status::Saved, |(_, it)| Status::Failed(it)),
+            status => status,
+        }
+    }
+
+    /// The parts of `span` that are lost although their record is `Saved`, in order, each with its loss.
+    pub fn lost_parts(&self, span: Span) -> impl Iterator<Item = (Span, Arc<Failure>)> {
+        self.recovery.lost_parts(span).map(|(part, cause)| (part, lost(part.first(), cause)))
+    }
+
+    /// Of the object's record as a whole. The pieces of a readable record that are lost are in `lost_parts`.
     pub(crate) fn readability(&self, object: ObjectId) -> Readability {
         match self.readability_as_input(object) {
             // With no node, nothing that is pending can come.
@@ -70,7 +84,7 @@ impl Owner {
             (.., State::Pending | State::Watched) => {
                 self.blocked.loss(id).map_or(Readability::Pending, |loss| Readability::Failed(loss.clone()))
             }
-            _ if self.recovery.is_troubled(id) => Readability::Doubted,
+            _ if self.recovery.is_in_doubt(id) => Readability::Doubted,
             (.., State::Freed) => failed(Loss::Freed),
             _ => Readability::Readable,
         }
@@ -146,11 +160,12 @@ impl Owner {
         }
     }
 
-    /// Wakes this process's own waiters and tasks. Subscribers go on waiting, since the record has no outcome for them.
+    /// Wakes this process's own waiters and tasks. Subscribers and heirs go on waiting, since the record has no outcome for them.
     pub(crate) fn fire_local_watchers(&mut self, id: RecordId) {
         let watchers = &mut self.records[&id].watchers;
         let local: SmallVec<_>;
-        (local, *watchers) = mem::take(watchers).into_iter().partition(|it| !matches!(it, Watcher::Subscriber(_)));
+        (local, *watchers) =
+            mem::take(watchers).into_iter().partition(|it| !matches!(it, Watcher::Subscriber(_) | Watcher::Heirs));
         self.readiness.fired.extend((!local.is_empty()).then_some((id, local)));
     }
 

@@ -23,7 +23,13 @@ impl Owner {
             match self.readability(span.first()) {
                 Readability::Pending => pending.push(span),
                 Readability::Failed(failure) if failure.is_loss() => lost.push((span, failure)),
-                _ => ready += span.count(),
+                _ => {
+                    ready += span.count();
+                    for (part, loss) in self.lost_parts(span) {
+                        ready -= part.count();
+                        lost.push((part, loss));
+                    }
+                }
             }
         }
         if ready >= needed {
