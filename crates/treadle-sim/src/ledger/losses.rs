@@ -54,7 +54,7 @@ impl Ledger {
         }
         let is_silent = |time| {
             let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
-            let mut parties = self.parties_reading(reader, time).into_iter().chain([actor.owner.into()]);
+            let mut parties = self.parties_reading(reader, period, time).into_iter().chain([actor.owner.into()]);
             self.actor_was_frozen(actor, time)
                 || host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
         };
@@ -104,7 +104,7 @@ impl Ledger {
     fn excuse_passing_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<Exception> {
         let at = |time| {
             let owners: Vec<Party> = self.owners(object, time).map(Party::from).collect();
-            let readers = self.parties_reading(reader, time);
+            let readers = self.parties_reading(reader, period, time);
             let is_cut_off = |&reader: &Party| {
                 // A process that has no node cannot be sent even the results of its own tasks.
                 let awaits_own = owners == [reader] && !self.was_saved(object.record, time);
@@ -141,15 +141,19 @@ impl Ledger {
         heirs.chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
     }
 
-    fn parties_reading(&self, reader: Reader, time: Time) -> Vec<Party> {
-        let parties = match reader {
-            Reader::Process(process) => vec![process.into()],
+    /// A process takes its node's verdicts. So if it came to that node only during `period`, the node counts too.
+    fn parties_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Party> {
+        let (process, sent_to) = match reader {
+            Reader::Process(process) => (process, None),
             Reader::Task(id) => {
                 let latest = self.tasks[&id].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
-                latest.map(|attempt| attempt.node.into()).into_iter().chain([id.owner.into()]).collect()
+                (id.owner, latest.map(|attempt| attempt.node))
             }
         };
-        parties.into_iter().filter(|&party| self.was_alive(party, time)).collect()
+        let node = self.node_of(process, period.until);
+        let is_new_there = node != self.node_of(process, period.from) || !self.was_alive(process.into(), time);
+        let nodes = sent_to.into_iter().chain(is_new_there.then_some(node)).map(Party::from);
+        nodes.chain([process.into()]).filter(|&party| self.was_alive(party, time)).collect()
     }
 
     /// A rerun counts as slow for as long as any task is at work, or a fault may be holding it up.

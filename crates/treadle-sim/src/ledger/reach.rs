@@ -53,15 +53,15 @@ impl Ledger {
         self.note_long_silences(period);
     }
 
-    /// The first moment of a period, and each later one at which something may have changed.
+    /// The ends of a period, and each moment in between at which something may have changed.
     pub(super) fn moments(&self, period: Period) -> impl Iterator<Item = Time> {
         let later = self.changes.range(period.from..).copied().take_while(move |&time| time <= period.until);
-        std::iter::once(period.from).chain(later)
+        std::iter::once(period.from).chain(later).chain([period.until])
     }
 
     /// For how much of a period a condition held.
     pub(super) fn time_while(&self, period: Period, holds: impl Fn(Time) -> bool) -> Duration {
-        let ends = self.moments(period).skip(1).chain([period.until]);
+        let ends = self.moments(period).skip(1);
         self.moments(period).zip(ends).filter(|&(start, _)| holds(start)).map(|(start, end)| end - start).sum()
     }
 
