@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use treadle_core::Map;
-use treadle_core::ids::{NodeId, ObjectId, RecordId, Version};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
 use treadle_core::outcome::Outcome;
 use treadle_core::time::Time;
 
@@ -130,6 +130,33 @@ impl Ledger {
             let had_nowhere = self.moments(lately).any(|time| holders.iter().any(|&holder| was_stuck(holder, time)));
             had_nowhere.then_some(Exception::NoSecondNode)
         }
+    }
+
+    /// Once no fault has been at work for long enough, an object that its owner holds must have two replicas again, on
+    /// two machines if there are two, and the owner must know of them. This needs no second fault to show a missed repair.
+    pub fn check_is_repaired(&self, holder: OwnerId, object: ObjectId) {
+        let is_due = self.calm_for() > REPAIR_TIME && holder == object.record.owner && !self.job_has_ended(holder);
+        let Some(history) = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece)) else {
+            return;
+        };
+        let has_settled = history.intact.last().is_some_and(|(since, _)| self.now - *since > REPAIR_TIME);
+        let listed: Vec<NodeId> = history.latest().iter().filter(|it| it.listed).map(|it| it.node).collect();
+        if !is_due
+            || !has_settled
+            || history.was_damaged
+            || history.latest().is_empty()
+            || !self.wants_second_copy(object)
+        {
+            return;
+        }
+        assert!(!listed.is_empty(), "an owner never heard of a repair: {object:?} {:?}", history.latest());
+        let is_on_one_machine = listed.iter().all(|node| node.machine() == listed[0].machine());
+        let would_help = |node: NodeId| match listed.len() {
+            1 => node != listed[0],
+            _ => is_on_one_machine && node.machine() != listed[0].machine(),
+        };
+        let could_be_safer = self.nodes_with_room(listed[0].into(), self.now.earlier_by(REPAIR_TIME)).any(would_help);
+        assert!(!could_be_safer, "a replica was never replaced: {object:?} {:?}", history.latest());
     }
 
     fn wants_second_copy(&self, object: ObjectId) -> bool {

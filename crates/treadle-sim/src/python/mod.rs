@@ -132,6 +132,10 @@ impl Interpreter {
         self.threads.iter_mut().for_each(|thread| thread.reread(&wanted));
     }
 
+    pub fn held_objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.threads.iter().flat_map(Script::held_objects)
+    }
+
     pub fn has_left(&self) -> bool {
         self.left
     }

@@ -158,7 +158,11 @@ impl Script {
     }
 
     pub fn reread(&mut self, wanted: impl Fn(ObjectId) -> bool) {
-        self.to_reread = self.refs.all().into_iter().filter_map(Ref::unless_actor).filter(|&it| wanted(it)).collect();
+        self.to_reread = self.held_objects().filter(|&it| wanted(it)).collect();
+    }
+
+    pub fn held_objects(&self) -> impl Iterator<Item = ObjectId> + use<> {
+        self.refs.all().into_iter().filter_map(Ref::unless_actor)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -45,6 +45,10 @@ impl World {
         let is_busy = has_waiters || self.now() - self.ledger.last_activity < CLEARING_LIMIT || self.operations > 0;
         if is_busy && !self.struck.is_empty() {
             self.observe();
+            let drivers = self.processes.iter().filter(|(id, _)| id.is_driver());
+            for (&id, driver) in drivers {
+                driver.python.held_objects().for_each(|object| self.ledger.check_is_repaired(id, object));
+            }
         }
         for (&id, process) in &self.processes {
             process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));

@@ -96,7 +96,7 @@ impl Node {
         let Leaving::Draining(Drain { started_at, deadline, is_shutdown, .. }) = self.leaving else { return };
         self.retire_idle_workers();
         let siblings_know = self.tell_siblings_of_drain();
-        let is_idle = !self.is_delivering_results() && self.workers.count() == 0 && self.sealing.is_empty();
+        let is_idle = !self.is_delivering_results() && self.workers.count() == 0 && self.commits.is_empty();
         // However short the timeout, an idle worker is given a moment to hand over what it owns and exit.
         let is_exiting = |worker: &Worker| self.now - worker.idle_since.max(started_at) < SUSPECT_AFTER;
         let is_out_of_time = self.now >= deadline && !self.idle_workers().any(is_exiting);

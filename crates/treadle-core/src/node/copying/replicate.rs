@@ -1,7 +1,7 @@
 //! Pushing one replica to another node, and receiving one. A target that is silent or full is passed over for another.
 //!
 //! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which replicas
-//! to push is decided by `sealing` for a new result, and by the `replicator` afterwards.
+//! to push is decided by `commit` for a new result, and by the `replicator` afterwards.
 
 use std::ops::Range;
 
@@ -155,7 +155,7 @@ impl Node {
             Reason::SecondCopy(stripe, _) => {
                 self.on_stripe_placed(id.version, stripe, holder, holder.is_none() && push.refusals > 0);
             }
-            Reason::FirstCopy(stripe) => self.on_rehomed(id.version, stripe, holder),
+            Reason::FirstCopy(stripe) => self.on_first_copy_relocated(id.version, stripe, holder),
             // The new holder has already announced itself, on the same channel as its acknowledgement.
             Reason::Repair(_) => self.replicator.finished(self.now, &id, holder.is_none()),
         }

@@ -9,7 +9,7 @@ use crate::Map;
 use crate::ids::{JobId, OwnerId};
 use crate::message::{Batch, Body, Ended, Fate, Product};
 use crate::node::Node;
-use crate::node::copying::sealing::Storage;
+use crate::node::copying::commit::Storage;
 use crate::time::Time;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(5);

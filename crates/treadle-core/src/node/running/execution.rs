@@ -6,7 +6,7 @@ use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
 use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces, Retire};
 use crate::node::Node;
-use crate::node::copying::sealing::Storage;
+use crate::node::copying::commit::Storage;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::tasks::Stage;
 use crate::task::{Kind, Template};

@@ -51,7 +51,7 @@ impl Node {
             self.give_back(job, Some(grant));
         }
         // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
-        for version in sent.into_iter().chain(self.sealing.tasks_awaiting(id)).collect::<Set<_>>() {
+        for version in sent.into_iter().chain(self.commits.tasks_awaiting(id)).collect::<Set<_>>() {
             self.tell_owner(version.record.owner, NodeToOwner::WorkerFrozen { version, is_given_up });
         }
     }

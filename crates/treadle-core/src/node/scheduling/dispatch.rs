@@ -23,7 +23,7 @@ pub(super) const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
 const OVERDRAW_WHEN_CROWDED_EVERY: Duration = Duration::from_millis(250);
 const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
-const UNSEALED_BYTES: u64 = 64 << 20;
+const UNCOMMITTED_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Dispatch {
@@ -92,7 +92,7 @@ impl Node {
     }
 
     pub(crate) fn is_held_back(&self, job: &JobQueues) -> bool {
-        job.unsealed_bytes > (UNSEALED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2)
+        job.uncommitted_bytes > (UNCOMMITTED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2)
     }
 
     /// The job's best task that could start now. Brings `overdraw_at` forward for any that could later.

@@ -26,7 +26,7 @@ pub(crate) struct JobQueues {
     pub idle_workers: Vec<OwnerId>,
     pub cpu_used: u64,
     pub driver_is_silent: bool,
-    pub unsealed_bytes: u64,
+    pub uncommitted_bytes: u64,
     /// Orders jobs by when they last got a slot.
     pub last_turn: u64,
     pub history: History,
@@ -41,7 +41,7 @@ impl JobQueues {
             idle_workers: Vec::new(),
             cpu_used: 0,
             driver_is_silent: false,
-            unsealed_bytes: 0,
+            uncommitted_bytes: 0,
             last_turn: 0,
             history: History::default(),
             scores: Scores::default(),

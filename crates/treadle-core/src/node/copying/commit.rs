@@ -1,7 +1,12 @@
-//! From a result to the news of it. A small one goes straight to its owner. A large one is stored here and striped
-//! over other nodes, and its owner hears of it only when every stripe has been acknowledged. If there is no room
-//! here, each stripe goes to one more node instead. A result that has refs inside also waits for its worker to supply
-//! their records (`owner/inheritance/bequests`), which the worker does once their bytes are stored.
+//! Committing a result: storing it, replicating it, and only then reporting it to its owner.
+//!
+//! A small result goes straight to its owner. A large one is stored here and striped over other nodes, and its owner
+//! hears of it only when every stripe has been acknowledged. If there is no room here, each stripe goes to one more node
+//! instead. A result that has refs inside also waits for its worker to supply their records
+//! (`owner/inheritance/bequests`), which the worker does once their bytes are stored.
+//!
+//! Choosing the targets is left to `grid`. Once a stripe has been placed, keeping it at two replicas is left to the
+//! `replicator`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,9 +23,9 @@ use crate::segment::Segment;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
-pub(crate) struct Sealing {
-    unsealed: Map<Version, Unsealed>,
-    /// The news from each task that has something unsealed, in order: a stream's items must not pass each other.
+pub(crate) struct Commits {
+    under_way: Map<Version, Commit>,
+    /// The news from each task that has a commit under way, in order: a stream's items must not pass each other.
     lines: Map<Version, VecDeque<Ended>>,
     /// The results in those lines that wait for records, each with the worker that is to supply them.
     awaiting_records: Map<Version, OwnerId>,
@@ -29,12 +34,12 @@ pub(crate) struct Sealing {
 }
 
 #[derive(Debug)]
-struct Unsealed {
+struct Commit {
     seal: Seal,
     /// The first copy, and the stripes not yet acknowledged.
     copies_awaited: u32,
-    /// Until the first copy is kept here, or is sent elsewhere.
-    homeless: Option<Segment>,
+    /// The result's bytes, until the store has kept them or they have been sent elsewhere.
+    unplaced_first_copy: Option<Segment>,
     no_room: bool,
     second_copy: bool,
     job: Option<JobId>,
@@ -45,11 +50,11 @@ struct Unsealed {
 pub(crate) struct Storage {
     pub inline_bytes: u32,
     pub second_copy: bool,
-    /// Whose tasks are held back if too much is unsealed.
+    /// Whose tasks are held back if too much is uncommitted.
     pub job: Option<JobId>,
 }
 
-impl Sealing {
+impl Commits {
     pub fn is_empty(&self) -> bool {
         self.lines.is_empty()
     }
@@ -63,7 +68,7 @@ impl Sealing {
     }
 
     fn is_ready(&self, version: Version) -> bool {
-        !self.unsealed.contains_key(&version) && !self.awaiting_records.contains_key(&version)
+        !self.under_way.contains_key(&version) && !self.awaiting_records.contains_key(&version)
     }
 }
 
@@ -79,29 +84,29 @@ impl Node {
         if let Fate::Made(Product { nested: Some(nested), .. }) = &ended.fate
             && nested.records.is_none()
         {
-            self.sealing.awaiting_records.insert(ended.version, nested.worker);
-            self.sealing.lines.entry(ended.version.task()).or_default();
+            self.commits.awaiting_records.insert(ended.version, nested.worker);
+            self.commits.lines.entry(ended.version.task()).or_default();
         }
         if let Fate::Made(Product { body: Body::Inline(segment), .. }) = &ended.fate
             && segment.data.len() > storage.inline_bytes as usize
             && !self.transport.is_dead(ended.version.record.owner.into())
         {
             let (version, segment) = (ended.version, segment.clone());
-            self.sealing.lines.entry(version.task()).or_default().push_back(ended);
-            self.start_sealing(version, segment, storage);
+            self.commits.lines.entry(version.task()).or_default().push_back(ended);
+            self.start_commit(version, segment, storage);
         } else {
             self.report_ended(ended);
         }
     }
 
     pub(crate) fn report_ended(&mut self, ended: Ended) {
-        match self.sealing.lines.get_mut(&ended.version.task()) {
+        match self.commits.lines.get_mut(&ended.version.task()) {
             Some(line) => line.push_back(ended),
             None => self.tell_owner(ended.version.record.owner, NodeToOwner::Ended(ended)),
         }
     }
 
-    fn start_sealing(&mut self, version: Version, segment: Segment, storage: Storage) {
+    fn start_commit(&mut self, version: Version, segment: Segment, storage: Storage) {
         self.note_job_of(version, storage.job);
         let (pieces, bytes) = (segment.contents.index_limit(), segment.contents.bytes());
         let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
@@ -109,11 +114,11 @@ impl Node {
         let destined = |stripe| Some((stripe, seal.indices_of(stripe), seal.second_holder(stripe)?));
         let stripes: Vec<_> = (0..seal.stripes()).filter_map(destined).collect();
 
-        self.count_unsealed(storage.job, bytes as i64);
-        let (copies_awaited, homeless) = (1 + stripes.len() as u32, Some(segment.clone()));
+        self.count_uncommitted(storage.job, bytes as i64);
+        let (copies_awaited, unplaced_first_copy) = (1 + stripes.len() as u32, Some(segment.clone()));
         let Storage { second_copy, job, .. } = storage;
-        let unsealed = Unsealed { seal, copies_awaited, homeless, no_room: false, second_copy, job };
-        self.sealing.unsealed.insert(version, unsealed);
+        let commit = Commit { seal, copies_awaited, unplaced_first_copy, no_room: false, second_copy, job };
+        self.commits.under_way.insert(version, commit);
         self.deposit(version, 0..pieces, segment.clone(), Depositor::Ourselves);
         if stripes.is_empty() {
             self.track_replica(StripeId { version, indices: 0..pieces }, ReplicaSet::new([], storage.second_copy));
@@ -125,14 +130,14 @@ impl Node {
 
     pub(crate) fn on_first_copy(&mut self, version: Version, kept: bool) {
         if kept {
-            self.unsealed(version).homeless = None;
+            self.commit_of(version).unplaced_first_copy = None;
         }
         self.count_copy(version, false);
     }
 
     /// `holder` is `None` if no node took the stripe; `no_room` if that is because they were full, not gone.
     pub(super) fn on_stripe_placed(&mut self, version: Version, stripe: u32, holder: Option<NodeId>, no_room: bool) {
-        let seal = &mut self.unsealed(version).seal;
+        let seal = &mut self.commit_of(version).seal;
         if holder != seal.second_holder(stripe) {
             seal.set_holders(stripe, holder.into_iter().chain([seal.home]).collect::<Holders>());
         }
@@ -142,38 +147,38 @@ impl Node {
     }
 
     /// `holder` has taken this node's place for one stripe.
-    pub(super) fn on_rehomed(&mut self, version: Version, stripe: u32, holder: Option<NodeId>) {
-        let seal = &mut self.unsealed(version).seal;
+    pub(super) fn on_first_copy_relocated(&mut self, version: Version, stripe: u32, holder: Option<NodeId>) {
+        let seal = &mut self.commit_of(version).seal;
         let others = seal.holders(stripe).into_iter().filter(|&node| node != seal.home);
         seal.set_holders(stripe, others.chain(holder).collect());
         self.count_copy(version, holder.is_none());
     }
 
-    fn unsealed(&mut self, version: Version) -> &mut Unsealed {
-        self.sealing.unsealed.get_mut(&version).expect("a copy belongs to a sealing")
+    fn commit_of(&mut self, version: Version) -> &mut Commit {
+        self.commits.under_way.get_mut(&version).expect("a copy belongs to a commit")
     }
 
     fn count_copy(&mut self, version: Version, no_room: bool) {
-        let unsealed = self.unsealed(version);
-        unsealed.no_room |= no_room;
-        unsealed.copies_awaited -= 1;
-        if unsealed.copies_awaited == 0 {
-            match unsealed.homeless.take() {
-                Some(segment) if !unsealed.no_room => self.rehome(version, &segment),
-                _ => self.finish_sealing(version),
+        let commit = self.commit_of(version);
+        commit.no_room |= no_room;
+        commit.copies_awaited -= 1;
+        if commit.copies_awaited == 0 {
+            match commit.unplaced_first_copy.take() {
+                Some(segment) if !commit.no_room => self.relocate_first_copy(version, &segment),
+                _ => self.finish_commit(version),
             }
         }
     }
 
     /// Sends the first copy elsewhere. The second has been placed by now, so the two can be kept apart.
-    fn rehome(&mut self, version: Version, segment: &Segment) {
-        let unsealed = self.unsealed(version);
-        let (seal, second_copy) = (unsealed.seal.clone(), unsealed.second_copy);
+    fn relocate_first_copy(&mut self, version: Version, segment: &Segment) {
+        let commit = self.commit_of(version);
+        let (seal, second_copy) = (commit.seal.clone(), commit.second_copy);
         if !seal.row.is_empty() && (0..seal.stripes()).any(|stripe| seal.holders(stripe).len() < 2) {
-            unsealed.no_room = true;
-            return self.finish_sealing(version);
+            commit.no_room = true;
+            return self.finish_commit(version);
         }
-        unsealed.copies_awaited = seal.stripes();
+        commit.copies_awaited = seal.stripes();
         for stripe in 0..seal.stripes() {
             let second = seal.holders(stripe).into_iter().find(|&node| node != seal.home);
             let replica = Replica::cut(version, segment, seal.indices_of(stripe));
@@ -181,9 +186,9 @@ impl Node {
         }
     }
 
-    fn finish_sealing(&mut self, version: Version) {
-        let Unsealed { seal, no_room, job, .. } = self.sealing.unsealed.remove(&version).expect("it was just counted");
-        self.count_unsealed(job, -(seal.bytes as i64));
+    fn finish_commit(&mut self, version: Version) {
+        let Commit { seal, no_room, job, .. } = self.commits.under_way.remove(&version).expect("it was just counted");
+        self.count_uncommitted(job, -(seal.bytes as i64));
         if no_room {
             self.void_result(version, Some(no_room_for_result(Failure::NoRoom { node: self.me.id })));
         } else {
@@ -193,15 +198,15 @@ impl Node {
     }
 
     fn product_in_line(&mut self, version: Version) -> &mut Product {
-        let line = self.sealing.lines.get_mut(&version.task());
+        let line = self.commits.lines.get_mut(&version.task());
         match line.and_then(|line| line.iter_mut().find(|ended| ended.version == version)) {
             Some(Ended { fate: Fate::Made(product), .. }) => product,
-            _ => unreachable!("a result stands in a line until it is sealed and has its records"),
+            _ => unreachable!("a result stands in a line until it is committed and has its records"),
         }
     }
 
     pub(crate) fn on_bequest(&mut self, version: Version, records: Result<Vec<SavedRecord>, Failure>) {
-        if self.sealing.awaiting_records.remove(&version).is_none() {
+        if self.commits.awaiting_records.remove(&version).is_none() {
             return;
         }
         match records {
@@ -214,10 +219,10 @@ impl Node {
     /// A worker has exited before it supplied the records for some of its results. Each of those attempts ends with
     /// `fate`, and the items that it yielded from that result on are not reported.
     pub(crate) fn void_results_awaiting(&mut self, worker: OwnerId, fate: &Fate) {
-        let orphaned = self.sealing.awaiting_records.extract_if(|_, supplier| *supplier == worker);
+        let orphaned = self.commits.awaiting_records.extract_if(|_, supplier| *supplier == worker);
         let orphaned: Set<Version> = orphaned.map(|(version, _)| version).collect();
         for task in orphaned.iter().map(|version| version.task()).collect::<Set<_>>() {
-            let line = self.sealing.lines[&task].iter().map(|ended| ended.version);
+            let line = self.commits.lines[&task].iter().map(|ended| ended.version);
             for version in line.skip_while(|version| !orphaned.contains(version)).collect::<Vec<_>>() {
                 self.void_result(version, (version == task).then(|| fate.clone()));
             }
@@ -226,14 +231,14 @@ impl Node {
     }
 
     fn void_result(&mut self, version: Version, instead: Option<Fate>) {
-        self.sealing.voided.entry(version).or_insert(instead);
+        self.commits.voided.entry(version).or_insert(instead);
     }
 
     /// Reports the news at the front of a task's line, as far as the first result that is not ready.
     fn advance_line(&mut self, task: Version) {
-        let mut line = self.sealing.lines.remove(&task).expect("the caller has seen a result in it");
-        while let Some(mut ended) = line.pop_front_if(|ended| self.sealing.is_ready(ended.version)) {
-            if let Some(instead) = self.sealing.voided.remove(&ended.version) {
+        let mut line = self.commits.lines.remove(&task).expect("the caller has seen a result in it");
+        while let Some(mut ended) = line.pop_front_if(|ended| self.commits.is_ready(ended.version)) {
+            if let Some(instead) = self.commits.voided.remove(&ended.version) {
                 // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by audit.
                 if let Fate::Made(Product { nested: Some(nested), .. }) = &ended.fate {
                     self.tell_owner(nested.worker, NodeToOwner::Discarded(ended.version));
@@ -245,13 +250,13 @@ impl Node {
             self.tell_owner(task.record.owner, NodeToOwner::Ended(ended));
         }
         if !line.is_empty() {
-            self.sealing.lines.insert(task, line);
+            self.commits.lines.insert(task, line);
         }
     }
 
-    fn count_unsealed(&mut self, job: Option<JobId>, bytes: i64) {
+    fn count_uncommitted(&mut self, job: Option<JobId>, bytes: i64) {
         if let Some(job) = job.and_then(|job| self.jobs.get_mut(&job)) {
-            job.unsealed_bytes = job.unsealed_bytes.saturating_add_signed(bytes);
+            job.uncommitted_bytes = job.uncommitted_bytes.saturating_add_signed(bytes);
             self.dispatch.stir();
         }
     }
