@@ -153,11 +153,11 @@ class Cluster(contextlib.ExitStack):
 
     def lists_all_as_alive(self, machine: Machine) -> bool:
         """Whether `treadle status`, asked through this machine, shows every node as alive and none as catching up."""
-        command = [_TREADLE, "status", "--json", "--brief", f"--address={machine.address}"]
+        command = [_TREADLE, "status", "--json", f"--address={machine.address}"]
         with _on_its_host(machine):
             status = subprocess.run(command, env=self._environment(machine), capture_output=True, text=True)
         nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
-        alive = {node["address"] for node in nodes if node["alive"] and "catching" not in json.dumps(node)}
+        alive = {node["address"] for node in nodes if node["alive"] and node.get("state", "alive") == "alive"}
         return alive >= {node.address for node in self.every_node()}
 
     def kill_node(self, machine: Machine) -> None:
