@@ -88,11 +88,13 @@ def errors_are_typed(history: History) -> Findings:
         if "interrupted" in request.answer and history.is_driver(process_of(request.ask)):
             yield f"A driver was interrupted: {request}"
         direct = not any(history.needs(name) or history.objects[name].get("streamed") for name in request.ask["names"])
+        # When an actor is out of reach, `get` names the actor. `wait` must still say which refs that holds up.
+        names_actor = request.ask["verb"] == "get" and "ActorUnavailableError" in request.error
         if (
-            "ObjectLostError" in request.error
+            request.tells_of_loss
             and direct
             and request.ask["verb"] != "put"
-            and not request.answer["blamed"]
+            and not (names_actor or request.answer["blamed"])
         ):
             yield f"The error names no object: {request}"
     yield from (f"{process_of(event)} was surprised: {event['message']}" for event in history.events["surprise"])
