@@ -36,8 +36,9 @@ def kept_out_of_reach(history: History, request: Request, name: str, source: str
     if any(history.isolates(fault, owner) for owner in (owners - {reader} if is_direct else owners)):
         return OWNER
     # A paused reader's clock stands still, so only a broken link puts things out of its reach.
-    seekers = {reader, process_of(history.objects[name])}
-    if any(history.isolates(fault, each) and not history.pauses(fault, each) for each in seekers):
+    if any(
+        history.isolates(fault, each) and not history.pauses(fault, each) for each in _seekers(history, request, name)
+    ):
         if owners != {reader}:
             return OWNER
         is_in_hand = history.is_in_owners_memory(source, request.end) and history.saved_at(source) < request.start
@@ -71,7 +72,7 @@ def _beyond_a_partial_cut(history: History, request: Request, name: str, source:
     """A reader that is parted only from the copies has no excuse, since the owner's node can fetch one for it."""
     declared, until = history.objects[source], min(request.end, cut.end + HEAL_S)
     submitter = process_of(history.objects[name])
-    if are_parted(history, cut, {process_of(request.ask), submitter, *_owners(history, request, source)}, until):
+    if are_parted(history, cut, _seekers(history, request, name) | _owners(history, request, source), until):
         return OWNER
     # A task may have missed its input before anyone asked for its result.
     since = max(cut.start, min(request.start, until) - HEAL_S) if source == name else cut.start
@@ -90,13 +91,20 @@ def _beyond_a_partial_cut(history: History, request: Request, name: str, source:
 def _healed_late(history: History, request: Request, name: str, source: str) -> bool:
     """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
     pairs = [late.hosts for late in history.late_heals if late.start <= request.end <= late.end + HEAL_S]
-    parties = {process_of(request.ask), process_of(history.objects[name]), *_owners(history, request, source)}
+    parties = _seekers(history, request, name) | _owners(history, request, source)
     if not pairs or any(pair <= {host for host, _ in parties} for pair in pairs):
         return bool(pairs)
     seekers = {request.ask["host"], *history.nodes_of(process_of(history.objects[source]), request.start, request.end)}
     beyond = [{host for pair in pairs if seeker in pair for host in pair} - {seeker} for seeker in seekers]
     is_beyond = all(may_all_be_on(history, source, far, request.end) for far in beyond)
     return is_beyond and not can_be_recomputed(history, source, request.end)
+
+
+def _seekers(history: History, request: Request, name: str) -> set[Process]:
+    """The reader, the object's owner and, for a task that passes on the errors that it meets, its workers."""
+    declared = history.objects[name]
+    attempts = history.attempts(name) if declared.get("needs") and history.saved_at(name) > request.start else []
+    return set(map(process_of, [request.ask, declared, *(each for each in attempts if each["time"] < request.end)]))
 
 
 def _owners(history: History, request: Request, name: str) -> set[Process]:

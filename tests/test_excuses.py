@@ -464,6 +464,7 @@ HEIRS: Cases = {
     ),
 }
 
+CALLER = [NEW_ACTOR[0], BORN, declare(INPUT), declare(X, pure=True, needs=[INPUT], calls="job/a")]
 PASSING_ERRORS: Cases = {
     "a short cut of the reader": (
         lost_after(fault("cut", 10, 24, "n0"), at=23),
@@ -512,6 +513,10 @@ PASSING_ERRORS: Cases = {
     "a starting actor is out of reach after the heal": (
         [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 45, error=["ActorUnavailableError", *LOST])],
         [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 55, error=["ActorUnavailableError", *LOST])],
+    ),
+    "a running task that is parted from the actor that it calls": (
+        loss("n0", *CALLER, started(X, 12, "n4"), PAIR),
+        loss("n0", *CALLER, started(X, 12, "n3"), PAIR),
     ),
     "a cut gives another kind of error": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
