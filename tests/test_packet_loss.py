@@ -13,6 +13,7 @@ if ON_RAY:
 
 from drills import packet_loss
 from drills.losses import value
+from drills.shuffle import Shuffle
 from drills.waiters import pinned
 from faultkit import Fleet
 
@@ -41,6 +42,16 @@ def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim):
 def test_every_waiter_is_told_of_an_only_copy_behind_packet_loss(loss, way):
     with driving(4) as fleet:
         packet_loss.lose_only_copy(loss, way, fleet)
+
+
+def test_a_driver_on_the_machine_that_loses_packets_finishes_its_job_there():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        *others, bad = fleet.start(4)
+        with bad.host.entered(), Shuffle(240, seed=1).running(bad, fleet.remote_environment()) as run:
+            run.await_first_task(others[-1])
+            packet_loss.lose_packets(fleet, bad, "large", "both")
+            run.finish()
 
 
 def test_an_idle_cluster_names_the_node_too():

@@ -110,7 +110,7 @@ impl Failover {
     }
 
     /// A driver that leaves a node for being cut off, and promptly loses the next, most likely shares the first node's
-    /// faulty network, as it does if it runs on that machine. It goes back there, where its job can at least go on.
+    /// faulty network, for example a switch. It goes back there, where its job can at least go on.
     fn fall_back(&mut self, now: Time, current: NodeId) -> Option<Arc<Member>> {
         let is_recent = now - self.cut_off_reported_at <= GIVE_UP_AFTER;
         let fallback = self.fallback.clone().filter(|node| is_recent && node.id != current)?;

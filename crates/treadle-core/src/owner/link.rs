@@ -167,6 +167,11 @@ impl Owner {
         }
     }
 
+    /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
+    pub fn node_is_only_degraded(&self) -> bool {
+        self.link.health == Health::Healthy && self.view.standing(self.link.node.id) == Some(Standing::Degraded)
+    }
+
     /// Asks the shell to move a driver, unless it has only just been asked to.
     pub(super) fn look_for_another_node(&mut self, reason: Reason) {
         if !self.id.is_driver() || self.link.disowned || !self.failover.take_turn(self.now) {

@@ -1,5 +1,6 @@
 //! Moving a driver to another node. Dialling can take seconds, so it has a thread of its own while it lasts.
 
+use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -70,6 +71,9 @@ impl Reattachment {
     }
 
     fn move_to_first_of(&self, session: &Session, nodes: &[Arc<Member>]) {
+        if shares_network_with_degraded_node(session) {
+            return;
+        }
         let mut worth_trying = nodes.iter().take_while(|_| session.ledger.is_open());
         let connection = worth_trying.find_map(|node| self.reach(session, node));
         let Some(Connection { welcome, sender, receiver }) = connection.filter(|_| session.ledger.is_open()) else {
@@ -79,6 +83,16 @@ impl Reattachment {
         session.link.replace(sender, receiver, tell_owner);
         session.flush();
     }
+}
+
+/// A driver that runs on a degraded node's own machine would lose packets to any other node too, so it had better stay.
+fn shares_network_with_degraded_node(session: &Session) -> bool {
+    let degraded = {
+        let state = session.state.lock();
+        state.owner.node_is_only_degraded().then(|| state.owner.node().clone())
+    };
+    // Only an address of this machine can be bound.
+    degraded.is_some_and(|node| UdpSocket::bind((node.host.as_str(), 0)).is_ok())
 }
 
 /// Starts dialling, if the owner has asked for that.
