@@ -19,6 +19,8 @@ tests:
       - {series: 'treadle_corrupt_copies_total{instance="ill"}', values: 0 1x29}
       - {series: 'treadle_under_replicated_bytes{instance="well"}', values: 0x18 1000x2 0x9}
       - {series: 'treadle_under_replicated_bytes{instance="ill"}', values: 1000x30}
+      - {series: 'treadle_degraded{instance="well"}', values: 0x30}
+      - {series: 'treadle_degraded{instance="ill"}', values: 1x30}
       - {series: 'treadle_draining{instance="well"}', values: 0x30}
       - {series: 'treadle_draining{instance="ill"}', values: 1x30}
     promql_expr_test:
@@ -27,6 +29,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TreadleNodeNotAnswering", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleNodeLost"}', value: 1}
+          - {labels: '{alertname="TreadleNodeDegraded", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleHeartbeatsSlow", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleSpillsFailing", instance="ill"}', value: 1}
           - {labels: '{alertname="TreadleCorruptCopies", instance="ill"}', value: 1}

@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: A node died or fell silent without draining. `treadle status` says which.
 
+      - alert: TreadleNodeDegraded
+        expr: treadle_degraded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move data. Check its network for packet loss or a wrong MTU."
+
       - alert: TreadleHeartbeatsSlow
         # A heartbeat that was never answered counts as slow.
         expr: >

@@ -29,7 +29,7 @@ pub enum Frame {
     Receiving,
     /// From a node to its drivers, once a tick while it cannot reach the rest of the cluster properly. They move to
     /// another node if they can.
-    CutOff,
+    CutOff { is_degraded: bool },
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
     /// From one node to another, which is to pass it on to `node`.

@@ -47,12 +47,22 @@ impl LinkSample {
     /// retransmits much, it either has a long queue or still delivers several segments in each round trip.
     pub fn is_bad(&self) -> bool {
         let is_stalled = self.is_timing_out && self.delivered_bytes == 0;
-        let retransmitted = self.retransmitted_segments;
-        let is_lossy = retransmitted > 0 && retransmitted.saturating_mul(LOSSY_FROM_ONE_IN) >= self.sent_segments;
-        let delivered_segments = self.sent_segments.saturating_sub(retransmitted);
+        let delivered_segments = self.sent_segments.saturating_sub(self.retransmitted_segments);
         let has_collapsed = self.round_trip * delivered_segments < self.busy * COLLAPSED_WINDOW_SEGMENTS;
-        let is_congested = self.queueing >= CONGESTED_FROM_QUEUEING;
-        self.busy >= self.period / 2 && (is_stalled || (is_lossy && has_collapsed && !is_congested))
+        self.busy >= self.period / 2 && (is_stalled || (self.is_lossy() && has_collapsed))
+    }
+
+    /// Whether the link is shown to work. A sample may be neither good nor bad: one in which nothing was due, or in
+    /// which many packets were lost but happened to be repaired quickly.
+    pub fn is_good(&self) -> bool {
+        self.delivered_bytes > 0 && !self.is_lossy()
+    }
+
+    /// Whether many packets were lost, and a full queue does not explain it.
+    fn is_lossy(&self) -> bool {
+        let retransmitted = self.retransmitted_segments;
+        let are_many = retransmitted > 0 && retransmitted.saturating_mul(LOSSY_FROM_ONE_IN) >= self.sent_segments;
+        are_many && self.queueing < CONGESTED_FROM_QUEUEING
     }
 }
 
@@ -90,6 +100,12 @@ mod tests {
         assert!(!measured(470, 0, 324, 17_000).is_bad(), "an 8 Mbit link");
         assert!(!measured(5, 0, 4, 220_000).is_bad(), "an 8 Mbit link that is shared 32 ways");
         assert!(!measured(52, 6, 10, 188_000).is_bad(), "a full queue drops packets, but the link is kept full");
+    }
+
+    #[test]
+    fn losses_that_were_repaired_quickly_prove_nothing() {
+        let lucky = LinkSample { busy: Duration::from_millis(1), ..measured(128, 6, 21, 400) };
+        assert!(!lucky.is_bad() && !lucky.is_good());
     }
 
     #[test]

@@ -5,7 +5,10 @@ import { byId, bytes, count, element, milliseconds, percent, ratio, show, worker
 // The most nodes for each size of tile.
 const SIZES = [[24, "cards"], [150, "large"], [500, "medium"], [Infinity, "small"]];
 const MOST_NAMED = 12;
-const WORDS = { alive: "alive", "catching up": "catching up", draining: "draining", silent: "not answering", dead: "gone" };
+const WORDS = {
+  alive: "alive", "catching up": "catching up", degraded: "losing packets",
+  draining: "draining", silent: "not answering", dead: "gone",
+};
 const byAddress = new Intl.Collator("en", { numeric: true });
 
 let shown = [];
@@ -14,7 +17,7 @@ let pointedAt = null;
 export const cpus = (node) => node.resources.CPU ?? 0;
 export const busy = (node) => cpus(node) - (node.usage.available.CPU ?? 0);
 const slots = (node) => `${count(busy(node))} of ${count(cpus(node))} CPUs`;
-export const health = (node) => (node.alive && !node.usage ? "silent" : node.state);
+export const health = (node) => (node.alive && !node.usage && node.state !== "degraded" ? "silent" : node.state);
 
 // One for each address, in an order that stays put: a node that has been replaced is of no more interest.
 export function current(nodes) {
@@ -28,7 +31,7 @@ export function drawNodes(nodes) {
   byId("map").className = size;
   show(byId("map"), nodes.map((node) => tile(node, size === "cards")));
 
-  const order = ["silent", "draining", "dead"];
+  const order = ["silent", "degraded", "draining", "dead"];
   const unwell = size === "cards" ? [] : order.flatMap((state) => nodes.filter((node) => health(node) === state));
   const named = unwell.slice(0, MOST_NAMED).map((node) => {
     return element("li", "", element("i", `swatch ${health(node)}`), `${node.address} ${WORDS[health(node)]}`);

@@ -25,7 +25,7 @@ impl Owner {
             Frame::Receiving | Frame::Ping => {}
             Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
             Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
-            Frame::CutOff => self.look_for_another_node(super::failover::Reason::NodeCutOff),
+            Frame::CutOff { is_degraded } => self.on_node_cut_off(is_degraded),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
             Frame::Pulse { .. }
             | Frame::Via { .. }

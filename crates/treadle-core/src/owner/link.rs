@@ -23,6 +23,8 @@ pub(super) struct Link {
     node: Arc<Member>,
     pub health: Health,
     broken: bool,
+    /// When the node last asked its drivers to move, that was because it was degraded.
+    is_degraded: bool,
     /// The cluster has ended this driver's job, so no node will have it.
     disowned: bool,
     /// It has asked for that itself.
@@ -42,6 +44,7 @@ impl Link {
             node,
             health: Health::Healthy,
             broken: false,
+            is_degraded: false,
             disowned: false,
             has_said_goodbye: false,
             unanswered_since,
@@ -169,11 +172,16 @@ impl Owner {
 
     /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
     pub fn node_is_only_degraded(&self) -> bool {
-        self.link.health == Health::Healthy && self.view.standing(self.link.node.id) == Some(Standing::Degraded)
+        self.link.health == Health::Healthy && self.link.is_degraded
+    }
+
+    pub(super) fn on_node_cut_off(&mut self, is_degraded: bool) {
+        self.link.is_degraded = is_degraded;
+        self.look_for_another_node(Reason::NodeCutOff);
     }
 
     /// Asks the shell to move a driver, unless it has only just been asked to.
-    pub(super) fn look_for_another_node(&mut self, reason: Reason) {
+    fn look_for_another_node(&mut self, reason: Reason) {
         if !self.id.is_driver() || self.link.disowned || !self.failover.take_turn(self.now) {
             return;
         }

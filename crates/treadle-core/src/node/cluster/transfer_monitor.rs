@@ -97,7 +97,7 @@ impl DoubtedLink {
         if sample.is_bad() {
             self.score = (self.score + sample.period).min(MOST_STALL_SCORE);
             self.delivered_since_bad = 0;
-        } else if sample.delivered_bytes > 0 {
+        } else if sample.is_good() {
             let is_flawless =
                 sample.retransmitted_segments == 0 && sample.delivered_bytes >= TEST_TRANSFER_BYTES as u64;
             self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { sample.period });

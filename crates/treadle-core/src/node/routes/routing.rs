@@ -256,7 +256,7 @@ impl Node {
         let is_degraded = self.roster.own().standing == Standing::Degraded;
         if self.links.drivers() > 0 && (is_degraded || self.is_cut_off_with_a_minority()) {
             for (driver, _) in self.links.drivers_last_here().collect::<Vec<_>>() {
-                self.send_to_guest(driver, Frame::CutOff);
+                self.send_to_guest(driver, Frame::CutOff { is_degraded });
             }
         }
     }
