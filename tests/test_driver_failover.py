@@ -7,7 +7,7 @@ import time
 import pytest
 
 import treadle
-from support import ON_RAY, eventually
+from support import MIB, ON_RAY, eventually
 from support.needs import need
 from support.processes import driver
 
@@ -15,6 +15,7 @@ if ON_RAY:
     pytest.skip("treadle_only: Ray's driver does not outlive its node", allow_module_level=True)
 
 from faultkit import Fleet, Forwarder
+from treadle import _daemon
 
 MOVES_WITHIN_S = 6
 
@@ -144,3 +145,27 @@ def test_a_silent_drivers_actor_gives_up_its_cpu_and_keeps_its_state():
                 assert sleeper.hear() == "2"
             finally:
                 treadle.shutdown()
+
+
+def test_a_silent_drivers_objects_are_the_first_to_spill():
+    program = """
+        treadle.init(address={address!r})
+        refs = [treadle.put(b"silent" * 700_000) for _ in range(4)]
+        say("saved")
+        input()
+    """
+    with Fleet(object_store_memory="48MiB") as fleet:
+        [node] = fleet.start()
+        treadle.init(address=node.address)
+        try:
+            refs = [treadle.put(b"active" * 700_000) for _ in range(4)]
+            with driver(program.format(address=node.address)) as sleeper:
+                sleeper.hear()
+                sleeper.process.send_signal(signal.SIGSTOP)
+                eventually(lambda: "(silent)" in _daemon.run("jobs", f"--address={node.address}"), within_s=30)
+                refs += [treadle.put(b"active" * 700_000) for _ in range(3)]
+                eventually(lambda: node.metrics()["store_spilled_bytes"] > 7 * MIB)
+                spilled = [file.read_bytes() for file in (node.folder / "spill").iterdir()]
+                assert all(b"silent" in data[:64] for data in spilled)
+        finally:
+            treadle.shutdown()

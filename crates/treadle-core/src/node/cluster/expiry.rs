@@ -84,6 +84,12 @@ impl Node {
         for job in self.jobs.keys().copied().collect::<Vec<JobId>>() {
             self.set_driver_silent(job, drivers.contains_key(&job.driver));
         }
+        if drivers.len() != self.expiry.silent_drivers.len()
+            || !drivers.keys().all(|it| self.expiry.silent_drivers.contains_key(it))
+        {
+            let is_silent = |job: JobId| drivers.contains_key(&job.driver);
+            self.store.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(is_silent));
+        }
         let silent = self.roster.listings().filter(|listing| listing.standing == Standing::Silent);
         let nodes: Vec<NodeId> = silent.map(|listing| listing.member.id).collect();
         let running = self.roster.listings().filter(|listing| listing.standing.is_running()).count();

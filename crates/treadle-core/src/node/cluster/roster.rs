@@ -6,8 +6,7 @@ use std::sync::Arc;
 use crate::Map;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Listing, Member, Standing};
-use crate::message::Rumour;
-use crate::message::{DriverState, DriverStatus};
+use crate::message::{DriverState, DriverStatus, Rumour};
 use crate::time::Time;
 use crate::timing::FORGET_AFTER;
 
@@ -91,10 +90,11 @@ impl Roster {
         self.listing(node).map_or(Standing::Silent, |listing| listing.standing)
     }
 
-    /// Every other node that has neither died nor begun to leave.
+    /// Every other node that has not died, expired or begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
-        let staying =
-            self.listings().filter(|listing| !matches!(listing.standing, Standing::Draining | Standing::Dead));
+        let staying = self
+            .listings()
+            .filter(|listing| !matches!(listing.standing, Standing::Draining | Standing::Expired | Standing::Dead));
         staying.map(|listing| listing.member.id).filter(|&node| node != self.me)
     }
 

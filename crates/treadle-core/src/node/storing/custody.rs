@@ -49,6 +49,8 @@ impl Node {
     pub(crate) fn note_job_of(&mut self, version: Version, job: Option<JobId>) {
         if let Some(job) = job.filter(|job| !self.transport.is_dead(job.driver.into())) {
             self.worker_jobs.note(version.record.owner, job);
+            // The job may end while the worker is out of reach, and only those who know the driver are told.
+            self.make_contact(job.driver);
         }
     }
 

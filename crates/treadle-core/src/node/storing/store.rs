@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -17,12 +17,18 @@ use crate::time::Time;
 /// Names one part for good: a part that is dropped and stored again has a new, larger stamp.
 pub(crate) type Stamp = u64;
 
+/// The order in which parts are spilled: those of jobs whose drivers are silent, and then the oldest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SpillRank {
+    is_in_use: bool,
+    stamp: Stamp,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Store {
     parts: Map<Version, SmallVec<[Part; 1]>>,
     parts_by_owner: Map<OwnerId, usize>,
-    /// The parts in memory, oldest first.
-    in_memory: BTreeMap<Stamp, Version>,
+    in_memory: BTreeMap<SpillRank, Version>,
     last_stamp: Stamp,
     dead_files: Vec<FileId>,
     /// The versions of which a part has been removed or rewritten since `take_changed` was last called.
@@ -96,9 +102,18 @@ impl Store {
         self.parts_of(version).iter().find_map(|part| Some(part.extent(part.contents.find(index)?)))
     }
 
-    pub fn oldest_in_memory(&self, after: Stamp) -> Option<(Version, &Part)> {
-        let (&stamp, &version) = self.in_memory.range(after + 1..).next()?;
-        Some((version, self.part(version, stamp)?))
+    /// The part in memory that is to be spilled next, of those that come after `after`.
+    pub fn next_to_spill(&self, after: SpillRank) -> Option<(SpillRank, Version, &Part)> {
+        let (&rank, &version) = self.in_memory.range((Bound::Excluded(after), Bound::Unbounded)).next()?;
+        Some((rank, version, self.part(version, rank.stamp)?))
+    }
+
+    /// Puts the parts of the owners that are picked out ahead of all others in the order of spilling.
+    pub fn spill_first(&mut self, is_picked: impl Fn(OwnerId) -> bool) {
+        let rerank = |(rank, version): (SpillRank, Version)| {
+            (SpillRank { is_in_use: !is_picked(version.record.owner), ..rank }, version)
+        };
+        self.in_memory = mem::take(&mut self.in_memory).into_iter().map(rerank).collect();
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Version, &Part)> {
@@ -158,7 +173,7 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes += part.contents.bytes();
-                self.in_memory.insert(part.stamp, version);
+                self.in_memory.insert(SpillRank { is_in_use: true, stamp: part.stamp }, version);
             }
             Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
         }
@@ -180,7 +195,9 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes -= part.contents.bytes();
-                self.in_memory.remove(&stamp);
+                for is_in_use in [true, false] {
+                    self.in_memory.remove(&SpillRank { is_in_use, stamp });
+                }
             }
             Place::Disk(file) => {
                 self.spilled_bytes -= part.contents.bytes();

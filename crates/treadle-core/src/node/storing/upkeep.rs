@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
-use super::store::{Place, Stamp};
+use super::store::{Place, SpillRank, Stamp};
 use crate::ids::{NodeId, Version};
 use crate::message::RequestId;
 use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
@@ -18,7 +18,7 @@ pub(crate) struct Upkeep {
     spills: usize,
     spilling_bytes: u64,
     /// Parts up to this one are being spilled, or have been.
-    spilled_up_to: Stamp,
+    spilled_up_to: SpillRank,
     awaiting_room: VecDeque<(Version, Stamp, Depositor)>,
 }
 
@@ -71,13 +71,13 @@ impl Node {
             && self.disk.may_write(self.now)
         {
             if self.upkeep.spills == 0 {
-                self.upkeep.spilled_up_to = 0;
+                self.upkeep.spilled_up_to = SpillRank::default();
             }
-            let Some((version, part)) = self.store.oldest_in_memory(self.upkeep.spilled_up_to) else { break };
+            let Some((rank, version, part)) = self.store.next_to_spill(self.upkeep.spilled_up_to) else { break };
             let Place::Memory(data) = &part.place else { unreachable!("it is listed as in memory") };
             let (stamp, contents, data) = (part.stamp, part.contents.clone(), data.clone());
             let file = FileId(self.new_id());
-            self.upkeep.spilled_up_to = stamp;
+            self.upkeep.spilled_up_to = rank;
             self.upkeep.spills += 1;
             self.upkeep.spilling_bytes += contents.bytes();
             let job = IoJob::Spill { file, extents: vec![Extent::Memory(data)] };
