@@ -235,6 +235,7 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
 
         time.sleep(max(0, paused_at + PAUSE_S - time.monotonic()))
         assert not treadle.wait([tied], timeout=0)[0]
+        assert f"{there.address} does not answer" in treadle.why(tied) and "is held up by" in treadle.why(in_flight)
         gate.open()
         there.thaw()
         assert once_back([*refs.values(), tied]) == [None, 2, "kept", 2 * MIB, "tied"]

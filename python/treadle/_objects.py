@@ -26,7 +26,8 @@ def get(object_refs: list[ObjectRef[T]], *, timeout: float | None = None) -> lis
 def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     """The value of a ref, or the values of a list of refs. NumPy and Arrow data is read in place, and is read-only.
 
-    Raises as soon as any of them fails: a task's own exception, or one from `treadle.exceptions`.
+    Raises as soon as any of them fails: a task's own exception, or one from `treadle.exceptions`. After an
+    `ObjectLostError` whose `is_final` is false, the work goes on, and a later `get` of the same ref can succeed.
     """
     return _native.get(object_refs, timeout)
 

@@ -58,6 +58,10 @@ def remote(*targets: Any, **options: Any) -> Any:
     result's second copy). For tasks: `num_returns`, `max_retries`, `retry_exceptions`, `max_calls`, and `timeout`
     (seconds of running time). For actors: `max_restarts`, `max_task_retries`, `max_concurrency`, `namespace`,
     `get_if_exists`, and `allow_out_of_order_execution`.
+
+    An actor with `max_restarts` is restarted if its process dies, and also if its node is paused or cut off for 15 s.
+    A restart runs the constructor again, so the state is reset; the driver prints a warning when the node was the cause.
+    An actor with no restart left, or that is tied to its node, keeps its state and waits for the node instead.
     """
     if not targets:
         return lambda target: _make_remote(target, options)

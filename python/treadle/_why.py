@@ -29,7 +29,8 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
     chain = [] if _native.is_ready(ref) else _native.explain(ref)
     if (failure := _native.failure_of(ref)) is not None:
         error = _failures.failure_error(failure)
-        return harmless(f"It has failed with {type(error).__name__}: {str(error).splitlines()[-1]}")
+        state = "has failed with" if failure.interruption is None else "is held up by"
+        return harmless(f"It {state} {type(error).__name__}: {str(error).splitlines()[-1]}")
     if not chain or chain[0]["cause"] == "ready":
         return "It is ready."
     nodes = {node["node_id"]: node for node in _native.roster()}

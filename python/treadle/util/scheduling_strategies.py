@@ -6,7 +6,10 @@ _NODE_ID_DIGITS = 16
 
 
 class NodeAffinitySchedulingStrategy:
-    """Runs on the node with this id. If `soft`, any node will do when that one is gone or too small."""
+    """Runs on the node with this id. If `soft`, any node will do when that one is gone or too small.
+
+    If not `soft`, work fails when the node is known to have died, and waits, with a warning, while it is only silent.
+    """
 
     def __init__(self, node_id: str, soft: bool) -> None:
         if not isinstance(node_id, str) or not isinstance(soft, bool):

@@ -2,6 +2,8 @@
 //! world checks promises on a few nodes; this counts what it costs to be one of very many.
 
 #[cfg(test)]
+mod blocking;
+#[cfg(test)]
 mod borrowing;
 #[cfg(test)]
 mod flood;

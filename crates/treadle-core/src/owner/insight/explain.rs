@@ -2,12 +2,13 @@
 //!
 //! These questions have no deadline of their own, since silence is itself an answer. The asker forgets the ticket.
 
-use crate::ids::{NodeId, RecordId, Version};
+use crate::ids::{Attempt, NodeId, RecordId, Version};
 use crate::message::{Cause, Finding, Lead, OwnerToNode, OwnerToOwner};
 use crate::owner::objects::record::{Record, Watcher};
 use crate::owner::tasks::task::Stage;
 use crate::owner::waiting::tickets::Question;
 use crate::owner::{Answer, Owner, Status, Step, Target};
+use crate::task::Strategy;
 
 /// How many records a worker looks through for the one that its task is blocked on.
 const SEARCH_LIMIT: usize = 100_000;
@@ -67,6 +68,12 @@ impl Owner {
                 Some(first) if first == id => Finding::of(Cause::InTransit),
                 Some(first) => Finding::of(Cause::EarlierCall).see(Some(Lead::Owner(first))),
             };
+        }
+        if let Strategy::OnNode { node, soft: false } = task.template.strategy
+            && self.is_given_up(node)
+        {
+            let lead = Lead::Node(node, Version { record: id, attempt: Attempt(task.attempts) });
+            return Finding::of(Cause::HandedOn).see(Some(lead));
         }
         let demand = task.template.demand.clone();
         match self.shapes.of(&task.template).filter(|shape| !shape.is_feasible()) {

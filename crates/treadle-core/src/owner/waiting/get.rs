@@ -36,6 +36,12 @@ enum Stage {
 }
 
 impl Get {
+    /// The first object that the node has been asked for.
+    fn first_being_read(&self) -> Option<ObjectId> {
+        let Stage::Reading { pieces, .. } = &self.stage else { return None };
+        self.spans.iter().flat_map(|span| span.objects()).nth(pieces.iter().position(Bytes::is_empty)?)
+    }
+
     pub fn reading_since(&self) -> Option<Time> {
         if let Stage::Reading { since, .. } = self.stage { Some(since) } else { None }
     }
@@ -186,7 +192,7 @@ impl Owner {
 
     pub(super) fn fail_reads(&mut self) {
         for ticket in self.tickets.reads.values().copied().collect::<Vec<_>>() {
-            if let Some(object) = self.open_get(ticket).map(|get| get.spans[0].first()) {
+            if let Some(object) = self.open_get(ticket).and_then(|get| get.first_being_read()) {
                 self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
         }

@@ -1,0 +1,127 @@
+//! Tasks that are blocked by a transient loss, and the deadline after which their waiters are told.
+
+use std::iter;
+use std::time::Duration;
+
+use treadle_core::failure::{Failure, Loss};
+use treadle_core::ids::{JobId, ObjectId, OwnerId, RecordId};
+use treadle_core::owner::{Answer, Hints, Owner, Status, Step};
+use treadle_core::task::{Job, Returns, Strategy, Template};
+use treadle_core::time::Time;
+use treadle_core::timing::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, LOSS_DEADLINE, PROMISED_LIMIT};
+
+use super::shuffle::{submit_as, template};
+use super::{Crowd, PATIENCE};
+
+const DRIVER: usize = 0;
+
+impl Crowd {
+    /// Makes an object whose only copy is on `host`.
+    fn make_on(&mut self, host: usize, retries: u32, inputs: Vec<ObjectId>) -> RecordId {
+        let strategy = Strategy::OnNode { node: self.members[host].id, soft: true };
+        let template = Template { strategy, retries, second_copy: false, ..template(1) };
+        let driver = self.hosts[DRIVER].driver(self.now);
+        let record = submit_as(driver, template, &vec![0; 1 << 16].into(), iter::once(inputs))[0];
+        self.run_for(Duration::from_secs(1));
+        assert_eq!(self.status(record), Status::Saved);
+        record
+    }
+
+    fn status(&mut self, record: RecordId) -> Status {
+        self.hosts[DRIVER].driver(self.now).status(record)
+    }
+
+    /// A driver with nothing attached to it, which therefore gives up on its node.
+    fn stranded_driver(&self) -> Owner {
+        let id = JobId { driver: OwnerId::driver(self.members[DRIVER].id, 0) };
+        let job = Job { id, origin: Default::default(), setup: Default::default() };
+        Owner::driver(job, self.members[DRIVER].clone(), 0, Time(0))
+    }
+}
+
+fn poll_for(owner: &mut Owner, now: &mut Time, duration: Duration) {
+    let end = *now + duration;
+    while *now < end {
+        *now = *now + BEAT;
+        owner.poll(*now, &mut Vec::new());
+    }
+}
+
+fn is_transient(status: &Status) -> bool {
+    matches!(status, Status::Failed(failure) if failure.is_transient())
+}
+
+#[test]
+fn a_rerun_waits_for_an_input_that_is_out_of_reach_and_keeps_its_lineage() {
+    let mut crowd = Crowd::gather(6);
+    let input = crowd.make_on(1, 0, Vec::new());
+    let output = crowd.make_on(2, 3, vec![input.object(0)]);
+    crowd.cut = Some(|one, _| one == 1 || one == 2);
+    crowd.run_for(2 * PROMISED_LIMIT);
+    assert!(is_transient(&crowd.status(input)) && is_transient(&crowd.status(output)));
+
+    crowd.cut = Some(|one, _| one == 2);
+    crowd.run_for(Duration::from_secs(5));
+    let Step::Pending(ticket) = crowd.hosts[DRIVER].driver(crowd.now).get(&[output.span(0..1)], None) else { panic!() };
+    crowd.run_for(BEAT);
+    assert!(matches!(crowd.hosts[DRIVER].driver(crowd.now).take_answer(ticket), Some(Answer::Pieces(..))));
+}
+
+#[test]
+fn a_chain_of_tasks_is_told_at_one_deadline_though_each_rerun_of_its_input_meets_a_further_fault() {
+    let mut crowd = Crowd::gather(8);
+    let input = crowd.make_on(1, 3, Vec::new());
+    crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
+    let cut_at = crowd.now;
+    crowd.hosts[1].away_until = cut_at + PATIENCE;
+    crowd.run_for(Duration::from_secs(5));
+    let mut last = input;
+    for _ in 0..1000 {
+        let driver = crowd.hosts[DRIVER].driver(crowd.now);
+        last = submit_as(driver, template(1), &Default::default(), iter::once(vec![last.object(0)]))[0];
+    }
+    while crowd.status(last) == Status::Pending {
+        assert!(crowd.now - cut_at <= LOSS_DEADLINE + 2 * BEAT, "the end of the chain has not been told");
+        if crowd.now - cut_at == Duration::from_secs(14) {
+            crowd.cut = Some(|one, _| (2..4).contains(&one));
+        }
+        crowd.step();
+    }
+    assert!(crowd.now - cut_at > GIVE_UP_AFTER, "{:?}", crowd.now - cut_at);
+    let loss = Failure::Lost { object: input.object(0), cause: Loss::RerunTooSlow };
+    assert_eq!(crowd.status(last), Status::Failed(loss.into()));
+}
+
+#[test]
+fn blocked_tasks_are_dropped_after_an_hour_unless_somebody_holds_their_results() {
+    let crowd = Crowd::gather(2);
+    let (mut driver, mut now) = (crowd.stranded_driver(), Time(0));
+    let borrowed = RecordId { owner: OwnerId::worker(crowd.members[1].id, 1), serial: 1, item: 0 };
+    driver.acquire(&[borrowed.span(0..1)], Hints::default());
+    let mut submit = |input: RecordId| {
+        submit_as(&mut driver, template(1), &Default::default(), iter::once(vec![input.object(0)]))[0]
+    };
+    let (held, first) = (submit(borrowed), submit(borrowed));
+    let second = submit(first);
+    [borrowed, first, second].into_iter().for_each(|record| driver.release(record.span(0..1)));
+
+    poll_for(&mut driver, &mut now, FORGET_AFTER);
+    assert_eq!(driver.census().owned_records, 3);
+    poll_for(&mut driver, &mut now, 2 * PROMISED_LIMIT);
+    assert_eq!(driver.census().owned_records, 1);
+    assert!(is_transient(&driver.status(held)));
+    driver.release(held.span(0..1));
+    poll_for(&mut driver, &mut now, BEAT);
+    assert_eq!((driver.census().owned_records, driver.census().backlog_bytes), (0, 0));
+}
+
+#[test]
+fn a_generator_does_not_end_while_its_driver_has_no_node() {
+    let (mut driver, mut now) = (Crowd::gather(1).stranded_driver(), Time(0));
+    let template = Template { returns: Returns::Stream, ..template(1) };
+    let stream = submit_as(&mut driver, template, &Default::default(), iter::once(Vec::new()))[0];
+    let item = driver.next_item(stream).record;
+    poll_for(&mut driver, &mut now, PROMISED_LIMIT);
+    assert!(is_transient(&driver.status(item)) && !driver.is_item_decided(item));
+    assert!(driver.census().backlog_bytes > 0);
+}
