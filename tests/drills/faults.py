@@ -56,6 +56,14 @@ def freeze(scene: Scene) -> None:
     scene.victim.freeze()
 
 
+@simply
+def freeze_a_worker(scene: Scene) -> None:
+    try:
+        scene.victim.freeze_worker()
+    except TimeoutError:
+        raise Missed from None
+
+
 def cut(way: Literal["both", "in", "out"]) -> Callable[[Scene], Script]:
     return simply(lambda scene: scene.fleet.cut_off(scene.victim, way=way))
 
@@ -153,6 +161,7 @@ FAULTS = {
     "kill-a-tenth": Fault(kill_a_tenth),
     "freeze": Fault(freeze, six_seconds_later),
     "freeze-drivers-node": Fault(freeze, six_seconds_later, victim="driver's"),
+    "freeze-a-worker": Fault(freeze_a_worker, six_seconds_later),
     "cut": Fault(cut("both"), six_seconds_later, networked=True),
     "cut-in": Fault(cut("in"), six_seconds_later, networked=True),
     "cut-out": Fault(cut("out"), six_seconds_later, networked=True),
