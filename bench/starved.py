@@ -19,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from drills.shuffle import Shuffle
 from faultkit import Fleet
 
-COUNTERS = ("peers_suspected", "peers_given_up", "tasks_finished", "workers_started")
+COUNTERS = ("peers_suspected", "peers_given_up", "peers_lost", "tasks_finished", "workers_started")
 
 
 def main() -> int:

@@ -28,6 +28,8 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 FROZEN_WORKER_COSTS_S = 6
 # Longer than it takes to give up on a process that is silent.
 LONG_S = 17
+# What the timers must leave of the promised 30 s on an idle cluster, so that a loaded one still keeps the promise.
+SLACK_S = 5
 
 
 @pytest.fixture
@@ -148,11 +150,14 @@ def test_a_waiter_is_told_in_time_when_tcp_is_dropped_and_heartbeats_pass(tmp_pa
         return bytes(MIB)
 
     need(networked=True)
-    with Fleet(networked=True) as fleet:
+    with Fleet(networked=True) as fleet, pytest.MonkeyPatch.context() as environment:
         home, *holders = fleet.start(3)
+        # A local driver would move to a holder over its Unix socket, and read the object there.
+        for name, value in fleet.remote_environment().items():
+            environment.setenv(name, value)
         with treadle.init(address=home.address):
             there = NodeAffinitySchedulingStrategy(holders[0].node_id, soft=True)
-            # The second copy must not be on the driver's node either.
+            # The second copy must be on the other holder.
             for nth in itertools.count():
                 ref = slow_to_make_again.options(scheduling_strategy=there).remote(Log(tmp_path / f"runs{nth}"))
                 treadle.wait([ref], fetch_local=False)
@@ -161,4 +166,4 @@ def test_a_waiter_is_told_in_time_when_tcp_is_dropped_and_heartbeats_pass(tmp_pa
             for holder in holders:
                 fleet.network.drop_tcp(holder.host)
             with pytest.raises(ObjectLostError):
-                treadle.get(ref, timeout=PROMISE_S)
+                treadle.get(ref, timeout=PROMISE_S - SLACK_S)
