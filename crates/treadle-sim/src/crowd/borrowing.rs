@@ -222,7 +222,7 @@ fn a_waiter_has_many_lenders_watched_from_the_start() {
     assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }
 
-/// A reader that fetches from the owner's node has a link to it, and then no crossing vouches for the owner.
+/// A reader that fetches from the owner's node has a link to it, and then no relay stands in for its heartbeats.
 #[test]
 fn an_owner_whose_node_once_fell_behind_is_not_suspected_ever_after() {
     let (mut crowd, values) = Crowd::with_a_value_on_each();
