@@ -13,7 +13,7 @@ pub enum Inheritance {
         records: Runs<RecordId>,
         inline_bytes: u32,
     },
-    /// Answers `Request`. It is also sent unasked when a record that the heir has accepted is computed again.
+    /// Answers `Request`. It is also sent unasked when a record that the heir has accepted has changed.
     Bequest {
         saved: Vec<SavedRecord>,
         declined: Vec<RecordId>,

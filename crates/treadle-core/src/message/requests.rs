@@ -63,6 +63,8 @@ pub enum OwnerToNode {
     Keep {
         version: Version,
         live: Vec<Range<u32>>,
+        /// Delete them even if that saves little room, because the refs inside them are no longer kept alive.
+        must_delete: bool,
     },
     /// Answers `Replicas`.
     Unwanted {

@@ -3,6 +3,7 @@
 use super::Node;
 use super::copying::replica_table::StripeId;
 use super::reading::gather::Purpose;
+use super::storing::compaction::Live;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{FetchStatus, Message, NodeToNode, NodeToOwner, OwnerToNode};
 
@@ -32,7 +33,7 @@ impl Node {
             Lease { asked } => self.on_lease(owner, asked),
 
             Drop(version) => self.store.remove(version),
-            Keep { version, live } => self.compact(version, live),
+            Keep { version, live, must_delete } => self.compact(version, Live { indices: live, must_delete }),
             Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
             Copy { version, indices } => self.on_copy(version, indices),
             FindReplicas(versions) => self.report_replicas_to_heir(owner, &versions),

@@ -54,7 +54,7 @@ impl Node {
         let proxy = self.proxy_for(request);
         let can_help = proxy != self.me.id
             && self.health(proxy.into()) == Health::Healthy
-            && self.health(request.version.record.owner.into()) == Health::Healthy;
+            && self.health(self.responsible_for(request.version).into()) == Health::Healthy;
         can_help.then_some(Source::Proxy(proxy))
     }
 
@@ -105,7 +105,7 @@ impl Node {
     }
 
     fn proxy_for(&self, request: &PullRequest) -> NodeId {
-        self.roster.node_of(request.version.record.owner)
+        self.roster.node_of(self.responsible_for(request.version))
     }
 }
 

@@ -19,24 +19,31 @@ const MOST_LOADED_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Compaction {
     running: usize,
-    /// Each with the pieces that are still held.
-    waiting: VecDeque<(Version, Vec<Range<u32>>)>,
+    waiting: VecDeque<(Version, Live)>,
     /// Those that met a transient error, with when to try them again, soonest first.
-    backing_off: VecDeque<(Time, Version, Vec<Range<u32>>)>,
+    backing_off: VecDeque<(Time, Version, Live)>,
+}
+
+/// The pieces of a version that are still held.
+#[derive(Clone, Debug)]
+pub(crate) struct Live {
+    pub indices: Vec<Range<u32>>,
+    /// Whether the other pieces must be deleted, however little room that saves.
+    pub must_delete: bool,
 }
 
 /// One part that is being compacted.
 #[derive(Debug)]
 pub(crate) struct Compacting {
     rewrite: Rewrite,
-    live: Vec<Range<u32>>,
+    live: Live,
     /// The spill file that is read and the one that is written, or `None` for memory.
     from: Option<FileId>,
     to: Option<FileId>,
 }
 
 impl Node {
-    pub(crate) fn compact(&mut self, version: Version, live: Vec<Range<u32>>) {
+    pub(crate) fn compact(&mut self, version: Version, live: Live) {
         self.compaction.waiting.push_back((version, live));
     }
 
@@ -83,14 +90,15 @@ impl Node {
     }
 }
 
-/// What is to be kept of a part, and where that is now; or `None` if it would not save a fifth.
-fn plan(version: Version, part: &Part, live: &[Range<u32>]) -> Option<(Compacting, Vec<Extent>)> {
-    let pieces: Vec<_> = live.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
+/// What is to be kept of a part, and where that is now; or `None` if packing it is neither required nor worthwhile.
+fn plan(version: Version, part: &Part, live: &Live) -> Option<(Compacting, Vec<Extent>)> {
+    let pieces: Vec<_> = live.indices.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
     let contents = Contents::packed(pieces.iter().map(|(index, place)| (*index, place.end - place.start)));
-    (contents.bytes() * 5 < part.contents.bytes() * 4).then(|| {
+    let saves_a_fifth = contents.bytes() * 5 < part.contents.bytes() * 4;
+    (saves_a_fifth || (live.must_delete && contents.count() < part.contents.count())).then(|| {
         let extents = pieces.into_iter().map(|(_, place)| part.extent(place)).collect();
         // A retry must not judge the other parts by the pieces of this one, so it keeps the whole list.
-        let (rewrite, live) = (Rewrite { version, stamp: part.stamp, contents }, live.to_vec());
+        let (rewrite, live) = (Rewrite { version, stamp: part.stamp, contents }, live.clone());
         (Compacting { rewrite, live, from: part.file(), to: None }, extents)
     })
 }

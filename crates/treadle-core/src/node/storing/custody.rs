@@ -57,9 +57,10 @@ impl Node {
     /// A process has died. A worker's copies are kept for its job's driver, which may inherit them, and which says at an
     /// audit if it has not.
     pub(crate) fn release_copies_of(&mut self, creator: OwnerId) {
-        match self.worker_jobs.job_of(creator).filter(|job| !self.transport.is_dead(job.driver.into())) {
-            Some(job) if self.store.restart_audits_of(self.now, creator) => self.make_contact(job.driver),
-            _ => self.store.remove_owner(creator),
+        if self.worker_jobs.job_of(creator).is_some_and(|job| !self.transport.is_dead(job.driver.into())) {
+            self.store.restart_audits_of(self.now, creator);
+        } else {
+            self.store.remove_owner(creator);
         }
     }
 

@@ -151,14 +151,12 @@ impl Store {
         }
     }
 
-    /// Has this owner's copies audited as often as new ones are. Returns whether there are any.
-    pub fn restart_audits_of(&mut self, now: Time, owner: OwnerId) -> bool {
-        let has_parts = self.parts_by_owner.contains_key(&owner);
-        if has_parts {
+    /// Has this owner's copies audited as often as new ones are.
+    pub fn restart_audits_of(&mut self, now: Time, owner: OwnerId) {
+        if self.parts_by_owner.contains_key(&owner) {
             let owned = self.parts.iter_mut().filter(|(version, _)| version.record.owner == owner);
             owned.flat_map(|(_, parts)| parts).for_each(|part| part.stored_at = now);
         }
-        has_parts
     }
 
     pub fn take_dead_files(&mut self) -> Vec<FileId> {

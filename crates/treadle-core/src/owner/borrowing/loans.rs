@@ -50,8 +50,7 @@ impl Owner {
     /// Keeps what an attempt was given beyond its end, if it could have taken refs from it.
     pub(crate) fn lend_arguments(&mut self, version: Version, to: Party) {
         let Some(needs) = self.task(version.record).and_then(|task| task.needs.as_ref()) else { return };
-        let may_hold_refs =
-            |id| !self.owns(id) || self.records[&id].rare.as_ref().is_some_and(|it| !it.nested.is_empty());
+        let may_hold_refs = |id| !self.owns(id) || self.records[&id].has_refs_inside();
         let table = needs.table().filter(|&table| self.tables.records(table).iter().copied().any(may_hold_refs));
         let spans = needs.nested.clone();
         if table.is_none() && spans.is_empty() {

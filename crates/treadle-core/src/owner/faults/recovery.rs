@@ -191,6 +191,9 @@ impl Owner {
         }
         let Some(health) = self.health_of_copies(id) else { return };
         let awaits_reports = self.awaits_replica_reports(id, health);
+        if health != Health::Healthy || self.records[&id].lacks_wanted_pieces() {
+            self.forget_task_if_its_refs_are_gone(id);
+        }
         let record = &self.records[&id];
         // Pieces that were trimmed are wanted only by a rerun. If they cannot be made in time, that rerun has to wait,
         // and the pieces that were kept are as readable as ever.
@@ -280,7 +283,7 @@ impl Owner {
         if let Some(mut trouble) = self.recovery.take_trouble(id) {
             trouble.concerned.extend(self.borrowers.of(id));
             for borrower in trouble.concerned {
-                self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
+                self.tell_owner(borrower, OwnerToOwner::Located { record: id, outcome: self.outcome_for_borrower(id) });
             }
             self.fire_watchers(id);
         }
@@ -288,7 +291,9 @@ impl Owner {
 
     /// Whether this one piece was freed, though others of its record live, and nothing can make it again.
     pub(crate) fn is_gone(&self, object: ObjectId) -> bool {
-        self.records.get(&object.record).is_some_and(|record| record.task.is_none() && record.has_let_go(object.index))
+        self.records
+            .get(&object.record)
+            .is_some_and(|record| !record.can_remake_pieces() && record.has_let_go(object.index))
     }
 
     pub(crate) fn on_gone(&mut self, object: ObjectId) {
@@ -308,7 +313,7 @@ impl Owner {
             return;
         }
         let Some(trouble) = self.recovery.troubles.get_mut(&id) else {
-            return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_of(id) });
+            return self.tell_owner(from, OwnerToOwner::Located { record: id, outcome: self.outcome_for_borrower(id) });
         };
         trouble.concerned.insert(from);
         self.tell_of_any_loss(id, from);

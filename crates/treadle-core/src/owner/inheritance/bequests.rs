@@ -308,7 +308,7 @@ impl Owner {
         }
     }
 
-    /// A record has been computed again, so the copies that its heirs know of are gone.
+    /// Sends a record to its heirs again, because it has been recomputed or some of the refs inside it have been let go.
     pub(crate) fn update_heirs(&mut self, id: RecordId) {
         for heir in self.bequests.heirs.get(&id).cloned().unwrap_or_default() {
             self.on_bequest_requested(heir, vec![id], 0);

@@ -1,14 +1,15 @@
 //! The heir's side of inheritance: the standby copies of records that other workers created and returned to us.
 //!
-//! A standby copy is not a ref and keeps nothing alive. It lasts until the creator says that it has freed the record,
+//! A standby copy is not a ref, and does not keep its record alive. It lasts until the creator says that it has freed the record,
 //! even if this process has dropped its own refs, because other processes may still have some. If the creator falls
 //! silent or dies, a worker sends its standby copies to the driver, and the driver keeps them (`succession`).
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 use std::{iter, mem};
 
-use crate::ids::{NodeId, OwnerId, RecordId, Version};
+use crate::ids::{NodeId, OwnerId, RecordId, Span, Version};
 use crate::member::Health;
 use crate::message::{Inheritance, LIST_LIMIT, Runs, SavedRecord};
 use crate::outcome::Outcome;
@@ -68,19 +69,15 @@ impl Standby {
         self.by_creator.get(&creator).map(|of| of.records.keys().copied().collect()).unwrap_or_default()
     }
 
-    /// Keeps a record. Of two copies of one record, the one from the later attempt is kept.
-    fn insert(&mut self, record: SavedRecord) {
+    /// Keeps a record, unless a copy of it is here already. Returns whether it was kept.
+    fn insert(&mut self, record: SavedRecord) -> bool {
         let id = record.id;
         let of_creator = self.by_creator.entry(id.owner).or_default();
         of_creator.requested.remove(&id);
-        if of_creator.records.get(&id).is_some_and(|known| known.attempt() > record.attempt()) {
-            return;
-        }
-        self.value_bytes += record.value_bytes();
-        match of_creator.records.insert(id, record) {
-            Some(replaced) => self.value_bytes -= replaced.value_bytes(),
-            None => self.unsent.entry(id.owner).or_default().accepted.push(id),
-        }
+        let Entry::Vacant(entry) = of_creator.records.entry(id) else { return false };
+        self.value_bytes += entry.insert(record).value_bytes();
+        self.unsent.entry(id.owner).or_default().accepted.push(id);
+        true
     }
 
     /// Notes that a node has these pieces. Returns whether they are of the attempt that a standby copy names.
@@ -139,17 +136,34 @@ impl Standby {
 
 impl Owner {
     /// Becomes an heir to these records, and asks for those inside them that were left out.
-    pub(crate) fn accept_bequest(&mut self, saved: Vec<SavedRecord>) {
+    pub(crate) fn accept_bequest(&mut self, from: OwnerId, saved: Vec<SavedRecord>) {
         let inside: Vec<RecordId> = saved.iter().flat_map(SavedRecord::records_inside).collect();
         for record in saved {
-            let (id, outcome) = (record.id, record.outcome.clone());
-            if !self.owns(id) {
-                self.standby.insert(record);
+            let (id, outcome, refs_to_keep) = (record.id, record.outcome.clone(), self.refs_kept_for(&record));
+            // What the creator itself says is at least as recent as any copy that is here.
+            if id.owner == from {
+                self.drop_standby_copy(id);
+            }
+            if !self.owns(id) && self.standby.insert(record) {
+                self.hold(&refs_to_keep);
                 self.learn_from_heir(id, outcome);
                 self.on_standby_copy_added(id);
             }
         }
         inside.into_iter().for_each(|id| self.request_bequest(id));
+    }
+
+    /// The refs inside a record that its standby copy keeps alive. A creator that is silent for an hour loses its holds
+    /// on other processes' objects, while its own stay readable. So the driver holds those objects too.
+    pub(super) fn refs_kept_for(&self, record: &SavedRecord) -> Vec<Span> {
+        let inside = record.nested.iter().flat_map(|(_, spans)| spans).filter(|_| self.id.is_driver());
+        inside.copied().filter(|span| span.record.owner != record.id.owner).collect()
+    }
+
+    fn drop_standby_copy(&mut self, id: RecordId) {
+        if let Some(record) = self.standby.remove(id) {
+            self.lifetimes.to_release.extend(self.refs_kept_for(&record));
+        }
     }
 
     /// A task has returned a ref to this record. If no standby copy came with the result, its creator is asked for one.
@@ -160,7 +174,7 @@ impl Owner {
     }
 
     pub(super) fn on_bequest(&mut self, creator: OwnerId, saved: Vec<SavedRecord>, declined: &[RecordId]) {
-        self.accept_bequest(saved);
+        self.accept_bequest(creator, saved);
         for &id in declined {
             debug_assert_eq!(id.owner, creator, "a process declines only its own records");
             self.standby.cancel_request(id);
@@ -172,7 +186,7 @@ impl Owner {
     }
 
     pub(super) fn on_creator_freed(&mut self, records: &[RecordId]) {
-        records.iter().for_each(|&id| _ = self.standby.remove(id));
+        records.iter().for_each(|&id| self.drop_standby_copy(id));
     }
 
     pub(super) fn tend_standby(&mut self) {
@@ -244,10 +258,15 @@ mod tests {
     }
 
     #[test]
-    fn a_stale_copy_from_another_heir_does_not_replace_a_later_attempt() {
-        let mut standby = Standby::default();
-        [0, 2, 1].into_iter().for_each(|attempt| standby.insert(stored(attempt)));
+    fn only_holders_of_the_attempt_that_a_standby_copy_names_are_added_to_it() {
+        let (mut standby, node) = (Standby::default(), NodeId::from_bits(2));
+        assert!(standby.insert(stored(2)) && !standby.insert(stored(1)));
+        let version = |attempt| Version { record: record(1), attempt: Attempt(attempt) };
+        assert!(!standby.add_holder(node, version(1), 0..1));
         assert_eq!(standby.get(record(1)), Some(&stored(2)));
+        assert!(standby.add_holder(node, version(2), 0..1));
+        let holders = standby.get(record(1)).map(|saved| saved.outcome.keepers(record(1).object(0)));
+        assert!(holders.is_some_and(|holders| holders.contains(&node.into())));
     }
 
     #[test]

@@ -123,6 +123,7 @@ impl Owner {
     pub(super) fn inherit_one(&mut self) -> bool {
         let Some(id) = self.succession.to_inherit.pop() else { return false };
         if let Some(saved) = self.standby.remove(id) {
+            self.lifetimes.to_release.extend(self.refs_kept_for(&saved));
             self.inherit(saved);
         }
         true
@@ -138,9 +139,9 @@ impl Owner {
             }
             None => self.records.insert(id, Record::default()),
         };
-        // As a borrower we may have been told of copies that are newer than those in the standby copy.
+        // As a borrower we may have been told of holders that are missing from the standby copy.
         let state = match mem::take(&mut record.state) {
-            State::Stored(seal) if attempt.is_some_and(|attempt| seal.attempt >= attempt) => State::Stored(seal),
+            State::Stored(seal) if attempt == Some(seal.attempt) => State::Stored(seal),
             _ => saved.outcome.into(),
         };
         record.lender = Lender::Nobody;
@@ -186,7 +187,7 @@ impl Owner {
     }
 
     pub(super) fn on_hand_over(&mut self, from: OwnerId, id: RequestId, saved: Vec<SavedRecord>, is_alone: bool) {
-        self.accept_bequest(saved);
+        self.accept_bequest(from, saved);
         if is_alone {
             self.succession.without_other_borrowers.insert(from);
             self.succession.open(self.now, from);

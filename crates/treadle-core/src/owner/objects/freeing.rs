@@ -1,4 +1,7 @@
 //! Freeing the records that have no refs left, and the unheld pieces of those that have some.
+//!
+//! A rerun may want a piece again after it was freed. So a piece is never left readable once the refs inside it have
+//! been let go: if it were, the rerun would be given refs to objects that no longer exist.
 
 use std::mem;
 
@@ -29,12 +32,12 @@ impl Owner {
     fn free(&mut self, id: RecordId) {
         let record = self.records.get_mut(&id).expect("it was just looked at");
         let nested = record.rare.as_mut().map(|rare| mem::take(&mut rare.nested)).unwrap_or_default();
-        let (mentioned, stored) = (record.mentions > 0, record.seal().is_some());
+        let (mentioned, is_plain_value) = (record.mentions > 0, record.seal().is_none() && nested.is_empty());
         self.release_nested(nested);
         self.recovery.forget(id);
         self.bequests.on_freed(id);
-        // A small value is kept for reruns, since nothing could make it again.
-        if stored || !mentioned {
+        // A small value with no refs inside is kept for reruns, in place of the task that made it.
+        if !(is_plain_value && mentioned) {
             self.set_state(id, State::Freed);
         }
         if !mentioned {
@@ -77,17 +80,23 @@ impl Owner {
             let unheld = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
             let nested: Vec<_> = rare.iter_mut().flat_map(|rare| rare.nested.extract_if(.., unheld)).collect();
             match state {
-                State::Pieces(pieces) if *mentions == 0 => self.lifetimes.held_bytes -= trim(pieces, refs),
+                State::Pieces(pieces) if *mentions == 0 || !nested.is_empty() => {
+                    self.lifetimes.held_bytes -= trim(pieces, refs)
+                }
                 State::Stored(seal) if seal.pieces > 1 => {
                     let (seal, live) = (seal.clone(), refs.support());
                     let trimmed = &mut rare.get_or_insert_default().trimmed;
                     trimmed.add(0..seal.pieces);
                     live.iter().for_each(|indices| trimmed.subtract(indices.clone(), 1));
+                    let (version, must_delete) = (seal.version(id), !nested.is_empty());
                     for node in seal.all_holders() {
-                        self.tell_node(node, OwnerToNode::Keep { version: seal.version(id), live: live.clone() });
+                        self.tell_node(node, OwnerToNode::Keep { version, live: live.clone(), must_delete });
                     }
                 }
                 _ => {}
+            }
+            if !nested.is_empty() {
+                self.update_heirs(id);
             }
             self.release_nested(nested);
             if self.recovery.is_troubled(id) {

@@ -112,7 +112,7 @@ impl Owner {
                 Lender::Driver => record.heir == Heir::Known,
                 Lender::Nobody => true,
             };
-            match record.outcome() {
+            match record.outcome_for_borrower() {
                 None | Some(Outcome::Failed(_)) => {}
                 // The creator may have moved such a value to the store, or be gone.
                 Some(Outcome::Value(piece)) if piece.len() > HINT_VALUE_BYTES && driver_has_it => {}

@@ -41,7 +41,7 @@ impl Owner {
     /// The first part is held at once, so that the record is known to have refs inside.
     pub(crate) fn take_nested(&mut self, version: Version, nested: message::Nested) {
         let message::Nested { worker, by_piece, records } = nested;
-        self.accept_bequest(records.expect("a node reports a result only once it has its records"));
+        self.accept_bequest(worker, records.expect("a node reports a result only once it has its records"));
         self.hold_part_of(Unheld { version, worker, by_piece, held: 0 });
     }
 

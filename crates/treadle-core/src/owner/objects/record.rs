@@ -92,6 +92,10 @@ impl Record {
         if let State::Stored(seal) = &self.state { Some(seal) } else { None }
     }
 
+    pub fn has_refs_inside(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| !rare.nested.is_empty())
+    }
+
     pub fn wants_one_copy(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| rare.one_copy)
     }
@@ -103,6 +107,11 @@ impl Record {
     /// Whether the piece was dropped, from its copies or from our own memory.
     pub fn has_let_go(&self, index: u32) -> bool {
         self.has_trimmed(index) || (matches!(self.state, State::Pieces(_)) && self.piece(index).is_none())
+    }
+
+    /// Whether a rerun would bring back the pieces that were dropped. It is run only for those dropped from copies.
+    pub fn can_remake_pieces(&self) -> bool {
+        self.task.is_some() && !matches!(self.state, State::Pieces(_))
     }
 
     pub fn lacks_wanted_pieces(&self) -> bool {
@@ -135,6 +144,15 @@ impl Record {
             State::Pieces(_) | State::WithOwner => Some(Outcome::WithOwner),
             State::Stored(seal) => Some(Outcome::Stored(seal.clone())),
             State::Failed(failure) => Some(Outcome::Failed(failure.clone())),
+        }
+    }
+
+    /// A borrower is not given a value that has refs inside, and reads it from its owner each time. A copy of the value
+    /// would stay readable after its owner had died, when nothing would keep those refs alive.
+    pub fn outcome_for_borrower(&self) -> Option<Outcome> {
+        match self.state {
+            State::Value(_) if self.has_refs_inside() && self.lender == Lender::Creator => Some(Outcome::WithOwner),
+            _ => self.outcome(),
         }
     }
 }

@@ -31,7 +31,9 @@ impl Owner {
     pub(crate) fn conclude(&mut self, id: RecordId, repeatable: bool) {
         self.abandon_attempts(id);
         self.deactivate(id);
-        let stored = !matches!(self.records[&id].state, State::Value(_) | State::Pieces(_));
+        // A small value is kept for reruns in its task's place, unless it has refs inside.
+        let record = &self.records[&id];
+        let stored = !matches!(record.state, State::Value(_) | State::Pieces(_)) || record.has_refs_inside();
         let task = self.task_mut(id);
         let template = &task.template;
         let allowed = template.kind == Kind::Function && template.returns != Returns::Stream && template.retries > 0;

@@ -91,20 +91,29 @@ impl Owner {
         self.review(id);
     }
 
+    /// A finished task keeps alive none of the refs inside its arguments. If this process has let go of one since, the
+    /// object may no longer exist, and so the task cannot be run again.
+    pub(crate) fn forget_task_if_its_refs_are_gone(&mut self, id: RecordId) {
+        let Some(needs) = self.task(id).filter(|task| !task.is_active()).and_then(|task| task.needs.as_ref()) else {
+            return;
+        };
+        let is_held = |span: &Span| self.records.get(&span.record).is_some_and(|it| it.refs.covers(span.indices()));
+        if !needs.nested.iter().all(is_held) {
+            self.forget_task(id);
+        }
+    }
+
     /// Runs a finished task again. Inputs that were freed since are made again in their turn.
     pub(crate) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
         let (weight, table) = (task.weight(), task.table());
-        let nested = task.needs.as_ref().map(|needs| needs.nested.clone()).unwrap_or_default();
         self.tasks.lineage_bytes -= weight;
         let inputs: Vec<Span> = self.inputs(self.task(id).expect("it was just seen")).map(ObjectId::span).collect();
         // Only what is held can be pinned, and the task has held nothing since it ended.
         self.hold(&inputs);
         inputs.iter().for_each(|span| self.doubt_if_freed(span.first()));
         table.into_iter().for_each(|table| self.tables.reconsider(table));
-        self.hold(&nested);
         self.activate(id);
         self.release_all(&inputs);
-        self.release_all(&nested);
     }
 }

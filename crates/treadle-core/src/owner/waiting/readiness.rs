@@ -186,6 +186,10 @@ impl Owner {
         true
     }
 
+    pub(crate) fn outcome_for_borrower(&self, id: RecordId) -> Outcome {
+        self.records.get(&id).and_then(Record::outcome_for_borrower).unwrap_or_else(|| self.outcome_of(id))
+    }
+
     pub(crate) fn outcome_of(&self, id: RecordId) -> Outcome {
         let known = self.records.get(&id).and_then(Record::outcome);
         known.unwrap_or_else(|| Outcome::Failed(lost(id.object(0), Loss::Freed)))

@@ -60,7 +60,7 @@ impl Owner {
         for (node, mut owed) in mem::take(&mut self.subscriptions.owed) {
             while !owed.is_empty() && budget > 0 && self.transport.has_credit(node.into()) {
                 let batch = owed.drain(..owed.len().min(OUTCOMES_A_BATCH));
-                let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_of(id))).collect();
+                let outcomes: Vec<_> = batch.map(|id| (id, self.outcome_for_borrower(id))).collect();
                 budget = budget.saturating_sub(outcomes.len());
                 self.tell_node(node, OwnerToNode::Outcomes(Sources(outcomes)));
             }
