@@ -107,6 +107,14 @@ def check_every_reader(fleet, result):
     assert treadle.get([echo.remote(ref) for ref in refs[0]], timeout=PROMISE_S) == EVERY_KIND[0]
 
 
+def is_lost(ref):
+    try:
+        treadle.get(ref, timeout=PROMISE_S)
+    except OwnerDiedError as error:
+        return error.is_final
+    return False
+
+
 def stored_bytes(fleet):
     return fleet.total("store_memory_bytes")
 
@@ -220,8 +228,7 @@ def test_a_process_that_had_a_ref_from_the_creator_keeps_it_alive_after_the_call
         orphan = pickle.loads(treadle.get(creator.call.remote(lambda _: pickle.dumps(treadle.put(noise(MIB))))))
         treadle.get(third.pid.remote())
         treadle.kill(creator)
-        with pytest.raises(OwnerDiedError):
-            treadle.get(orphan, timeout=PROMISE_S)
+        eventually(lambda: is_lost(orphan), PROMISE_S)
         # The copies of the object that had no heir go when the grace period is over. The others must outlast that.
         before = fleet.total("stored_parts")
         eventually(lambda: fleet.total("stored_parts") < before, 2 * PROMISE_S + 10)
@@ -248,3 +255,27 @@ def test_a_shuffle_of_puts_gives_the_right_answer_whenever_one_is_killed(victim)
                     with contextlib.suppress(psutil.NoSuchProcess):
                         worker.kill()
                 running.finish()
+
+
+def test_a_paused_caller_delays_readers_of_a_dead_creators_object_but_loses_nothing():
+    with driving(4) as fleet:
+        reader, creator, caller = (pinned(Keeper, node).remote() for node in fleet.members[1:])
+
+        def share_and_return(_):
+            ref = treadle.put(noise(KIB))
+            treadle.get(reader.add.remote([ref]))
+            return [ref]
+
+        def read(kept):
+            try:
+                return treadle.get(kept[0][0])
+            except OwnerDiedError as error:
+                return "final" if error.is_final else "not final"
+
+        treadle.get(caller.call.remote(lambda kept: kept.append(treadle.get(creator.call.remote(share_and_return)))))
+        creator_pid, caller_pid = treadle.get([creator.pid.remote(), caller.pid.remote()])
+        fleet.members[3].freeze_worker(caller_pid)
+        kill(creator_pid)
+        assert treadle.get(reader.call.remote(read), timeout=PROMISE_S) == "not final"
+        fleet.members[3].thaw()
+        eventually(lambda: treadle.get(reader.call.remote(read)) == noise(KIB))

@@ -186,4 +186,7 @@ pub const HOLD_GRACE: Duration = Duration::from_secs(30);
 /// a silence.
 pub const HEIRS_REPORT_WITHIN: Duration = Duration::from_secs(4);
 const _: () = assert!(fit_within(&[SUSPECT_AFTER, BEAT, TICK], HEIRS_REPORT_WITHIN));
-const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK, HEIRS_REPORT_WITHIN, TICK], PROMISED_LIMIT));
+/// How long it waits for an heir that it knows of. Borrowers are then given an error that is not final.
+pub const SILENT_HEIR_LIMIT: Duration = Duration::from_secs(12);
+const _: () = assert!(fit_within(&[HARMLESS_PAUSE, BEAT, TICK], SILENT_HEIR_LIMIT));
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK, SILENT_HEIR_LIMIT, TICK], PROMISED_LIMIT));

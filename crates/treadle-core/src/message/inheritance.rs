@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{RefsByPiece, RequestId, Runs, Sources};
-use crate::ids::{Attempt, RecordId};
+use crate::ids::{Attempt, OwnerId, RecordId};
 use crate::outcome::Outcome;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,12 @@ pub enum Inheritance {
         no_other_borrowers: bool,
     },
     HandedOver(RequestId),
+
+    /// From a worker to the driver: I have standby copies of this creator's records, or I no longer have any.
+    IsHeir {
+        creator: OwnerId,
+        is_heir: bool,
+    },
 
     /// From a borrower to the driver: the creators of these records do not answer. Answered by `Found` and `NotFound`.
     Lookup {

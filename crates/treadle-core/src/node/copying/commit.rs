@@ -206,9 +206,8 @@ impl Node {
     }
 
     pub(crate) fn on_bequest(&mut self, version: Version, records: Result<Vec<SavedRecord>, Failure>) {
-        if self.commits.awaiting_records.remove(&version).is_none() {
-            return;
-        }
+        let Some(worker) = self.commits.awaiting_records.remove(&version) else { return };
+        self.kill_worker_if_due(worker);
         match records {
             Ok(records) => self.product_in_line(version).nested.as_mut().expect("it has refs").records = Some(records),
             Err(failure) => self.void_result(version, Some(no_room_for_result(failure))),

@@ -6,7 +6,7 @@ use crate::failure::Failure;
 use crate::ids::{JobId, OwnerId, Version};
 use crate::message::{NodeToOwner, Retire};
 use crate::node::{Effect, Node};
-use crate::timing::TICK;
+use crate::timing::{SUSPECT_AFTER, TICK};
 
 /// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
 const KEEP_IDLE: Duration = Duration::from_secs(60);
@@ -67,9 +67,24 @@ impl Node {
         self.effects.push(Effect::KillWorker(id));
     }
 
+    /// Kills a worker to stop one task. If an earlier task's result still waits for the worker to supply its records,
+    /// the worker is first given a moment to do so, since that task would otherwise fail through no fault of its own.
     pub(crate) fn kill_worker_for(&mut self, id: OwnerId, task: Version, failure: Failure) {
-        if let Some(worker) = self.workers.all.get_mut(&id) {
-            worker.killed_for.get_or_insert((task, failure));
+        let Some(worker) = self.workers.all.get_mut(&id) else { return };
+        let may_wait = worker.killed_for.is_none() && self.commits.tasks_awaiting(id).any(|other| other != task);
+        worker.killed_for.get_or_insert((task, failure));
+        if may_wait {
+            self.stop_using(id);
+            self.workers.set_deadline(id, Some(self.now + SUSPECT_AFTER));
+        } else {
+            self.kill_worker(id);
+        }
+    }
+
+    /// The worker has supplied the records for a result, which may be all that its killing waited for.
+    pub(crate) fn kill_worker_if_due(&mut self, id: OwnerId) {
+        let killed_for = self.workers.all.get(&id).and_then(|worker| worker.killed_for.as_ref());
+        if killed_for.is_some_and(|(task, _)| self.commits.tasks_awaiting(id).all(|other| other == *task)) {
             self.kill_worker(id);
         }
     }

@@ -109,7 +109,7 @@ impl Owner {
                 self.list_holder(node, version, indices);
             } else if self.is_expected(version) {
                 self.repairs.early_reports.insert((node, version, indices));
-            } else if !is_on_standby && !self.may_yet_inherit(version.record) {
+            } else if !is_on_standby && !self.defer_unclaimed_copy(node, stamp, version) {
                 versions.push(version);
             }
         }

@@ -302,14 +302,20 @@ impl Owner {
     pub(super) fn on_bequest_accepted(&mut self, heir: OwnerId, records: Vec<RecordId>) {
         for id in records {
             self.bequests.add_heir(id, heir);
-            if self.inheritable(id).is_none() {
-                self.bequests.on_freed(id);
+            match self.inheritable(id) {
+                None => self.bequests.on_freed(id),
+                // The heir's copy may have come by way of another heir, and be from before that change.
+                Some(record) if record.rare.as_ref().is_some_and(|rare| rare.changed_since_saved) => {
+                    self.on_bequest_requested(heir, vec![id], 0);
+                }
+                Some(_) => {}
             }
         }
     }
 
     /// Sends a record to its heirs again, because it has been recomputed or some of the refs inside it have been let go.
     pub(crate) fn update_heirs(&mut self, id: RecordId) {
+        self.records[&id].rare().changed_since_saved = true;
         for heir in self.bequests.heirs.get(&id).cloned().unwrap_or_default() {
             self.on_bequest_requested(heir, vec![id], 0);
         }

@@ -59,6 +59,7 @@ impl Owner {
         let id = self.new_request();
         self.handover = Handover::Sent(id);
         self.tell_about_inheritance(self.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers });
+        self.tend_standby();
     }
 
     /// Sends the driver the standby copies of a creator that is silent or dead. Until it has them, this process does not

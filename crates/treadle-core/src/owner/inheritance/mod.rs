@@ -39,6 +39,7 @@ impl Owner {
             Freed(records) => self.on_creator_freed(&records.unfold()),
             HandOver { id, saved, no_other_borrowers } => self.on_hand_over(from, id, saved, no_other_borrowers),
             HandedOver(id) => self.on_handed_over(id),
+            IsHeir { creator, is_heir } => self.succession.note_heir(creator, from, is_heir),
             Lookup { creator_died, records } => self.on_lookup(from, creator_died, records.unfold()),
             Found(outcomes) => self.on_found(outcomes.0),
             NotFound { creator_died, records } => self.on_not_found(creator_died, &records.unfold()),
@@ -77,7 +78,7 @@ impl Owner {
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
     pub(crate) fn inheritance_watch_list(&self) -> impl Iterator<Item = Party> {
         let driver = self.job.as_ref().filter(|_| self.lookups.relies_on_driver()).map(|job| job.id.driver);
-        self.standby.creators().chain(self.succession.unconfirmed_deaths()).chain(driver).map(Party::Owner)
+        self.standby.creators().chain(self.succession.awaited()).chain(driver).map(Party::Owner)
     }
 
     fn tell_about_inheritance(&mut self, to: OwnerId, message: Inheritance) {

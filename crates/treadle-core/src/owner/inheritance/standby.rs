@@ -2,9 +2,9 @@
 //!
 //! A standby copy is not a ref, and does not keep its record alive. It lasts until the creator says that it has freed the record,
 //! even if this process has dropped its own refs, because other processes may still have some. If the creator falls
-//! silent or dies, a worker sends its standby copies to the driver, and the driver keeps them (`succession`).
+//! silent or dies, a worker sends its standby copies to the driver, and the driver keeps them (`succession`). A worker
+//! tells the driver whose heir it is, so that the driver does not call a record lost while that worker is paused.
 
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 use std::{iter, mem};
@@ -24,6 +24,8 @@ pub(crate) struct Standby {
     /// The bytes of the values that are kept here.
     value_bytes: usize,
     unsent: Map<OwnerId, Unsent>,
+    /// The creators that the driver has been told this worker is an heir of.
+    announced: Set<OwnerId>,
 }
 
 /// Never empty.
@@ -42,7 +44,7 @@ struct Unsent {
 
 impl Standby {
     pub fn is_empty(&self) -> bool {
-        self.by_creator.is_empty()
+        self.by_creator.is_empty() && self.announced.is_empty()
     }
 
     pub fn len(&self) -> usize {
@@ -69,15 +71,18 @@ impl Standby {
         self.by_creator.get(&creator).map(|of| of.records.keys().copied().collect()).unwrap_or_default()
     }
 
-    /// Keeps a record, unless a copy of it is here already. Returns whether it was kept.
-    fn insert(&mut self, record: SavedRecord) -> bool {
+    /// Keeps a record, and returns the copy of it that this one replaces.
+    fn insert(&mut self, record: SavedRecord) -> Option<SavedRecord> {
         let id = record.id;
         let of_creator = self.by_creator.entry(id.owner).or_default();
         of_creator.requested.remove(&id);
-        let Entry::Vacant(entry) = of_creator.records.entry(id) else { return false };
-        self.value_bytes += entry.insert(record).value_bytes();
-        self.unsent.entry(id.owner).or_default().accepted.push(id);
-        true
+        self.value_bytes += record.value_bytes();
+        let replaced = of_creator.records.insert(id, record);
+        match &replaced {
+            Some(replaced) => self.value_bytes -= replaced.value_bytes(),
+            None => self.unsent.entry(id.owner).or_default().accepted.push(id),
+        }
+        replaced
     }
 
     /// Notes that a node has these pieces. Returns whether they are of the attempt that a standby copy names.
@@ -139,16 +144,18 @@ impl Owner {
     pub(crate) fn accept_bequest(&mut self, from: OwnerId, saved: Vec<SavedRecord>) {
         let inside: Vec<RecordId> = saved.iter().flat_map(SavedRecord::records_inside).collect();
         for record in saved {
-            let (id, outcome, refs_to_keep) = (record.id, record.outcome.clone(), self.refs_kept_for(&record));
-            // What the creator itself says is at least as recent as any copy that is here.
-            if id.owner == from {
-                self.drop_standby_copy(id);
+            // Only what the creator itself says is sure to be as recent as a copy that is here already.
+            let id = record.id;
+            if self.owns(id) || (id.owner != from && self.standby.get(id).is_some()) {
+                continue;
             }
-            if !self.owns(id) && self.standby.insert(record) {
-                self.hold(&refs_to_keep);
-                self.learn_from_heir(id, outcome);
-                self.on_standby_copy_added(id);
+            let outcome = record.outcome.clone();
+            self.hold(&self.refs_kept_for(&record));
+            if let Some(replaced) = self.standby.insert(record) {
+                self.lifetimes.to_release.extend(self.refs_kept_for(&replaced));
             }
+            self.learn_from_heir(id, outcome);
+            self.on_standby_copy_added(id);
         }
         inside.into_iter().for_each(|id| self.request_bequest(id));
     }
@@ -158,12 +165,6 @@ impl Owner {
     pub(super) fn refs_kept_for(&self, record: &SavedRecord) -> Vec<Span> {
         let inside = record.nested.iter().flat_map(|(_, spans)| spans).filter(|_| self.id.is_driver());
         inside.copied().filter(|span| span.record.owner != record.id.owner).collect()
-    }
-
-    fn drop_standby_copy(&mut self, id: RecordId) {
-        if let Some(record) = self.standby.remove(id) {
-            self.lifetimes.to_release.extend(self.refs_kept_for(&record));
-        }
     }
 
     /// A task has returned a ref to this record. If no standby copy came with the result, its creator is asked for one.
@@ -186,7 +187,11 @@ impl Owner {
     }
 
     pub(super) fn on_creator_freed(&mut self, records: &[RecordId]) {
-        records.iter().for_each(|&id| self.drop_standby_copy(id));
+        for &id in records {
+            if let Some(record) = self.standby.remove(id) {
+                self.lifetimes.to_release.extend(self.refs_kept_for(&record));
+            }
+        }
     }
 
     pub(super) fn tend_standby(&mut self) {
@@ -207,6 +212,11 @@ impl Owner {
                 self.start_succession(creator);
             }
         }
+        let Standby { by_creator, announced, .. } = &mut self.standby;
+        let has_none = |creator: &OwnerId| by_creator.get(creator).is_none_or(|of| of.records.is_empty());
+        for creator in announced.extract_if(has_none).collect::<Vec<_>>() {
+            self.tell_about_inheritance(self.driver_id(), Inheritance::IsHeir { creator, is_heir: false });
+        }
     }
 
     pub(super) fn send_to_creators(&mut self) {
@@ -215,6 +225,9 @@ impl Owner {
         }
         let inline_bytes = inline_limit(self.held_bytes());
         for (creator, Unsent { requested, accepted }) in mem::take(&mut self.standby.unsent) {
+            if !accepted.is_empty() && !self.id.is_driver() && self.standby.announced.insert(creator) {
+                self.tell_about_inheritance(self.driver_id(), Inheritance::IsHeir { creator, is_heir: true });
+            }
             for records in requested.chunks(LIST_LIMIT).map(Runs::of) {
                 self.tell_about_inheritance(creator, Inheritance::Request { records, inline_bytes });
             }
@@ -260,7 +273,7 @@ mod tests {
     #[test]
     fn only_holders_of_the_attempt_that_a_standby_copy_names_are_added_to_it() {
         let (mut standby, node) = (Standby::default(), NodeId::from_bits(2));
-        assert!(standby.insert(stored(2)) && !standby.insert(stored(1)));
+        standby.insert(stored(2));
         let version = |attempt| Version { record: record(1), attempt: Attempt(attempt) };
         assert!(!standby.add_holder(node, version(1), 0..1));
         assert_eq!(standby.get(record(1)), Some(&stored(2)));

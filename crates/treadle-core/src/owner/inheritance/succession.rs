@@ -8,14 +8,14 @@ use std::mem;
 
 use super::lookup::Lender;
 use crate::failure::Loss;
-use crate::ids::{ObjectId, OwnerId, RecordId, Version};
+use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
 use crate::member::Health;
-use crate::message::{Inheritance, LIST_LIMIT, OwnerToOwner, RequestId, Runs, SavedRecord, Sources};
+use crate::message::{Inheritance, LIST_LIMIT, OwnerToNode, OwnerToOwner, RequestId, Runs, SavedRecord, Sources};
 use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State};
 use crate::time::Time;
-use crate::timing::HEIRS_REPORT_WITHIN;
+use crate::timing::{HEIRS_REPORT_WITHIN, SILENT_HEIR_LIMIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -26,6 +26,8 @@ pub(crate) struct Succession {
     without_other_borrowers: Set<OwnerId>,
     /// For each creator, the processes that asked for a record of its that we did not have.
     askers: Map<OwnerId, Set<OwnerId>>,
+    /// For each creator, the workers that have standby copies which the driver may not have.
+    heirs: Map<OwnerId, Set<OwnerId>>,
     to_inherit: Vec<RecordId>,
 }
 
@@ -36,9 +38,21 @@ struct Estate {
     opened_at: Time,
     /// When our own node confirmed it.
     died_at: Option<Time>,
-    /// Whether heirs have had time to send their standby copies, so that a record that is not here is reported lost.
-    heirs_are_overdue: bool,
+    reports: Reports,
     inherited: Vec<RecordId>,
+    /// The copies that nodes have reported and that no heir has claimed so far, each with its report's stamp.
+    unclaimed: Map<(NodeId, Version), u64>,
+}
+
+/// Whether heirs may still send standby copies, which decides the answer for a record that is not here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reports {
+    /// The asker waits.
+    Expected,
+    /// An heir is silent. The asker is given an error that is not final.
+    Overdue,
+    /// The record is lost.
+    Complete,
 }
 
 impl Succession {
@@ -50,44 +64,69 @@ impl Succession {
         self.estates.values().filter_map(|estate| estate.died_at)
     }
 
-    pub(super) fn unconfirmed_deaths(&self) -> impl Iterator<Item = OwnerId> {
+    pub(super) fn note_heir(&mut self, creator: OwnerId, heir: OwnerId, is_heir: bool) {
+        let heirs = self.heirs.entry(creator).or_default();
+        _ = if is_heir { heirs.insert(heir) } else { heirs.remove(&heir) };
+        if heirs.is_empty() {
+            self.heirs.remove(&creator);
+        }
+    }
+
+    /// The workers whose death would let an estate go on: creators that are only said to be dead, and their heirs.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = OwnerId> {
+        let heirs = self.estates.keys().filter_map(|creator| self.heirs.get(creator)).flatten();
+        self.unconfirmed_deaths().chain(heirs.copied())
+    }
+
+    fn unconfirmed_deaths(&self) -> impl Iterator<Item = OwnerId> {
         self.estates.iter().filter(|(_, estate)| estate.died_at.is_none()).map(|(creator, _)| *creator)
     }
 
     /// Notes that a worker is said to have died. Returns its estate, unless that has been settled.
     fn open(&mut self, now: Time, creator: OwnerId) -> Option<&mut Estate> {
-        let new = || Estate { opened_at: now, died_at: None, heirs_are_overdue: false, inherited: Vec::new() };
+        let new = || Estate {
+            opened_at: now,
+            died_at: None,
+            reports: Reports::Expected,
+            inherited: Vec::new(),
+            unclaimed: Map::default(),
+        };
         (!self.settled.contains(&creator)).then(|| self.estates.entry(creator).or_insert_with(new))
     }
 
-    /// Notes that heirs have had their time, and returns the processes that were kept waiting for them.
-    fn take_overdue_askers(&mut self, now: Time) -> Set<OwnerId> {
+    /// Works out which estates may still get reports, and returns the processes whose answer has changed.
+    fn review_reports(&mut self, now: Time, is_dead: impl Fn(OwnerId) -> bool) -> Set<OwnerId> {
         let mut askers = Set::default();
         for (creator, estate) in &mut self.estates {
-            if now - estate.opened_at >= HEIRS_REPORT_WITHIN && !mem::replace(&mut estate.heirs_are_overdue, true) {
+            let has_heirs = self.heirs.get(creator).is_some_and(|heirs| heirs.iter().any(|&heir| !is_dead(heir)));
+            let reports = match now - estate.opened_at {
+                waited if has_heirs && waited >= SILENT_HEIR_LIMIT => Reports::Overdue,
+                waited if has_heirs || waited < HEIRS_REPORT_WITHIN => Reports::Expected,
+                _ => Reports::Complete,
+            };
+            if mem::replace(&mut estate.reports, reports) != reports {
                 askers.extend(self.askers.remove(creator).unwrap_or_default());
             }
         }
         askers
     }
 
-    /// Settles the estates that need no more grace. Returns the records inherited from them, and the processes that are
-    /// waiting to hear of others.
-    fn settle(&mut self, grace_is_over: impl Fn(Time) -> bool) -> (Vec<RecordId>, Set<OwnerId>) {
-        let (mut inherited, mut askers) = (Vec::new(), Set::default());
+    /// Settles the estates that need no more grace. Returns each, with the processes that have asked about it.
+    fn settle(&mut self, grace_is_over: impl Fn(Time) -> bool) -> Vec<(Estate, Set<OwnerId>)> {
         // An inherited record may be held only by another that is still to be inherited.
         if self.has_work() {
-            return (inherited, askers);
+            return Vec::new();
         }
         let is_due = |creator: &OwnerId, estate: &mut Estate| {
             estate.died_at.is_some_and(|at| self.without_other_borrowers.remove(creator) || grace_is_over(at))
         };
+        let mut settled = Vec::new();
         for (creator, estate) in self.estates.extract_if(is_due) {
             self.settled.insert(creator);
-            inherited.extend(estate.inherited);
-            askers.extend(self.askers.remove(&creator).unwrap_or_default());
+            self.heirs.remove(&creator);
+            settled.push((estate, self.askers.remove(&creator).unwrap_or_default()));
         }
-        (inherited, askers)
+        settled
     }
 }
 
@@ -171,19 +210,39 @@ impl Owner {
         for creator in self.succession.unconfirmed_deaths().filter(is_dead).collect::<Vec<_>>() {
             self.start_succession(creator);
         }
-        let overdue = self.succession.take_overdue_askers(self.now);
-        let (inherited, askers) = self.succession.settle(|since| self.grace.is_over(self.now, since));
-        inherited.iter().for_each(|&id| self.lifetimes.unsettle(id));
-        self.pins.unpin_later(inherited);
-        for &asker in overdue.union(&askers) {
+        let mut askers = self.succession.review_reports(self.now, |heir| self.transport.is_dead(heir.into()));
+        for (estate, its_askers) in self.succession.settle(|since| self.grace.is_over(self.now, since)) {
+            askers.extend(its_askers);
+            self.close(estate);
+        }
+        for asker in askers {
             self.tell_about_inheritance(asker, Inheritance::LookAgain);
         }
     }
 
-    /// A node has a copy of this record, and has come to us because the creator is dead. Whether it is too early to say
-    /// that the copy is unwanted.
-    pub(crate) fn may_yet_inherit(&mut self, id: RecordId) -> bool {
-        id.owner != self.id && !self.owns(id) && self.succession.open(self.now, id.owner).is_some()
+    /// Lets a settled estate's records be freed like any others, and has the copies that nobody claimed deleted.
+    fn close(&mut self, Estate { inherited, unclaimed, .. }: Estate) {
+        inherited.iter().for_each(|&id| self.lifetimes.unsettle(id));
+        self.pins.unpin_later(inherited);
+        let mut unwanted = Map::<(NodeId, u64), Vec<Version>>::default();
+        for ((node, version), stamp) in unclaimed {
+            if self.version_as_heir(version.record) != Some(version) {
+                unwanted.entry((node, stamp)).or_default().push(version);
+            }
+        }
+        for ((node, stamp), versions) in unwanted {
+            for versions in versions.chunks(LIST_LIMIT) {
+                self.tell_node(node, OwnerToNode::Unwanted { stamp, versions: versions.to_vec() });
+            }
+        }
+    }
+
+    /// A node has reported a copy that we know nothing of. If its creator is a dead worker whose estate is not settled,
+    /// an heir may yet claim it. The answer is then put off until the estate is settled, and this returns true.
+    pub(crate) fn defer_unclaimed_copy(&mut self, node: NodeId, stamp: u64, version: Version) -> bool {
+        let creator = version.record.owner;
+        let estate = if creator == self.id { None } else { self.succession.open(self.now, creator) };
+        estate.map(|estate| estate.unclaimed.insert((node, version), stamp)).is_some()
     }
 
     pub(super) fn on_hand_over(&mut self, from: OwnerId, id: RequestId, saved: Vec<SavedRecord>, is_alone: bool) {
@@ -221,7 +280,11 @@ impl Owner {
                 continue;
             }
             let estate = if creator_died { self.succession.open(self.now, id.owner) } else { None };
-            missing.extend(estate.is_none_or(|estate| estate.heirs_are_overdue).then_some(id));
+            match estate.map_or(Reports::Complete, |estate| estate.reports) {
+                Reports::Expected => {}
+                Reports::Overdue => self.tell_owner(from, OwnerToOwner::Lost { record: id, cause: Loss::OwnerSilent }),
+                Reports::Complete => missing.push(id),
+            }
             if !self.succession.settled.contains(&id.owner) {
                 self.succession.askers.entry(id.owner).or_default().insert(from);
             }
@@ -275,13 +338,14 @@ mod tests {
 
     #[test]
     fn an_estate_is_settled_only_after_a_confirmed_death_and_the_grace_period() {
-        assert_eq!(with_one_estate(None).0.settle(|_| true).0, []);
+        assert_eq!(with_one_estate(None).0.settle(|_| true).len(), 0);
         let (mut succession, id) = with_one_estate(Some(Time(0)));
-        assert_eq!(succession.settle(|_| false).0, []);
+        assert_eq!(succession.settle(|_| false).len(), 0);
         succession.to_inherit.push(id);
-        assert_eq!(succession.settle(|_| true).0, []);
+        assert_eq!(succession.settle(|_| true).len(), 0);
         succession.to_inherit.clear();
-        assert_eq!(succession.settle(|_| true), (vec![id], Set::from_iter([worker(2)])));
+        let (estate, askers) = succession.settle(|_| true).remove(0);
+        assert_eq!((estate.inherited, askers), (vec![id], Set::from_iter([worker(2)])));
         assert!(succession.open(Time(0), id.owner).is_none());
     }
 
@@ -290,16 +354,24 @@ mod tests {
         for (died_at, settled) in [(None, 0), (Some(Time(0)), 1)] {
             let (mut succession, id) = with_one_estate(died_at);
             succession.without_other_borrowers.insert(id.owner);
-            assert_eq!(succession.settle(|_| false).0.len(), settled);
+            assert_eq!(succession.settle(|_| false).len(), settled);
         }
     }
 
     #[test]
-    fn askers_are_told_to_look_again_once_when_heirs_have_had_their_time() {
-        let (mut succession, _) = with_one_estate(None);
-        let due = Time(0) + HEIRS_REPORT_WITHIN;
-        assert!(succession.take_overdue_askers(due.earlier_by(Duration::from_millis(1))).is_empty());
-        assert_eq!(succession.take_overdue_askers(due), Set::from_iter([worker(2)]));
-        assert!(succession.take_overdue_askers(due).is_empty());
+    fn a_missing_record_is_called_lost_only_when_no_living_heir_has_yet_to_report() {
+        let (mut succession, id) = with_one_estate(None);
+        let reports_after = |succession: &mut Succession, waited: Duration, heir_is_dead: bool| {
+            succession.askers.entry(id.owner).or_default().insert(worker(2));
+            let askers = succession.review_reports(Time(0) + waited, |_| heir_is_dead);
+            (succession.estates[&id.owner].reports, askers.len())
+        };
+        assert_eq!(reports_after(&mut succession, HEIRS_REPORT_WITHIN / 2, false), (Reports::Expected, 0));
+        succession.note_heir(id.owner, worker(3), true);
+        assert_eq!(reports_after(&mut succession, HEIRS_REPORT_WITHIN, false), (Reports::Expected, 0));
+        assert_eq!(reports_after(&mut succession, SILENT_HEIR_LIMIT, false), (Reports::Overdue, 1));
+        assert_eq!(reports_after(&mut succession, SILENT_HEIR_LIMIT, true), (Reports::Complete, 1));
+        succession.note_heir(id.owner, worker(3), false);
+        assert_eq!(reports_after(&mut succession, SILENT_HEIR_LIMIT, false), (Reports::Complete, 0));
     }
 }

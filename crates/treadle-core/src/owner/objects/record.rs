@@ -43,6 +43,8 @@ pub(crate) struct Rare {
     /// The pieces that the holders of its copies were told to drop. If it is borrowed, those that we know are gone.
     pub trimmed: Tally,
     pub one_copy: bool,
+    /// It has been recomputed, or has let go of some of the refs inside it, so an heir's copy may be out of date.
+    pub changed_since_saved: bool,
     /// If it is borrowed, what its owner has been told that we hold.
     pub registered: Tally,
 }

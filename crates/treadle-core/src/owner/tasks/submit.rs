@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use super::task::{Needs, Stage, Task};
 use crate::ids::{ObjectId, RecordId, Span};
+use crate::owner::objects::record::State;
 use crate::owner::{Owner, Submission, Target};
 use crate::task::Returns;
 
@@ -97,7 +98,11 @@ impl Owner {
         let Some(needs) = self.task(id).filter(|task| !task.is_active()).and_then(|task| task.needs.as_ref()) else {
             return;
         };
-        let is_held = |span: &Span| self.records.get(&span.record).is_some_and(|it| it.refs.covers(span.indices()));
+        // Another rerun may hold an object that has been freed, in the hope of making it again.
+        let is_held = |span: &Span| {
+            let record = self.records.get(&span.record).filter(|record| !matches!(record.state, State::Freed));
+            record.is_some_and(|it| it.refs.covers(span.indices()) && !span.indices().any(|index| it.has_let_go(index)))
+        };
         if !needs.nested.iter().all(is_held) {
             self.forget_task(id);
         }
