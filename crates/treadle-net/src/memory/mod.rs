@@ -108,6 +108,16 @@ impl Buffer {
         }
     }
 
+    /// Takes a range that has been filled out of this process's page table, if the buffer is shared. The bytes stay in the
+    /// file, so a value that is only being built for another process is never resident in this one.
+    pub fn unmap_filled(&mut self, range: Range<usize>) {
+        if matches!(self.backing, Backing::Shared(_)) {
+            let Range { start, end } = self[range].as_ptr_range();
+            // SAFETY: every page that the range touches is mapped, and in a shared file this advice discards nothing.
+            unsafe { mapping::advise(&(start.addr() - start.addr() % page_size()..end.addr()), Advice::LinuxDontNeed) };
+        }
+    }
+
     /// `bytes` in private memory.
     pub(crate) fn copy_of(bytes: &[u8]) -> io::Result<Bytes> {
         let mut copy = Self::private(bytes.len())?;

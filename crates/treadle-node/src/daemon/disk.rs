@@ -16,6 +16,8 @@ const MOST_OPEN_FILES: usize = 256;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
+/// A larger buffer is nearly always for a local process, so the node does not keep its pages mapped.
+const MOST_MAPPED_BYTES: usize = 16 << 20;
 
 pub struct Disk {
     folder: PathBuf,
@@ -76,8 +78,11 @@ impl Disk {
                 filled = place.end;
                 buffer.prepare(place.clone());
                 match step {
-                    Extent::Memory(bytes) => buffer[place].copy_from_slice(&bytes),
-                    Extent::Disk { file, range } => self.read(file, range.start, &mut buffer[place])?,
+                    Extent::Memory(bytes) => buffer[place.clone()].copy_from_slice(&bytes),
+                    Extent::Disk { file, range } => self.read(file, range.start, &mut buffer[place.clone()])?,
+                }
+                if total > MOST_MAPPED_BYTES {
+                    buffer.unmap_filled(place);
                 }
                 on_progress();
             }

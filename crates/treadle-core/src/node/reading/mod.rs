@@ -3,7 +3,7 @@
 //! In the order to read them:
 //!
 //! - `gather`: collects the list of pieces that one reader wants, and streams a long list to it.
-//! - `shelves` and `cache`: the two ways to avoid looking anything up or fetching it again.
+//! - `resolved_inputs` and `cache`: the two ways to avoid looking anything up or fetching it again.
 //! - `request`: one piece that must be pulled, and the sources that have yet to be tried.
 //! - `pull_manager`: batches those requests by source, and paces the bulk ones.
 //! - `sources`: chooses the next source. It is the only part that asks who is answering.
@@ -17,8 +17,8 @@ pub(super) mod proxy;
 pub(super) mod pull;
 pub(super) mod pull_manager;
 pub(super) mod request;
+pub(super) mod resolved_inputs;
 pub(super) mod serve;
-pub(super) mod shelves;
 mod sources;
 
 /// The size of one step of a bulk read: one request, one read of the disk, or one range of a large spilled piece.

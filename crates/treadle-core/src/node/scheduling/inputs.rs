@@ -38,7 +38,7 @@ impl Node {
         {
             let (table, picks) = (table.clone(), picks.clone());
             task.inputs = Inputs::Coming;
-            match self.pick_from_shelf((version.record.owner, table.id), &table.sources, &picks) {
+            match self.pick_resolved_inputs((version.record.owner, table.id), &table.sources, &picks) {
                 Some(column) => self.on_inputs(version, Ok(column)),
                 None => self.gather(Purpose::Task(version), &table.sources, &picks, false),
             }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::Map;
 use crate::ids::{OwnerId, Version};
-use crate::node::reading::shelves::Shelves;
+use crate::node::reading::resolved_inputs::ResolvedInputCache;
 use crate::node::{Extent, FileId};
 use crate::segment::{self, Contents, Segment};
 use crate::time::Time;
@@ -33,7 +33,7 @@ pub(crate) struct Store {
     dead_files: Vec<FileId>,
     /// The versions of which a part has been removed or rewritten since `take_changed` was last called.
     changed: Vec<Version>,
-    pub shelves: Shelves,
+    pub resolved_inputs: ResolvedInputCache,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
 }
@@ -189,7 +189,7 @@ impl Store {
             self.parts.shrink_to(1024);
         }
         self.changed.push(version);
-        self.shelves.remove_those_with(version);
+        self.resolved_inputs.remove_those_with(version);
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes -= part.contents.bytes();

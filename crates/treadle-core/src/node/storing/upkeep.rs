@@ -102,7 +102,7 @@ impl Node {
 
     pub(crate) fn tend_store(&mut self) {
         self.cache.expire(self.now);
-        self.store.shelves.remove_unused();
+        self.store.resolved_inputs.remove_unused();
         self.audit_copies();
     }
 }

@@ -11,14 +11,14 @@ use crate::outcome::Outcome;
 use crate::segment::Segment;
 use crate::{Map, Set};
 
-const SHELVE_FROM_RECORDS: usize = 64;
-const MOST_SHELVES: usize = 8;
+const CACHE_FROM_RECORDS: usize = 64;
+const MOST_TABLES: usize = 8;
 
 #[derive(Debug, Default)]
-pub(crate) struct Shelves(Map<(OwnerId, TableId), Shelf>);
+pub(crate) struct ResolvedInputCache(Map<(OwnerId, TableId), ResolvedInputs>);
 
 #[derive(Debug)]
-struct Shelf {
+struct ResolvedInputs {
     segments: Arc<[Segment]>,
     versions: Set<Version>,
     /// The indices that every segment has.
@@ -27,39 +27,40 @@ struct Shelf {
     used: bool,
 }
 
-impl Shelves {
-    /// A shelf must not keep in memory what the store has let go of.
+impl ResolvedInputCache {
+    /// An entry must not keep in memory what the store has let go of.
     pub fn remove_those_with(&mut self, version: Version) {
         if !self.0.is_empty() {
-            self.0.retain(|_, shelf| !shelf.versions.contains(&version));
+            self.0.retain(|_, resolved| !resolved.versions.contains(&version));
         }
     }
 
     pub fn remove_unused(&mut self) {
-        self.0.retain(|_, shelf| std::mem::take(&mut shelf.used));
+        self.0.retain(|_, resolved| std::mem::take(&mut resolved.used));
     }
 }
 
 impl Node {
-    /// The same piece of every record of a table, if all are on one shelf or can be put on one.
-    pub(crate) fn pick_from_shelf(
+    /// The same piece of every record of a table, if the table has been resolved or can be.
+    pub(crate) fn pick_resolved_inputs(
         &mut self,
         table: (OwnerId, TableId),
         sources: &Sources,
         picks: &Picks,
     ) -> Option<Pieces> {
         let &Picks::Same(index) = picks else { return None };
-        if !self.store.shelves.0.contains_key(&table) {
-            let shelf = self.shelve(sources, index)?;
-            self.store.shelves.0.insert(table, shelf);
+        if !self.store.resolved_inputs.0.contains_key(&table) {
+            let resolved = self.resolve_inputs(sources, index)?;
+            self.store.resolved_inputs.0.insert(table, resolved);
         }
-        let shelf = self.store.shelves.0.get_mut(&table).filter(|shelf| shelf.indices.contains(&index))?;
-        shelf.used = true;
-        Some(Pieces::Column { segments: shelf.segments.clone(), index, expected_bytes: shelf.expected_bytes })
+        let resolved =
+            self.store.resolved_inputs.0.get_mut(&table).filter(|resolved| resolved.indices.contains(&index))?;
+        resolved.used = true;
+        Some(Pieces::Column { segments: resolved.segments.clone(), index, expected_bytes: resolved.expected_bytes })
     }
 
-    fn shelve(&self, sources: &Sources, index: u32) -> Option<Shelf> {
-        if sources.0.len() < SHELVE_FROM_RECORDS || self.store.shelves.0.len() >= MOST_SHELVES {
+    fn resolve_inputs(&self, sources: &Sources, index: u32) -> Option<ResolvedInputs> {
+        if sources.0.len() < CACHE_FROM_RECORDS || self.store.resolved_inputs.0.len() >= MOST_TABLES {
             return None;
         }
         let (mut found, mut indices) = (Vec::new(), 0..u32::MAX);
@@ -76,7 +77,7 @@ impl Node {
         let segments =
             found.iter().map(|&(_, contents, data)| Segment { contents: contents.clone(), data: data.clone().into() });
         let versions = found.iter().map(|(version, ..)| *version).collect();
-        Some(Shelf {
+        Some(ResolvedInputs {
             segments: segments.collect(),
             versions,
             indices,
