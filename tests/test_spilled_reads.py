@@ -107,6 +107,13 @@ def test_no_node_holds_a_large_read_in_its_memory(how, count, size, readers):
         assert max(peaks.holder, peaks.reader) <= STORE + OVERHEAD, peaks
 
 
+def test_many_processes_on_the_holder_read_small_objects_within_its_limit():
+    with driving(object_store_memory=STORE) as fleet:
+        [holder] = fleet.start()
+        peaks = spilled.read(holder, [holder] * 8, "get", 400, 280 * KIB)
+        assert peaks.holder <= STORE + OVERHEAD, peaks
+
+
 def test_an_object_far_larger_than_the_credit_is_served_in_ranges():
     with driving(object_store_memory=STORE) as fleet:
         holder, reader = fleet.start(2)

@@ -23,6 +23,8 @@ pub struct Encoded {
     pub attachments: Vec<Attachment>,
     /// Which of the attachments are [`Recurring`].
     pub recurring: Vec<usize>,
+    /// The receiver keeps the attachments for long (see [`kept_for_long`]).
+    pub is_kept_for_long: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +136,13 @@ impl Serialize for Recurring {
         }
         self.0.serialize(serializer)
     }
+}
+
+/// For `serialize_with`, on payloads that their receiver keeps for long. A link must not lend it the memory that it uses
+/// again and again for other frames: the payloads would fill that memory, and it counts against the sender.
+pub fn kept_for_long<S: Serializer>(blobs: &Blobs, serializer: S) -> Result<S::Ok, S::Error> {
+    OUTGOING.with_borrow_mut(|outgoing| outgoing.as_mut().map(|it| it.is_kept_for_long = true));
+    blobs.serialize(serializer)
 }
 
 /// Many payloads. Runs of small ones are gathered into one attachment, and arrive as slices of one buffer.

@@ -85,6 +85,7 @@ pub enum NodeToOwner {
     Streamed {
         stream: StreamId,
         positions: Vec<u32>,
+        #[serde(serialize_with = "crate::wire::kept_for_long")]
         pieces: Blobs,
     },
     /// This attempt will not be sent here after all, so drop the inputs that were streamed for it.

@@ -59,14 +59,14 @@ impl FrameWriter {
     }
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
-        let wire::Encoded { head, attachments, recurring } = wire::encode(value);
+        let wire::Encoded { head, attachments, recurring, is_kept_for_long } = wire::encode(value);
         let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
         self.copy([length(head.len()), length(attachments.len())].as_flattened());
         self.append(head.into());
         for (nth, attachment) in attachments.into_iter().enumerate() {
             match &attachment[..] {
                 [only] if recurring.binary_search(&nth).is_ok() => self.attach_recurring(only),
-                _ => self.attach(attachment, false),
+                _ => self.attach(attachment, false, !is_kept_for_long),
             }
         }
     }
@@ -76,10 +76,10 @@ impl FrameWriter {
             return self.copy(&Label { kind: Kind::Repeat { place }, len: bytes.len(), keep: false }.to_bytes());
         }
         self.kept.add(bytes);
-        self.attach([bytes.clone()].into(), true);
+        self.attach([bytes.clone()].into(), true, true);
     }
 
-    fn attach(&mut self, mut attachment: Attachment, keep: bool) {
+    fn attach(&mut self, mut attachment: Attachment, keep: bool, may_use_hatch: bool) {
         let len = attachment.iter().map(Bytes::len).sum();
         let label = |kind| Label { kind, len, keep }.to_bytes();
         let place = match &attachment[..] {
@@ -91,7 +91,9 @@ impl FrameWriter {
                 let label = label(Kind::Descriptor { offset: place.offset }).to_vec().into();
                 self.push(Chunk::Descriptor { label, unsent: Some((place, attachment.remove(0))) }, LABEL_BYTES);
             }
-            None if let Some(offset) = self.hatch.as_ref().and_then(|hatch| hatch.pass(&attachment, len)) => {
+            None if may_use_hatch
+                && let Some(offset) = self.hatch.as_ref().and_then(|hatch| hatch.pass(&attachment, len)) =>
+            {
                 self.copy(&label(Kind::Block { offset: offset as u64 }));
             }
             _ => {
