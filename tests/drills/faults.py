@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Literal
 
+import psutil
+
 from drills.main_job import Fault, Missed, Scene
 from drills.shuffle import Shuffle
 from faultkit import flip_in_memory, flip_on_disk
@@ -58,10 +60,15 @@ def freeze(scene: Scene) -> None:
 
 @simply
 def freeze_a_worker(scene: Scene) -> None:
-    try:
-        scene.victim.freeze_worker()
-    except TimeoutError:
-        raise Missed from None
+    """Freezes a worker that is on a CPU if the victim has one, and otherwise one that is waiting."""
+    while scene.run.process.poll() is None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if workers := scene.victim.workers():
+                max(workers, key=lambda worker: worker.status() == psutil.STATUS_RUNNING).suspend()
+                return
+        time.sleep(0.001)
+    scene.run.finish()
+    raise Missed
 
 
 def cut(way: Literal["both", "in", "out"]) -> Callable[[Scene], Script]:
