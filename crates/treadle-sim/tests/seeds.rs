@@ -19,6 +19,16 @@ fn the_first_seeds_with_crossings_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_packet_loss_remote_drivers_and_restarts_keep_every_promise() {
+    assert_all_pass(3_000_000_000..3_000_000_400_u64);
+}
+
+#[test]
+fn the_first_seeds_with_an_hour_of_silence_keep_every_promise() {
+    assert_all_pass(4_000_000_000..4_000_000_012_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

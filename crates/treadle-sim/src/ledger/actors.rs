@@ -56,13 +56,6 @@ impl Ledger {
         }
     }
 
-    /// Whether a fault has ended or silenced an instance, or may have kept the first from starting.
-    pub(super) fn was_struck(&self, id: RecordId) -> bool {
-        let instances = self.actors.get(&id).map_or(&[][..], |actor| &actor.instances);
-        let struck = |&worker: &OwnerId| !self.is_alive(worker.into()) || self.was_silenced(worker, Time(0));
-        !self.harms.is_empty() && (instances.is_empty() || instances.iter().any(struck))
-    }
-
     pub(super) fn an_instance_ended_by(&self, id: RecordId, time: Time) -> bool {
         let mut instances = self.actors.get(&id).into_iter().flat_map(|actor| &actor.instances);
         instances.any(|&worker| self.lives[&worker.into()].ended.is_some_and(|(at, _)| at <= time))

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{ObjectId, OwnerId, Party, RecordId};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
 use treadle_core::task::{Kind, Strategy};
 use treadle_core::time::Time;
 use treadle_core::timing::PROMISED_LIMIT;
@@ -25,9 +25,6 @@ pub struct Waiter {
 
 impl Ledger {
     pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
-        if !self.strict {
-            return self.check_not_overdue_laxly(reader, waiter);
-        }
         if self.now - waiter.since <= PROMISED_LIMIT || self.job_has_ended(reader) && !reader.is_driver() {
             return;
         }
@@ -137,7 +134,7 @@ impl Ledger {
     }
 
     /// Whether another node has long had the address of this one, which proves that it is dead.
-    fn death_is_known(&self, node: treadle_core::ids::NodeId) -> bool {
+    fn death_is_known(&self, node: NodeId) -> bool {
         let (life, long_ago) = (&self.lives[&node.into()], self.now.earlier_by(PROMISED_LIMIT * 2));
         let mut others = self.nodes.iter().map(|&other| &self.lives[&other.into()]);
         others.any(|other| other.site == life.site && other.born > life.born && other.born < long_ago)

@@ -3,19 +3,20 @@
 //!
 //! - `tasks`, `objects` and `actors` record what programs did, and check that all readers get the right bytes.
 //! - `reach`, `replicas`, `heirs` and `silences` record what the faults really did.
-//! - `errors` and `losses` accept an error only under one of the `exceptions`.
+//! - `errors`, `losses` and `retries` accept an error only under one of the `exceptions`.
 //! - `deadlines` checks that every waiter is answered in time.
 
 mod actors;
 mod deadlines;
+mod diagnosis;
 mod errors;
 mod exceptions;
 mod heirs;
-mod lax;
 mod losses;
 mod objects;
 mod reach;
 mod replicas;
+mod retries;
 mod silences;
 mod tasks;
 
@@ -32,7 +33,6 @@ pub use self::deadlines::Waiter;
 use self::errors::ErrorSeen;
 pub use self::exceptions::{Exception, ExceptionCounts};
 use self::heirs::ReturnedRef;
-pub use self::lax::{Harm, HarmKind};
 use self::objects::{Made, Put};
 use self::reach::Period;
 pub use self::reach::{HEALING_TIME, Outage};
@@ -44,7 +44,6 @@ use crate::world::Site;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
-    pub strict: bool,
     pub now: Time,
     pub tally: Tally,
     /// Set when programs are to drop every ref that they keep.
@@ -70,7 +69,6 @@ pub struct Ledger {
     /// Refs that a rerun, or a dead owner's value, has handed to a program. This excuses nothing, but names a failure.
     revived: Set<RecordId>,
     actors: Map<RecordId, Actor>,
-    harms: Vec<Harm>,
     records: Map<RecordId, RecordHistory>,
     pieces: Map<(Version, u32), PieceHistory>,
     returned: Map<ObjectId, Vec<ReturnedRef>>,
@@ -96,8 +94,6 @@ struct Life {
     /// For a driver, each node that it has moved to.
     attachments: Vec<(Time, NodeId)>,
     driver: Option<OwnerId>,
-    paused_until: Time,
-    link_was_reset: bool,
     ended: Option<(Time, End)>,
 }
 
@@ -141,8 +137,6 @@ impl Ledger {
             draining_since: None,
             attachments: Vec::new(),
             driver: None,
-            paused_until: Time(0),
-            link_was_reset: false,
             ended: None,
         };
         assert!(self.lives.insert(party, life).is_none(), "an id was used twice: {party:?}");
@@ -201,11 +195,6 @@ impl Ledger {
         assert!(earlier.is_none_or(|earlier| earlier == driver), "a worker served two jobs: {owner:?}");
     }
 
-    pub fn paused(&mut self, party: Party, until: Time) {
-        let life = self.life_mut(party);
-        life.paused_until = life.paused_until.max(until);
-    }
-
     pub fn ended(&mut self, party: Party, end: End) {
         self.life_mut(party).ended = Some((self.now, end));
         self.changes.insert(self.now);
@@ -227,12 +216,12 @@ impl Ledger {
         assert!(!self.is_alive(party), "a living party was taken for dead: {party:?}");
     }
 
-    pub fn link_was_reset(&mut self, driver: OwnerId) {
-        self.life_mut(driver.into()).link_was_reset = true;
-    }
-
     pub fn is_alive(&self, party: Party) -> bool {
         self.lives[&party].ended.is_none()
+    }
+
+    pub fn started_by(&self, node: NodeId, time: Time) -> bool {
+        self.lives[&node.into()].born <= time
     }
 
     pub fn driver_of(&self, process: OwnerId) -> Option<OwnerId> {

@@ -6,8 +6,8 @@ use treadle_core::failure::Failure;
 use treadle_core::ids::{ObjectId, OwnerId};
 use treadle_core::time::Time;
 
-use super::Ledger;
 use super::errors::ErrorSeen;
+use super::{Ledger, Waiter};
 use crate::python::Value;
 
 #[derive(Debug, Default)]
@@ -79,18 +79,12 @@ impl Ledger {
     /// `asked` is when the reader began to wait.
     pub fn saw_failure(&mut self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
         self.tally.failures_read += 1;
-        if self.strict {
-            self.errors_to_judge.push(ErrorSeen { reader, object, failure: failure.clone() });
-        }
+        self.errors_to_judge.push(ErrorSeen { reader, object, failure: failure.clone() });
         if self.job_has_ended(reader) {
             return;
         }
-        if self.strict {
-            self.check_not_overdue(reader, &super::Waiter { since: asked, objects: vec![object], needs_all: true });
-        } else {
-            self.check_excused(reader, asked, object, failure);
-            self.check_told_in_time(reader, asked, failure);
-        }
+        self.check_not_overdue(reader, &Waiter { since: asked, objects: vec![object], needs_all: true });
+
         if !failure.is_loss() {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();
@@ -103,14 +97,6 @@ impl Ledger {
     /// When someone was first told that it is ready.
     pub(super) fn ready_since(&self, object: ObjectId) -> Option<Time> {
         self.made.get(&self.origin(object))?.told_at
-    }
-
-    pub(super) fn was_made(&self, object: ObjectId) -> bool {
-        self.made.get(&self.origin(object)).is_some_and(|made| !made.stamps.is_empty())
-    }
-
-    pub(super) fn was_ever_saved(&self, object: ObjectId) -> bool {
-        self.made.get(&self.origin(object)).is_some_and(|made| matches!(made.verdict, Some(Verdict::Saved(_))))
     }
 
     /// Whether nothing that it leads to can still be waiting for a task to run.

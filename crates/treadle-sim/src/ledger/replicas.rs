@@ -172,7 +172,7 @@ impl Ledger {
         self.records.get(&record)?.failed_at
     }
 
-    fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(Version, u32)> {
+    pub(super) fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(Version, u32)> {
         let accepted = &self.records.get(&object.record)?.accepted;
         let (_, version) = accepted.iter().rev().find(|(since, _)| *since <= time).or(accepted.first())?;
         Some((*version, object.index))
@@ -193,19 +193,6 @@ impl Ledger {
     pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {
         let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
         history.is_some_and(|history| history.was_damaged)
-    }
-
-    /// What the ledger knows of an object, for whoever has to work out why a seed failed.
-    pub(super) fn truth_about(&self, object: ObjectId) -> String {
-        let replicas = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
-        let task = self
-            .tasks
-            .get(&object.record.task())
-            .map(|it| (it.template.kind, it.template.retries, it.raises, &it.inputs, &it.attempts));
-        format!(
-            "{:?}\n{replicas:?}\nkind, retries, raises, inputs and attempts: {task:?}",
-            self.records.get(&object.record)
-        )
     }
 
     /// Whether a fault has destroyed the last replica, or else the runtime deleted it or it is still there.

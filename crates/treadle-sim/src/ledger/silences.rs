@@ -32,7 +32,7 @@ impl Ledger {
     pub(super) fn job_has_ended(&self, owner: OwnerId) -> bool {
         let Some(driver) = self.lives[&owner.into()].driver else { return false };
         let was_silent = self.jobs_end_at.get(&driver).is_some_and(|&end| end <= self.now);
-        !self.is_alive(driver.into()) || was_silent || !self.strict && self.may_be_taken_for_dead(driver)
+        !self.is_alive(driver.into()) || was_silent
     }
 
     /// A driver that is alive has been told that its job was ended.
@@ -49,9 +49,7 @@ impl Ledger {
         let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
         let was_struck =
             |life: &Life| life.draining_since.is_some() || life.ended.is_some_and(|(_, end)| end == End::Fault);
-        self.outages.iter().all(|(_, outage)| is_a_disk(outage))
-            && !self.lives.values().any(was_struck)
-            && (self.strict || !self.is_lax_and_harmed())
+        self.outages.iter().all(|(_, outage)| is_a_disk(outage)) && !self.lives.values().any(was_struck)
     }
 
     /// The drivers that have ended with no node there to see it, or whose node may have gone before it could tell others.

@@ -115,9 +115,7 @@ impl Script {
     /// Half of all tasks do not catch an error that is not final, as most users' code does not.
     pub(super) fn may_raise(&mut self, cx: &mut Context, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
-        if let Some(running) =
-            self.running_mut().filter(|it| cx.ledger.strict && failure.is_transient() && it.id.serial % 2 == 0)
-        {
+        if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
             cx.ledger.interrupted(running.id, asked_for);
             running.uncaught = Some(Interruption { object, cause, occurrence: cx.chance.bits() });
             self.abandon(cx);

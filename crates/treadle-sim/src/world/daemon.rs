@@ -30,7 +30,6 @@ pub struct Daemon {
     pub site: Site,
     pub disk: Disk,
     pub alarm: Alarm,
-    pub started_at: Time,
     pub joined: bool,
     pub told_to_leave: bool,
     /// How many of the next copies that it is sent will have a byte flipped in its memory.
@@ -71,7 +70,6 @@ impl World {
             site,
             disk: Disk::default(),
             alarm: Alarm::default(),
-            started_at: now,
             joined: through.is_none(),
             told_to_leave: false,
             copies_to_spoil: 0,
@@ -205,8 +203,8 @@ impl World {
             Effect::Left => {
                 let drained = daemon.draining_since.is_some_and(|since| self.agenda.now() - since < DRAIN_PATIENCE);
                 let end = match drained {
-                    _ if daemon.told_to_leave && self.ledger.strict => End::Fault,
-                    true if !daemon.told_to_leave => End::Requested,
+                    _ if daemon.told_to_leave => End::Fault,
+                    true => End::Requested,
                     _ => End::Sacrificed,
                 };
                 self.end_node(id, end);

@@ -7,11 +7,10 @@ use treadle_core::node::Event;
 use treadle_core::owner::Census;
 use treadle_core::time::Time;
 
-use super::daemon::Daemon;
 use super::geography::Drops;
 use super::operations::Operation;
 use super::{Happening, Site, Sites, World};
-use crate::ledger::{End, Harm, HarmKind, Outage};
+use crate::ledger::{End, Outage};
 use crate::plan::{Fault, Weather};
 
 const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
@@ -83,18 +82,18 @@ impl World {
             Fault::CutOff => {
                 let sites: Vec<Site> = self.geography.sites().collect();
                 let site = self.chance.pick(&sites).unwrap_or(site);
-                return self.cut(site.into(), !Sites::from(site), false);
+                return self.cut(site.into(), !Sites::from(site));
             }
             Fault::Partition => {
                 let one: Sites = self.geography.sites().filter(|_| self.chance.one_in(2)).collect();
                 let rest = self.geography.sites().filter(|&site| !one.contains(site) && !self.chance.one_in(3));
                 let other = rest.collect();
-                return self.cut(one, other, true);
+                return self.cut(one, other);
             }
             Fault::CutPair => {
                 let others: Vec<Site> = self.geography.sites().filter(|&other| other != site).collect();
                 let other = self.chance.pick(&others).expect("such a plan has several nodes");
-                return self.cut(site.into(), other.into(), true);
+                return self.cut(site.into(), other.into());
             }
             Fault::KillLenders => self.kill_lenders(),
             Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors => {
@@ -109,18 +108,18 @@ impl World {
             Fault::DropDriverLink => return self.drop_driver_link(),
             Fault::CutOffMachine => {
                 let sites = self.sites_on(self.geography.machine(site));
-                return self.cut(sites, !sites, false);
+                return self.cut(sites, !sites);
             }
             Fault::FreezeWorker | Fault::PauseDriver => {
                 let lasts = HARMLESS_PAUSE + self.chance.millis(5_000..110_000);
                 return self.pause_process(fault == Fault::PauseDriver, lasts);
             }
             Fault::PauseDriverForAnHour => return self.pause_process(true, OVER_AN_HOUR),
-            Fault::CutOffNodeForAnHour => return self.cut_for(OVER_AN_HOUR, site.into(), !Sites::from(site), false),
+            Fault::CutOffNodeForAnHour => return self.cut_for(OVER_AN_HOUR, site.into(), !Sites::from(site)),
             Fault::CutOffMinorityForAnHour => {
                 let others = self.daemons.values().map(|daemon| daemon.site).filter(|&other| other != site);
                 let minority: Sites = others.take((self.daemons.len() - 1) / 2 - 1).chain([site]).collect();
-                return self.cut_for(OVER_AN_HOUR, minority, !minority, false);
+                return self.cut_for(OVER_AN_HOUR, minority, !minority);
             }
             Fault::KillTwoWhileDriverIsPaused => {
                 self.pause_process(true, REPAIR_TIME * 3);
@@ -144,33 +143,9 @@ impl World {
         Duration::ZERO
     }
 
-    pub(super) fn record_harm(&mut self, kind: HarmKind, sites: Sites, lasts: Duration, widespread: bool) {
-        let now = self.now();
-        // A node that has only just joined has not been given copies yet.
-        let settled_in = |daemon: &Daemon| daemon.started_at == Time(0) || now - daemon.started_at >= REPAIR_TIME;
-        let unharmed = |daemon: &Daemon| !sites.contains(daemon.site) && !self.ledger.is_being_harmed(daemon.site);
-        let spared = |daemon: &&Daemon| unharmed(daemon) && settled_in(daemon) && !daemon.is_draining();
-        let beyond_promise = widespread || self.daemons.values().find(spared).is_none();
-        self.ledger.harmed(Harm { kind, sites, from: self.now(), until: self.now() + lasts, beyond_promise });
-    }
-
-    fn reset_links(&mut self, node: NodeId) {
-        for wire in self.links.wires_from(node.into()) {
-            let over_tcp = self.site_of(wire.to) != self.site_of(wire.from);
-            if over_tcp && !self.chance.one_in(3) {
-                if let Party::Owner(driver) = wire.to {
-                    self.ledger.link_was_reset(driver);
-                }
-                self.break_link(wire);
-            }
-        }
-    }
-
     pub(super) fn drain(&mut self, node: NodeId) {
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
         daemon.draining_since.get_or_insert(self.agenda.now());
-        let site = daemon.site;
-        self.record_harm(HarmKind::Drain, site.into(), Duration::ZERO, false);
         self.ledger.draining(node);
         self.tell(node, Event::Drain);
     }
@@ -178,10 +153,8 @@ impl World {
     fn kill_process(&mut self, driver: bool) {
         let candidates: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver() == driver).collect();
         if !driver && self.chance.one_in(8) {
-            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.next_fork_fails = true;
         } else if let Some(victim) = self.chance.pick(&candidates) {
-            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.end_process(victim, End::Fault);
         }
     }
@@ -190,14 +163,12 @@ impl World {
         let lends = |census: Census| census.loans > 0 && census.borrowed_records > 0;
         let lenders = self.processes.iter().filter(|(id, it)| !id.is_driver() && lends(it.owner.census()));
         for victim in lenders.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.record_harm(HarmKind::Crash, Sites::default(), Duration::ZERO, false);
             self.end_process(victim, End::Fault);
         }
     }
 
     pub(super) fn kill_node(&mut self, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
-        self.record_harm(HarmKind::Death, site.into(), Duration::ZERO, false);
         if self.chance.one_in(5) {
             self.daemons.get_mut(&node).expect("it was just picked").told_to_leave = true;
             self.tell(node, Event::Leave);
@@ -220,7 +191,6 @@ impl World {
             return Duration::ZERO;
         }
         let down_for = self.chance.millis(5_000..120_000);
-        self.record_harm(HarmKind::Death, sites, down_for, false);
         let back_at = if comes_back { self.now() + down_for } else { Time(u64::MAX) };
         self.geography.cut(Drops::Everything, sites, !sites, back_at);
         self.geography.cut(Drops::Everything, !sites, sites, back_at);
@@ -240,13 +210,13 @@ impl World {
     /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
     fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
         let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
-        let (kind, parties) = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
-            (0, Some(driver)) => (HarmKind::Silence, vec![driver.into()]),
-            (1, _) => (HarmKind::Freeze, vec![node.into()]),
-            _ => (HarmKind::Silence, self.parties_at(self.daemons[&node].site.into())),
+        let parties = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
+            (0, Some(driver)) => vec![driver.into()],
+            (1, _) => vec![node.into()],
+            _ => self.parties_at(self.daemons[&node].site.into()),
         };
+        // One short pause must cause no error, so the ledger is not told of it. In a storm several may add up.
         if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
-            self.record_harm(kind, self.site_of(parties[0]).into(), lasts, false);
             self.ledger.outage(Outage::Pause(parties.clone()), lasts);
         }
         self.pause(parties, self.now() + lasts);
@@ -259,35 +229,8 @@ impl World {
         let busy: Vec<OwnerId> = all().filter(|(_, it)| driver || !it.python.is_idle()).map(|(&id, _)| id).collect();
         let victims = if busy.is_empty() { all().map(|(&id, _)| id).collect() } else { busy };
         let Some(victim) = self.chance.pick(&victims) else { return Duration::ZERO };
-        self.record_harm(HarmKind::Silence, self.site_of(victim.into()).into(), lasts, false);
         self.ledger.outage(Outage::Pause(vec![victim.into()]), lasts);
         self.pause(vec![victim.into()], self.now() + lasts);
-        lasts
-    }
-
-    fn drop_packets(&mut self, drops: Drops, site: Site) -> Duration {
-        let (lasts, site) = (self.chance.millis(10_000..160_000), Sites::from(site));
-        self.note(format_args!("{site:?} drops {drops:?} for {lasts:?}"));
-        self.geography.cut(drops, site, !site, self.now() + lasts);
-        self.geography.cut(drops, !site, site, self.now() + lasts);
-        self.record_harm(HarmKind::Silence, site, lasts, false);
-        let outage = if drops == Drops::Tcp { Outage::Partition(site, !site) } else { Outage::PacketLoss(site) };
-        self.ledger.outage(outage, lasts);
-        lasts
-    }
-
-    /// Both ends see the link close, as they do when a forwarder drops it or a firewall resets it.
-    fn drop_driver_link(&mut self) -> Duration {
-        let is_remote = |id: &OwnerId| id.is_driver() && self.geography.tenant(self.site_of((*id).into())).is_none();
-        let remote: Vec<OwnerId> = self.processes.keys().copied().filter(is_remote).collect();
-        let Some(driver) = self.chance.pick(&remote) else { return Duration::ZERO };
-        let lasts = if self.chance.one_in(4) { Duration::ZERO } else { self.chance.millis(4_000..120_000) };
-        self.note(format_args!("{driver:?} loses its link, and cannot call for {lasts:?}"));
-        let process = self.processes.get_mut(&driver).expect("it was just picked");
-        process.offline_until = process.offline_until.max(self.agenda.now() + lasts);
-        self.record_harm(HarmKind::Silence, self.site_of(driver.into()).into(), lasts, false);
-        self.ledger.outage(Outage::DriverOffline(driver), lasts);
-        self.links.wires_from(driver.into()).into_iter().for_each(|wire| self.break_link(wire));
         lasts
     }
 
@@ -298,7 +241,6 @@ impl World {
     fn pause_everyone(&mut self) -> Duration {
         let (everywhere, lasts) = (!Sites::default(), self.chance.millis(500..20_000).min(HARMLESS_PAUSE));
         if self.plan.weather == Weather::Storm {
-            self.record_harm(HarmKind::Silence, everywhere, lasts, true);
             self.ledger.outage(Outage::Pause(self.parties_at(everywhere)), lasts);
         }
         self.pause(self.parties_at(everywhere), self.now() + lasts);
@@ -308,7 +250,6 @@ impl World {
     fn pause(&mut self, parties: Vec<Party>, until: Time) {
         self.note(format_args!("paused until {until:?}: {parties:?}"));
         for party in parties {
-            self.ledger.paused(party, until);
             match party {
                 Party::Node(node) => {
                     self.daemons.get_mut(&node).expect("it was just listed").alarm.pause(until);
@@ -322,55 +263,28 @@ impl World {
         }
     }
 
-    /// Cuts in either direction or both.
-    fn cut(&mut self, one: Sites, other: Sites, widespread: bool) -> Duration {
-        let lasts = self.chance.millis(1_000..120_000);
-        self.cut_for(lasts, one, other, widespread)
-    }
-
-    fn cut_for(&mut self, lasts: Duration, one: Sites, other: Sites, widespread: bool) -> Duration {
-        self.ledger.outage(Outage::Partition(one, other), lasts);
-        let (outward, inward) = self.chance.of([(true, true), (true, true), (true, false), (false, true)]);
-        self.note(format_args!("cut for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
-        for (wanted, from, to) in [(outward, one, other), (inward, other, one)] {
-            if wanted {
-                self.geography.cut(Drops::Everything, from, to, self.now() + lasts);
-            }
-        }
-        self.record_harm(HarmKind::Silence, if widespread { !Sites::default() } else { one }, lasts, widespread);
-        lasts
-    }
-
     fn damage_disk(&mut self, fault: Fault, node: NodeId) -> Duration {
         let (now, lasts) = (self.now(), self.chance.millis(1_000..60_000));
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
-        let (site, disk) = (daemon.site, &mut daemon.disk);
-        let kind = match fault {
+        let disk = &mut daemon.disk;
+        match fault {
             Fault::FillDisk => {
                 disk.full_until = now + lasts;
                 self.ledger.outage(Outage::DiskFull(node), lasts);
-                HarmKind::UselessDisk
             }
             Fault::StallDisk => {
                 disk.stalled_until = now + lasts;
                 self.ledger.outage(Outage::DiskFailing(node), lasts);
-                HarmKind::UselessDisk
             }
             Fault::IoErrors => {
                 disk.failing_until = now + lasts;
                 self.ledger.outage(Outage::DiskFailing(node), lasts);
-                HarmKind::UselessDisk
             }
             _ => {
                 disk.flip_bytes(&mut self.chance);
                 daemon.copies_to_spoil = self.chance.within(0..8);
-                HarmKind::Rot
             }
         };
-        // Two copies need two other nodes.
-        let too_few_others =
-            kind == HarmKind::UselessDisk && self.daemons.values().filter(|it| !it.is_draining()).count() < 3;
-        self.record_harm(kind, site.into(), lasts, too_few_others);
         lasts
     }
 

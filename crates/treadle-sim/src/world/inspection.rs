@@ -16,9 +16,6 @@ use crate::plan::Fault;
 impl World {
     /// Tells the ledger what every owner has recorded, and which replicas every node has.
     pub(super) fn observe(&mut self) {
-        if !self.ledger.strict {
-            return;
-        }
         let mut seals = Map::default();
         for record in self.ledger.records() {
             // The job's driver inherits what a dead worker had saved.

@@ -8,6 +8,7 @@ mod faults;
 mod geography;
 mod inspection;
 mod links;
+mod network_faults;
 mod operations;
 mod process;
 mod sampling;
@@ -84,8 +85,7 @@ impl World {
     pub fn new(seed: u64, trace: Trace) -> Self {
         let mut chance = Chance::new(seed);
         let plan = Plan::draw(seed, &mut chance);
-        let mut ledger = Ledger::default();
-        ledger.strict = std::env::var_os("TREADLE_SIM_STRICT").is_some() || seed >= 3_000_000_000;
+
         Self {
             geography: Geography::new(plan.machines, &mut chance),
             budget: Budget::new(plan.nodes),
@@ -93,7 +93,7 @@ impl World {
             chance,
             agenda: Agenda::new(),
             trace,
-            ledger,
+            ledger: Ledger::default(),
             phase: Phase::Forming,
             links: Links::default(),
             samplers: BTreeMap::new(),

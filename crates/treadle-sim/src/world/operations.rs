@@ -8,7 +8,7 @@ use treadle_core::time::Time;
 use super::daemon::Daemon;
 use super::faults::{BREATHER, REPAIR_TIME};
 use super::{Happening, Site, World};
-use crate::ledger::{End, HarmKind};
+use crate::ledger::End;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Once every other fault has ended, a restarted node must be ready, and a draining node gone, within this.
@@ -77,7 +77,6 @@ impl World {
         let node = left.pop()?;
         let (site, down_for) = (self.daemons[&node].site, self.chance.millis(100..3_000));
         self.note(format_args!("FAULT restarts {node:?}"));
-        self.record_harm(HarmKind::Death, site.into(), Duration::ZERO, false);
         // The last restart is followed by no wait, so for whatever strikes next it is a failure like any other.
         self.ledger.is_restarting_in_turn = !left.is_empty() && self.ledger.calm_for() > Duration::ZERO;
         self.end_node(node, End::Fault);

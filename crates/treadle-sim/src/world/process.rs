@@ -12,11 +12,12 @@ use treadle_core::node::Event;
 use treadle_core::owner::{Effect, Owner, Permit, Status};
 use treadle_core::task::Job;
 use treadle_core::time::Time;
+use treadle_core::timing::BEAT;
 
 use super::links::Wire;
 use super::{Happening, Site, World};
 use crate::agenda::Alarm;
-use crate::ledger::End;
+use crate::ledger::{End, Outage};
 use crate::python::{Context, Interpreter};
 
 /// `init` returns once the driver has the roster.
@@ -31,6 +32,8 @@ pub struct Process {
     pub alarm: Alarm,
     inbox: VecDeque<Frame>,
     moves: u32,
+    /// When a frame last reached it. It knows of no node that started later.
+    heard_at: Time,
     /// A driver can make no new link before this time.
     pub offline_until: Time,
 }
@@ -77,6 +80,7 @@ impl World {
             alarm: Alarm::default(),
             inbox: VecDeque::new(),
             moves: 0,
+            heard_at: self.now(),
             offline_until: Time(0),
         };
         self.processes.insert(id, process);
@@ -90,6 +94,7 @@ impl World {
             if matches!(frame, Frame::Gone { owner: gone, .. } if gone == owner) {
                 self.ledger.disowned(owner);
             }
+            process.heard_at = self.agenda.now();
             process.inbox.push_back(frame);
             self.nudge_owner(owner);
         }
@@ -198,7 +203,9 @@ impl World {
             answers.then(|| daemon.member.clone())
         };
         let is_online = now >= self.processes[&id].offline_until;
-        let Some(member) = candidates.into_iter().find_map(answerer).filter(|_| is_online) else { return };
+        let Some(member) = candidates.into_iter().find_map(answerer).filter(|_| is_online) else {
+            return self.help_if_stranded(id);
+        };
         self.ledger.attached(id, member.id);
         let process = self.processes.get_mut(&id).expect("it is taking its turn");
         let new = member.id;
@@ -210,6 +217,23 @@ impl World {
         self.links.disconnect(Wire::main(id, new));
         self.links.connect(Wire::main(id, new));
         self.tell(new, attached);
+    }
+
+    /// A driver cannot dial an address that it has never heard of. If no node is left at any that it knows, it is cut off
+    /// from the cluster, until an operator starts a node at the address that it was given.
+    fn help_if_stranded(&mut self, driver: OwnerId) {
+        let heard_at = self.processes[&driver].heard_at;
+        let is_known = |site| {
+            self.ledger.nodes().any(|node| self.site_of(node.into()) == site && self.ledger.started_by(node, heard_at))
+        };
+        if !self.daemons.values().any(|daemon| is_known(daemon.site)) {
+            self.ledger.outage(Outage::DriverOffline(driver), BEAT * 3);
+            if self.ledger.calm_for() > Duration::ZERO
+                && self.daemons.values().any(|daemon| daemon.joined && !daemon.is_draining())
+            {
+                self.start_node(self.site_of(driver.home.into()));
+            }
+        }
     }
 
     pub(super) fn driver_lost_link(&mut self, driver: OwnerId, node: NodeId) {
