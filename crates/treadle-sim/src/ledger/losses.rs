@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{ObjectId, OwnerId, Party, RecordId};
+use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
 use treadle_core::task::{Kind, Returns, Strategy};
 use treadle_core::time::Time;
 use treadle_core::timing::PROMISED_LIMIT;
@@ -104,12 +104,19 @@ impl Ledger {
     fn excuse_passing_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<Exception> {
         let at = |time| {
             let owners: Vec<Party> = self.owners(object, time).map(Party::from).collect();
+            // An owner that moves as a partition heals is out of reach until the links to its new node are dialled again.
+            let new_hosts: Vec<Party> = self
+                .owners(object, time)
+                .filter_map(|owner| self.moved_to(owner, period))
+                .map(Party::from)
+                .filter(|&node| self.was_alive(node, time))
+                .collect();
             let readers = self.parties_reading(reader, period, time);
             let is_cut_off = |&reader: &Party| {
                 // A process that has no node cannot be sent even the results of its own tasks.
                 let awaits_own = owners == [reader] && !self.was_saved(object.record, time);
                 awaits_own && self.had_no_node(reader, time)
-                    || owners.iter().any(|&it| self.obstructed(reader, it, time))
+                    || owners.iter().chain(&new_hosts).any(|&it| self.obstructed(reader, it, time))
             };
             if readers.iter().any(is_cut_off) {
                 return Some(Exception::OwnerOutOfReach);
@@ -150,10 +157,14 @@ impl Ledger {
                 (id.owner, latest.map(|attempt| attempt.node))
             }
         };
-        let node = self.node_of(process, period.until);
-        let is_new_there = node != self.node_of(process, period.from) || !self.was_alive(process.into(), time);
-        let nodes = sent_to.into_iter().chain(is_new_there.then_some(node)).map(Party::from);
+        let new_node =
+            if self.was_alive(process.into(), time) { self.moved_to(process, period) } else { Some(process.home) };
+        let nodes = sent_to.into_iter().chain(new_node).map(Party::from);
         nodes.chain([process.into()]).filter(|&party| self.was_alive(party, time)).collect()
+    }
+
+    fn moved_to(&self, process: OwnerId, period: Period) -> Option<NodeId> {
+        Some(self.node_of(process, period.until)).filter(|&node| node != self.node_of(process, period.from))
     }
 
     /// A rerun counts as slow for as long as any task is at work, or a fault may be holding it up.

@@ -142,24 +142,13 @@ impl Ledger {
             Party::Owner(driver) => driver,
         };
         let site = |node: NodeId| self.site_of(node.into());
-        let near: Vec<NodeId> = self
-            .running_nodes(time)
-            .filter(|&node| self.link_is_sound(self.site_of(party), site(node), time))
-            .collect();
-        let has_a_peer = |&node: &NodeId| {
-            self.running_nodes(time).any(|peer| peer != node && self.link_is_sound(site(node), site(peer), time))
-        };
+        let joins = |one: Site, other: NodeId| !self.partitioned(one, site(other), time);
+        let near: Vec<NodeId> = self.running_nodes(time).filter(|&node| joins(self.site_of(party), node)).collect();
+        let has_a_peer = |&node: &NodeId| self.running_nodes(time).any(|peer| peer != node && joins(site(node), peer));
         let connected: Vec<NodeId> = near.iter().copied().filter(has_a_peer).collect();
+        let choices = if connected.is_empty() { near } else { connected };
         let attached = self.node_of(driver, time);
-        if connected.contains(&attached) {
-            vec![attached]
-        } else if connected.is_empty() && !near.is_empty() {
-            // With no good choice, it may also have moved to a node beyond a link that loses packets.
-            let is_usable = |&node: &NodeId| running(node) && !self.partitioned(self.site_of(party), site(node), time);
-            near.into_iter().chain(Some(attached).filter(is_usable)).collect()
-        } else {
-            connected
-        }
+        if choices.contains(&attached) { vec![attached] } else { choices }
     }
 
     /// The node to which a process was last attached.
@@ -169,7 +158,9 @@ impl Ledger {
     }
 
     pub(super) fn had_no_node(&self, party: Party, time: Time) -> bool {
-        self.gateways(party, time).is_empty()
+        let is_sound = |&node: &NodeId| self.link_is_sound(self.site_of(party), self.site_of(node.into()), time);
+        let gateways = self.gateways(party, time);
+        gateways.is_empty() || !gateways.iter().all(is_sound)
     }
 
     /// Whether a fault, or the death of either party, was in the direct way between the two.
@@ -180,7 +171,14 @@ impl Ledger {
         let (ours, theirs) = (self.gateways(one, time), self.gateways(other, time));
         let site = |node: &NodeId| self.site_of((*node).into());
         let is_unsound = |our| theirs.iter().any(|their| !self.link_is_sound(site(our), site(their), time));
-        ours.is_empty() || theirs.is_empty() || ours.iter().any(is_unsound)
+        let has_lossy_link = |party, nodes: &[NodeId]| {
+            nodes.iter().any(|node| !self.link_is_sound(self.site_of(party), site(node), time))
+        };
+        ours.is_empty()
+            || theirs.is_empty()
+            || ours.iter().any(is_unsound)
+            || has_lossy_link(one, &ours)
+            || has_lossy_link(other, &theirs)
     }
 
     /// Whether no route was left between two parties, through however many nodes.
