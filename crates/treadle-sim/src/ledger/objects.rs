@@ -83,9 +83,9 @@ impl Ledger {
         if self.job_has_ended(reader) {
             return;
         }
-        self.check_not_overdue(reader, &Waiter { since: asked, objects: vec![object], needs_all: true });
-
-        if !failure.is_loss() {
+        if failure.is_loss() {
+            self.check_not_overdue(reader, &Waiter { since: asked, objects: vec![object], needs_all: true });
+        } else {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();
             made.told_at.get_or_insert(self.now);

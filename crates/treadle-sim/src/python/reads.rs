@@ -76,10 +76,8 @@ impl Script {
     }
 
     pub(super) fn ask(&mut self, cx: &mut Context, question: Question, objects: Vec<ObjectId>, timeout: Option<Time>) {
-        let needs_all = match question {
-            Question::Wait { needed } => needed == objects.len(),
-            _ => question != Question::Inputs,
-        };
+        // A wait that cannot return enough objects raises the loss of any one, however few it needs.
+        let needs_all = question != Question::Inputs;
         self.ask_since(cx, question, Waiter { since: cx.now, objects, needs_all }, timeout);
     }
 
@@ -239,7 +237,7 @@ impl Script {
             let object = blocked.waiter.objects.remove(place.expect("a feed reports each token once"));
             self.observe(cx, blocked.waiter.since, object);
         }
-        blocked.waiter.needs_all = true;
+
         let finished = blocked.waiter.objects.is_empty();
         self.blocked = Some(blocked);
         if finished {
