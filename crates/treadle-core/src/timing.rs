@@ -72,6 +72,9 @@ pub const SPOT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub const CONTROL_TEST_INTERVAL: Duration = Duration::from_secs(10);
 /// The longest gap between two of the probes with which a channel looks for packets that a broken link has lost.
 pub const LONGEST_PROBE_BACKOFF: Duration = Duration::from_millis(2500);
+/// The longest that TCP waits between two retransmissions, on kernels that let this be set. It bounds how long a link
+/// stays stalled after the network has healed.
+pub const LONGEST_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A link that delivers nothing for this long is closed. The kernel's retransmissions grow further and further apart,
 /// and past this point a new link notices a healed network sooner than they do.
 pub const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(8);

@@ -8,7 +8,7 @@ use std::{fs, io};
 use rustix::net::sockopt;
 use rustix::process::{Pid, geteuid};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use treadle_core::timing::{CONNECT_LIMIT, UNACKNOWLEDGED_LIMIT};
+use treadle_core::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
 
 use crate::error::{Error, Result};
 
@@ -28,11 +28,23 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
+    limit_retransmission_backoff(&socket);
     if *LARGE_BUFFERS_ALLOWED {
         sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
         sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
     }
     Ok(socket)
+}
+
+/// Kernels before Linux 6.15 refuse this option. There a stalled link waits out its backoff, or is closed and redialled.
+fn limit_retransmission_backoff(socket: &TcpSocket) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let limit = LONGEST_RETRANSMISSION_TIMEOUT.as_millis() as libc::c_int;
+    let length = size_of_val(&limit) as libc::socklen_t;
+    // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const limit).cast(), length)
+    };
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -45,6 +45,8 @@ pub(super) struct Failover {
     cut_off_reported_at: Time,
     /// The latest of them. It does at least answer this driver.
     fallback: Option<Arc<Member>>,
+    /// The first node that the driver lost after it left that one.
+    first_lost: Option<NodeId>,
     stay_until: Time,
 }
 
@@ -56,6 +58,7 @@ impl Failover {
             cut_off: Set::default(),
             cut_off_reported_at: Time(0),
             fallback: None,
+            first_lost: None,
             stay_until: Time(0),
         }
     }
@@ -83,6 +86,7 @@ impl Failover {
     ) -> Vec<Arc<Member>> {
         if reason == Reason::NodeCutOff {
             self.leave_out_the_cut_off(now, current.id, &mut others);
+            self.first_lost = None;
             let is_back = self.fallback.replace(current.clone()).is_some_and(|node| node.id == current.id);
             if is_back && now < self.stay_until {
                 return Vec::new();
@@ -109,11 +113,12 @@ impl Failover {
         chosen
     }
 
-    /// A driver that leaves a node for being cut off, and promptly loses the next, most likely shares the first node's
+    /// A driver that leaves a node for being cut off, and promptly loses two more, most likely shares the first node's
     /// faulty network, for example a switch. It goes back there, where its job can at least go on.
     fn fall_back(&mut self, now: Time, current: NodeId) -> Option<Arc<Member>> {
-        let is_recent = now - self.cut_off_reported_at <= GIVE_UP_AFTER;
-        let fallback = self.fallback.clone().filter(|node| is_recent && node.id != current)?;
+        let is_recent = now - self.cut_off_reported_at <= 2 * GIVE_UP_AFTER;
+        let is_second = *self.first_lost.get_or_insert(current) != current;
+        let fallback = self.fallback.clone().filter(|node| is_recent && is_second && node.id != current)?;
         self.stay_until = now + STAY_AFTER_FAILED_MOVE;
         Some(fallback)
     }
@@ -163,7 +168,8 @@ mod tests {
     fn a_driver_that_fares_no_better_elsewhere_goes_back_and_stays_for_a_while() {
         let mut failover = Failover::new(node(0, 0));
         machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0));
-        assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(1, 0))[0], 0);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(1, 0))[0], 1);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(2, 0))[0], 0);
         assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0)), []);
         assert_ne!(machines(&mut failover, Time(0) + STAY_AFTER_FAILED_MOVE, Reason::NodeCutOff, &node(0, 0)), []);
     }

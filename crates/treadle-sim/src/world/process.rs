@@ -191,6 +191,11 @@ impl World {
 
     fn reattach(&mut self, id: OwnerId, mut candidates: Vec<Arc<Member>>) {
         let (now, site) = (self.now(), self.processes[&id].site);
+        let owner = &self.processes[&id].owner;
+        // As in the extension, a driver stays with a degraded node whose network it shares.
+        if owner.node_is_only_degraded() && self.site_of(owner.node().id.into()) == site {
+            return;
+        }
         if self.plan.forwarded && self.geography.tenant(site).is_none() {
             candidates = self.daemons.values().filter(|it| it.joined).map(|it| it.member.clone()).collect();
             let first = self.chance.index(candidates.len()).unwrap_or(0);

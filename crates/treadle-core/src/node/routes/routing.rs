@@ -253,8 +253,10 @@ impl Node {
 
     /// A driver can reach the cluster only through its node, so it must be told when it would be better off at another.
     pub(crate) fn tell_drivers_if_cut_off(&mut self) {
-        let is_degraded = self.roster.own().standing == Standing::Degraded;
-        if self.links.drivers() > 0 && (is_degraded || self.is_cut_off_with_a_minority()) {
+        let is_listed_degraded = self.roster.own().standing == Standing::Degraded;
+        if self.links.drivers() > 0 && (is_listed_degraded || self.is_cut_off_with_a_minority()) {
+            // Failing links can make this node seem cut off a moment before it lists itself as degraded.
+            let is_degraded = self.transfers.unhealthy().next().is_some();
             for (driver, _) in self.links.drivers_last_here().collect::<Vec<_>>() {
                 self.send_to_guest(driver, Frame::CutOff { is_degraded });
             }
