@@ -17,7 +17,7 @@ def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> 
     earlier = [fault for fault in history.faults if fault.overlaps(declared["time"], time)]
     destroyed = {node for fault in earlier if fault.destroys_copies and time < fault.repair_due for node in fault.nodes}
     affected = (hosts | destroyed) & history.nodes
-    first_copy_moved = any(fault.nodes & makers and _may_move_copies(fault, hosts) for fault in earlier)
+    first_copy_moved = any(fault.nodes & makers and _may_move(history, name, fault, hosts) for fault in earlier)
     enough = len(affected) >= (1 if had_one_copy(history, name, time) else 2)
     return enough and (first_copy_moved or bool(affected & makers))
 
@@ -43,9 +43,13 @@ def can_be_recomputed(history: History, name: str, time: float) -> bool:
     return bool(declared.get("pure")) and not history.has_died(process_of(declared), declared["time"], time)
 
 
-def _may_move_copies(fault: Fault, hosts: Set[str]) -> bool:
-    """A copy is moved or replaced when its node dies, is drained or given up on, or has no room for it.
+def _may_move(history: History, name: str, fault: Fault, hosts: Set[str]) -> bool:
+    """Whether a fault of the node that made the object may have left its copies on other nodes.
 
-    A replacement is not put on `hosts` if those were silent as well.
+    An only copy moves in a drain, or if its node has no room for it. One of two is also replaced when it is destroyed
+    or given up on, though not on `hosts` if those were silent as well.
     """
-    return fault.destroys or fault.of_disks or not (fault.harmless or hosts <= fault.nodes)
+    if fault.kind == "drain" or (fault.of_disks and fault.start < history.saved_at(name)):
+        return True
+    is_replaced = fault.destroys or not (fault.harmless or hosts <= fault.nodes)
+    return is_replaced and history.objects[name].get("copies") != 1

@@ -63,11 +63,16 @@ class Nemesis:
             time.sleep(3)
             self._kill_nodes(2, True, 1)
             self._onlooker.await_waiters()
-        deck = [card for card in self._first_deck if not only or card.name in only]
+
+        def chosen(cards: list[_Card]) -> list[_Card]:
+            """One long fault must not take up most of a short run, unless it was asked for."""
+            return [card for card in cards if (card.name in only if only else card.seconds < seconds / 4)]
+
+        deck = chosen(self._first_deck)
         while time.time() < until:
             time.sleep(self._chance.uniform(1, 3))
             deck = [card for card in deck if time.time() + card.seconds < until]
-            deck = deck or [card for card in self._deck() if not only or card.name in only]
+            deck = deck or chosen(self._deck())
             is_repaired = time.time() > self._repaired_at
             playable = (card for card in deck if is_repaired or not card.destroys_copies)
             if (card := next(playable, None)) and time.time() + card.seconds < until:

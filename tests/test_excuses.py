@@ -416,6 +416,10 @@ FINAL_LOSSES: Cases = {
         lost_after(kill(10, "n1"), of=SAVED_ONCE),
         lost_after(kill(10, "n2"), of=SAVED_ONCE),
     ),
+    "an only copy that nothing had moved": (
+        lost_after(fault("drain", 10, 24, "n1"), kill(30, "n2"), of=SAVED_ONCE),
+        lost_after(fault("stall", 10, 24, "n1"), kill(30, "n2"), of=SAVED_ONCE),
+    ),
     "an only copy whose reads failed for a while": (
         lost_after(fault("damage", 10, 24, "n1"), of=SAVED_ONCE),
         lost_after(fault("stall", 10, 24, "n1"), of=SAVED_ONCE),
