@@ -1,4 +1,4 @@
-"""Holders replace lost copies by themselves, and restarts and drains wait for that. `bench/repair.py` runs these large."""
+"""Holders replace lost copies by themselves, and restarts and drains wait. `bench/repair.py` runs these large."""
 
 import contextlib
 import json

@@ -78,7 +78,8 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     Ok(entries)
 }
 
-/// This has no time limit, since the nodes wait only for copies that can be replaced. They stay up if it is interrupted.
+/// This has no time limit, since the nodes wait only for copies that can be replaced. They stay up if it is
+/// interrupted.
 fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
     let mut explain_at = Some(Instant::now() + EXPLAIN_WAIT_AFTER);

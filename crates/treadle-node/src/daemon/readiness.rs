@@ -1,7 +1,7 @@
 //! Telling whatever restarts nodes one by one, such as Kubernetes or systemd, when it may go on to the next.
 //!
-//! A node is ready once it has joined its cluster and the copies that were lost with its predecessor have been replaced.
-//! It runs tasks and accepts copies before that, so nothing but a restart should wait for it.
+//! A node is ready once it has joined its cluster and the copies that were lost with its predecessor have been
+//! replaced. It runs tasks and accepts copies before that, so nothing but a restart should wait for it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

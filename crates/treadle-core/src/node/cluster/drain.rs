@@ -1,9 +1,9 @@
 //! Leaving the cluster in good order.
 //!
-//! A draining node says so in the roster and takes no new tasks or replicas. It leaves once the work that it has is done
-//! or has run out of time, and every replica that it holds is safe on nodes that are staying. The replicator makes those
-//! copies, so no owner has to be awake for a drain to finish. The wait for copies has no time limit. The node keeps its
-//! own replicas to the end, and goes on serving reads from them.
+//! A draining node says so in the roster and takes no new tasks or replicas. It leaves once the work that it has is
+//! done or has run out of time, and every replica that it holds is safe on nodes that are staying. The replicator makes
+//! those copies, so no owner has to be awake for a drain to finish. The wait for copies has no time limit. The node
+//! keeps its own replicas to the end, and goes on serving reads from them.
 
 use std::time::Duration;
 
@@ -148,7 +148,8 @@ impl Node {
         })
     }
 
-    /// Whether a result is on its way to an owner that has not been given up on. A drain must finish without the others.
+    /// Whether a result is on its way to an owner that has not been given up on. A drain must finish without the
+    /// others.
     fn is_delivering_results(&mut self) -> bool {
         let owners: Set<OwnerId> = self.undelivered_results().collect();
         owners.iter().for_each(|&owner| self.liveness.watch(self.now, owner.into()));

@@ -1,9 +1,9 @@
 //! Holding a restarted node back as "catching up" until the replicas that were lost with its predecessor are replaced.
 //!
 //! A rolling restart that went on to the next node any sooner could destroy the last replica of an object. A node that
-//! joins a cluster which has lost a member therefore asks every other node to answer once its repairs are done. It takes
-//! work and replicas like any other node meanwhile: only its report, which `treadle up` and the readiness probe wait
-//! on, says that it is catching up.
+//! joins a cluster which has lost a member therefore asks every other node to answer once its repairs are done. It
+//! takes work and replicas like any other node meanwhile: only its report, which `treadle up` and the readiness probe
+//! wait on, says that it is catching up.
 //!
 //! The wait always ends. A holder does not wait for replicas that cannot be replaced, and the newcomer does not wait
 //! for a holder that it has given up on.
@@ -15,7 +15,8 @@ use crate::node::Node;
 use crate::time::Time;
 use crate::{Map, Set};
 
-/// The most questions that a newcomer has unanswered at a time, so that it does not watch a whole large cluster at once.
+/// The most questions that a newcomer has unanswered at a time, so that it does not watch a whole large cluster at
+/// once.
 const QUESTIONS_AT_ONCE: usize = 64;
 
 /// The newcomer's side: which nodes have yet to say that their repairs are done.

@@ -1,8 +1,8 @@
 //! Committing a result: storing it, replicating it, and only then reporting it to its owner.
 //!
 //! A small result goes straight to its owner. A large one is stored here and striped over other nodes, and its owner
-//! hears of it only when every stripe has been acknowledged. If there is no room here, each stripe goes to one more node
-//! instead. A result that has refs inside also waits for its worker to supply their records
+//! hears of it only when every stripe has been acknowledged. If there is no room here, each stripe goes to one more
+//! node instead. A result that has refs inside also waits for its worker to supply their records
 //! (`owner/inheritance/bequests`), which the worker does once their bytes are stored.
 //!
 //! Choosing the targets is left to `grid`. Once a stripe has been placed, keeping it at two replicas is left to the
@@ -238,7 +238,8 @@ impl Node {
         let mut line = self.commits.lines.remove(&task).expect("the caller has seen a result in it");
         while let Some(mut ended) = line.pop_front_if(|ended| self.commits.is_ready(ended.version)) {
             if let Some(instead) = self.commits.voided.remove(&ended.version) {
-                // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by audit.
+                // The owner will never see the refs inside, so it cannot unpin them. Stripes that were kept go by
+                // audit.
                 if let Fate::Made(Product { nested: Some(nested), .. }) = &ended.fate {
                     self.tell_owner(nested.worker, NodeToOwner::Discarded(ended.version));
                 }

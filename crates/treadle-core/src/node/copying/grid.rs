@@ -80,8 +80,8 @@ impl Node {
             .filter(|&other| !except.contains(&other) && self.may_push_to(other))
     }
 
-    /// Chooses a node that seems able to take a replica. It prefers one on another machine than `sibling`, which has the
-    /// other replica, and among those one to which this node has a link already.
+    /// Chooses a node that seems able to take a replica. It prefers one on another machine than `sibling`, which has
+    /// the other replica, and among those one to which this node has a link already.
     pub(super) fn choose_target(&mut self, sibling: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let is_eligible = |node: &NodeId| !except.contains(node) && self.may_push_to(*node);
         let is_apart = |node: &NodeId| node.machine() != sibling.machine();

@@ -1,9 +1,9 @@
 //! Replacing lost replicas, without the owner: connects the [`Replicator`](super::replicator::Replicator) to the store,
 //! the failure detector and the other holders.
 //!
-//! A node only ever reports on its own replicas. When it takes one in a repair it tells the other holders and the owner,
-//! and when it finds one corrupt it tells them that. Channels keep order, so everyone ends with the right list of
-//! holders, even if the owner is silent through a whole chain of repairs and the earlier holders have died by then.
+//! A node only ever reports on its own replicas. When it takes one in a repair it tells the other holders and the
+//! owner, and when it finds one corrupt it tells them that. Channels keep order, so everyone ends with the right list
+//! of holders, even if the owner is silent through a whole chain of repairs and the earlier holders have died by then.
 
 use std::ops::Range;
 

@@ -1,4 +1,5 @@
-//! For each stripe that this node holds, which other nodes hold it too (its siblings) and how many copies it should have.
+//! For each stripe that this node holds, which other nodes hold it too (its siblings) and how many copies it should
+//! have.
 //!
 //! Stripes with the same siblings are indexed together. A node has few peers, so there are few such groups however many
 //! stripes it holds, and the [`Replicator`](super::replicator::Replicator) can judge all of them on every tick.

@@ -1,7 +1,7 @@
 //! Pushing one replica to another node, and receiving one. A target that is silent or full is passed over for another.
 //!
-//! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which replicas
-//! to push is decided by `commit` for a new result, and by the `replicator` afterwards.
+//! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which
+//! replicas to push is decided by `commit` for a new result, and by the `replicator` afterwards.
 
 use std::ops::Range;
 

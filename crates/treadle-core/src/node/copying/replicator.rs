@@ -2,8 +2,8 @@
 //!
 //! The replicator guarantees that every stripe which is short of a replica is offered for copying until it has one, for
 //! as long as some node could take it, and that the bytes being copied stay within a budget. It needs nothing from any
-//! owner. It reacts to states and not to events: each tick it compares the [`ReplicaTable`] with a [`ClusterView`], so a
-//! death, a drain, a corrupt copy and a new node are all handled by the same rule, and no notification can be missed.
+//! owner. It reacts to states and not to events: each tick it compares the [`ReplicaTable`] with a [`ClusterView`], so
+//! a death, a drain, a corrupt copy and a new node are all handled by the same rule, and no notification can be missed.
 //!
 //! It never removes a replica. One that became surplus when a partition healed is kept until its object is freed,
 //! because two holders that each dropped their own on the strength of the other's would lose the object.
@@ -101,7 +101,8 @@ struct Shortage {
     goal: Goal,
     /// The position in the group of the next stripe to consider.
     cursor: usize,
-    /// Set while a draining sibling is expected to make the copies itself: the group's size, and when that last changed.
+    /// Set while a draining sibling is expected to make the copies itself: the group's size, and when that last
+    /// changed.
     left_to_sibling: Option<(u64, Time)>,
     /// When a copy last failed, unless one has succeeded since.
     failed_at: Option<Time>,

@@ -1,8 +1,8 @@
 //! Keeping the owner's lists of holders true, while the holders replace lost replicas by themselves (`node/copying`).
 //!
 //! Each node reports its own replicas, at once when it takes one in a repair and again in every audit. The owner lists
-//! any node that has a replica of the attempt that counts, and tells a node to drop a replica of anything else. It never
-//! has a replica of a wanted attempt dropped, since other holders may be counting on that one.
+//! any node that has a replica of the attempt that counts, and tells a node to drop a replica of anything else. It
+//! never has a replica of a wanted attempt dropped, since other holders may be counting on that one.
 //!
 //! Reports can lag behind the news of a death, above all when the owner has been paused. So before the owner concludes
 //! that a record has no holder left, it makes one round trip to every node, which flushes out any reports on their way.
