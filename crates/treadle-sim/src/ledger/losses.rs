@@ -69,7 +69,11 @@ impl Ledger {
     fn search_inputs(&self, id: RecordId, period: Period, visited: &mut Set<(RecordId, u64)>) -> Option<Exception> {
         let task = self.tasks.get(&id).filter(|_| visited.insert((id, period.until.0)))?;
         let inputs = || task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0)));
-        let mut search = |period| inputs().find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited));
+        let mut search = |period| {
+            inputs()
+                .filter_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited))
+                .max_by_key(|it| it.is_final())
+        };
         let when_it_failed = match self.failed_at(id) {
             Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
             None => self.life_of(id),
@@ -79,7 +83,10 @@ impl Ledger {
             _ if exception.is_final() => Some(exception),
             _ => (!self.has_retry_left(id)).then_some(Exception::NoRetryLeft),
         };
-        let by_input = search(period).or_else(|| search(when_it_failed).and_then(kept));
+        let by_input = [search(period), search(when_it_failed).and_then(kept)]
+            .into_iter()
+            .flatten()
+            .max_by_key(|it| it.is_final());
         // These hold a task up only for as long as they are themselves held up, and never become its outcome.
         let mut others = self.earlier_calls(id).map(|call| call.object(0)).chain(task.interrupted_by.iter().copied());
         by_input.or_else(|| others.find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited)))
@@ -129,7 +136,7 @@ impl Ledger {
                 return Some(Exception::CopiesOutOfReach);
             }
             let is_gone = replicas.iter().all(|replica| !replica.listed);
-            (is_gone && self.may_be_rerunning(object.record)).then_some(Exception::SlowRerun)
+            (is_gone && self.may_be_rerunning(object)).then_some(Exception::SlowRerun)
         };
         self.moments(period).find_map(at)
     }
@@ -168,10 +175,15 @@ impl Ledger {
     }
 
     /// A rerun counts as slow for as long as any task is at work, or a fault may be holding it up.
-    fn may_be_rerunning(&self, record: RecordId) -> bool {
+    fn may_be_rerunning(&self, object: ObjectId) -> bool {
+        let record = object.record;
+        // An input that was simply freed, once its task had failed, has no replica either, and is not being made again.
+        let is_wanted = |task: &super::Task| {
+            self.was_destroyed(object) || task.attempts.last().is_some_and(|last| self.was_saved(record, last.sent_at))
+        };
         let may_rerun = |task: &super::Task| task.template.kind == Kind::Function && task.template.retries > 0;
         let lately = self.now.earlier_by(PROMISED_LIMIT);
-        self.tasks.get(&record.task()).is_some_and(may_rerun)
+        self.tasks.get(&record.task()).is_some_and(|task| may_rerun(task) && is_wanted(task))
             && self.is_alive(record.owner.into())
             && (self.last_task_activity >= lately || self.calm_from >= lately)
     }
