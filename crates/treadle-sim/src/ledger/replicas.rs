@@ -60,9 +60,7 @@ impl Ledger {
     pub fn owner_has_recorded(&mut self, record: RecordId, outcome: &Outcome) {
         let history = self.records.entry(record).or_default();
         history.failure_is_a_loss = matches!(outcome, Outcome::Failed(failure) if failure.is_loss());
-        if history.saved_at.is_some() && matches!(outcome, Outcome::Failed(_)) {
-            return;
-        }
+
         let first = if matches!(outcome, Outcome::Failed(_)) { &mut history.failed_at } else { &mut history.saved_at };
         if first.is_none() {
             *first = Some(self.now);
@@ -164,7 +162,7 @@ impl Ledger {
         self.puts.get(&object).map_or_else(of_task, |put| put.second_copy)
     }
 
-    pub fn was_saved(&self, record: RecordId, time: Time) -> bool {
+    pub(super) fn was_saved(&self, record: RecordId, time: Time) -> bool {
         self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
     }
 

@@ -19,14 +19,10 @@ impl World {
         let mut seals = Map::default();
         for record in self.ledger.records() {
             // The job's driver inherits what a dead worker had saved.
-            let heir = || {
-                self.processes
-                    .get(&self.ledger.driver_of(record.owner)?)
-                    .filter(|_| self.ledger.was_saved(record, self.now()))
-            };
-            if let Some(outcome) =
-                self.processes.get(&record.owner).or_else(heir).and_then(|it| it.owner.recorded_outcome(record))
-            {
+            let recorded_by = |owner| self.processes.get(&owner).map(|it| it.owner.recorded_outcome(record));
+            let inherited =
+                || recorded_by(self.ledger.driver_of(record.owner)?)?.filter(|it| !matches!(it, Outcome::Failed(_)));
+            if let Some(outcome) = recorded_by(record.owner).unwrap_or_else(inherited) {
                 self.ledger.owner_has_recorded(record, &outcome);
                 if let Outcome::Stored(seal) = outcome {
                     seals.insert(seal.version(record), seal);
