@@ -41,7 +41,9 @@ expired with nothing delivered, or if a sixth of the segments are retransmitted 
 - **We expected congestion to cause few retransmissions.** With the bottleneck at a router it caused 30 to 100% in many
   samples. Three senders into one 8 Mbit link made their receiver suspect, and a read that needs 6.3 s took 14 to 23 s.
   Once a queueing delay of 25 ms was taken to explain the losses, it took 6.3 to 7.3 s with no suspicion.
-- **Test transfers added to the congestion that they measured.** Now only an idle link is sent padding (a4a8dc9).
+- **Test transfers added to the congestion that they measured.** Now only an idle link is sent padding (a4a8dc9). That
+  went too far: the simulator found a chatty link that was never idle and so never cleared. A link also gets one full-size test
+  when its score is back at zero.
 - **Lucky repairs cleared a lossy link.** With 30% lost in one direction a node went in and out of use three times in
   one job. A lossy sample now earns no credit even if it was quick (4d0cecd).
 - **Moving the driver is wrong when it runs on the bad machine.** It circled among the other nodes, and the job had not

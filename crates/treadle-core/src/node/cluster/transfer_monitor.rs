@@ -10,7 +10,7 @@
 //! - The verdict is lifted only when the score is back at zero and a full-size transfer has got through. Small
 //!   messages and new connections do not lift it.
 //! - A peer that is silent altogether is left to the failure detector, and so is not held back when it returns.
-//! - Test transfers are bounded: only an idle link is sent padding, and the whole node has one budget of tests.
+//! - Test transfers are bounded: only an idle or recovered link is sent padding, and the whole node has one budget of tests.
 //!
 //! A failing link does not show which end is at fault. So the node also tests a few other peers at random, the control
 //! group, and considers itself degraded if most of those fail too. Acting on all this is left to `transfers`.
@@ -78,7 +78,8 @@ struct DoubtedLink {
     delivered_since_bad: u64,
     is_failing: bool,
     next_test_at: Time,
-    has_backlog: bool,
+    /// Whether its next test should be full-size.
+    needs_padding: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,10 +91,11 @@ struct Notice {
 impl DoubtedLink {
     fn new(last_good: Time) -> Self {
         let (score, delivered_since_bad, is_failing, next_test_at) = Default::default();
-        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, has_backlog: false }
+        Self { last_good, score, delivered_since_bad, is_failing, next_test_at, needs_padding: true }
     }
 
     fn add(&mut self, now: Time, sample: &LinkSample) {
+        let score_before = self.score;
         if sample.is_bad() {
             self.score = (self.score + sample.period).min(MOST_STALL_SCORE);
             self.delivered_since_bad = 0;
@@ -106,8 +108,10 @@ impl DoubtedLink {
         if self.score.is_zero() {
             self.last_good = now;
         }
-        self.has_backlog = sample.has_backlog;
-        if !sample.has_backlog {
+        // A link that always has a few small messages under way must get its full-size test too.
+        self.needs_padding =
+            !sample.has_backlog || (self.score.is_zero() && (self.needs_padding || !score_before.is_zero()));
+        if self.needs_padding {
             self.next_test_at = now;
         }
     }
@@ -243,7 +247,7 @@ impl TransferMonitor {
         due.sort_by_key(|(.., link)| link.next_test_at);
         for (node, lane, link) in due.into_iter().take(self.tests_left - tests.len()) {
             link.next_test_at = now + LINK_TEST_INTERVAL;
-            let padding_bytes = if mem::replace(&mut link.has_backlog, true) { 0 } else { TEST_TRANSFER_BYTES };
+            let padding_bytes = if mem::take(&mut link.needs_padding) { TEST_TRANSFER_BYTES } else { 0 };
             tests.push(Test { node, lane, padding_bytes, echo: false });
         }
         self.tests_left -= tests.len();
@@ -376,6 +380,15 @@ mod tests {
         assert_eq!(bench.monitor.notices(bench.now).collect::<Vec<_>>(), [(node(1), false)]);
         bench.stall(&[], STALL_NOTICE_LASTS);
         assert!(bench.monitor.is_idle());
+    }
+
+    #[test]
+    fn a_link_that_is_never_idle_gets_one_full_size_test_once_it_works_again() {
+        let mut bench = Bench::default();
+        bench.stall(&[node(1)], 2 * STALLED_AFTER);
+        let chatter = LinkSample { has_backlog: true, ..LinkSample::clean(PERIOD, 100) };
+        bench.run(&[node(1)], chatter, 2 * MOST_STALL_SCORE);
+        assert_eq!(bench.tests.iter().filter(|test| test.padding_bytes > 0).count(), 1);
     }
 
     #[test]
