@@ -7,12 +7,12 @@ use treadle_core::ids::{ObjectId, OwnerId, RecordId};
 use treadle_core::task::Strategy;
 use treadle_core::wire;
 
-use super::Ledger;
 use super::diagnosis::REVIVED;
 use super::exceptions::Exception;
 use super::losses::Reader;
 use super::reach::{HEALING_TIME, Period};
 use super::tasks::Task;
+use super::{End, Ledger};
 
 /// An error that a program has been given, which is judged once the world has looked at the stores and owners.
 #[derive(Debug)]
@@ -114,7 +114,13 @@ impl Ledger {
             }
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
-                let freed = || (cause == Loss::Freed).then(|| self.justify_freeing(reader, named))?;
+                // A worker that has let go of all that it owned is retired, and then it is its death that is reported.
+                let was_retired =
+                    self.lives[&named.record.owner.into()].ended.is_some_and(|(_, end)| end == End::Requested);
+                let freed = || {
+                    (cause == Loss::Freed || cause == Loss::OwnerDied && was_retired)
+                        .then(|| self.justify_freeing(reader, named))?
+                };
                 self.excuse_loss(Reader::Process(reader), object, Period::leading_to(self.now))
                     .map(Allowed)
                     .or_else(freed)

@@ -1,5 +1,7 @@
 //! Everything that blocks: get, wait, feeds, streams and names. Each answer goes to the ledger.
 
+use std::sync::Arc;
+
 use treadle_core::Set;
 use treadle_core::failure::Failure;
 use treadle_core::ids::{ObjectId, RecordId, Ticket};
@@ -163,7 +165,7 @@ impl Script {
             },
             (Question::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
-                cx.ledger.saw_failure(cx.owner.id(), waiter.since, object, &failure);
+                cx.saw_failure(waiter.since, object, &failure);
                 self.may_raise(cx, object, &failure);
             }
             (question, answer) => panic!("an answer does not fit its question: {question:?} {answer:?}"),
@@ -202,7 +204,7 @@ impl Script {
                 assert!(!lost.is_empty(), "wait reported a loss and named nothing: {waiter:?}");
                 for (span, failure) in lost {
                     assert!(failure.is_loss(), "wait raised what is not a loss: {failure:?}");
-                    cx.ledger.saw_failure(cx.owner.id(), waiter.since, span.first(), &failure);
+                    cx.saw_failure(waiter.since, span.first(), &failure);
                 }
             }
         }
@@ -252,13 +254,24 @@ impl Script {
         match &status {
             Status::Pending => return false,
             Status::Saved => cx.ledger.saw_saved(object),
-            Status::Failed(failure) => cx.ledger.saw_failure(cx.owner.id(), asked, object, failure),
+            Status::Failed(failure) => cx.saw_failure(asked, object, failure),
         }
         let ready = !matches!(status, Status::Failed(failure) if failure.is_loss());
         if ready {
             self.refs.mark_ready(object);
         }
         ready
+    }
+}
+
+impl Context<'_> {
+    fn saw_failure(&mut self, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
+        // The program may free the object before the world next looks at this owner.
+        let is_ours = object.record.owner == self.owner.id();
+        if let Some(outcome) = self.owner.recorded_outcome(object.record).filter(|_| is_ours) {
+            self.ledger.owner_has_recorded(object.record, &outcome);
+        }
+        self.ledger.saw_failure(self.owner.id(), asked, object, failure);
     }
 }
 
