@@ -134,6 +134,11 @@ const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], CUT_BELIEVED_FOR));
 // A source that is only suspect, as in a harmless pause, is never overdue.
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, CUT_BELIEVED_FOR], LOSS_DEADLINE));
 
+/// How often a long get checks the objects that it has yet to read.
+pub const LOOK_AHEAD_EVERY: Duration = Duration::from_secs(2);
+const _: () =
+    assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, LOOK_AHEAD_EVERY, TICK], Duration::from_secs(25)));
+
 /// How long a task is parked after an attempt that met a transient loss.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The pause doubles each time that the task's own code is interrupted by such a loss, up to this limit.

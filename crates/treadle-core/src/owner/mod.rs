@@ -42,6 +42,7 @@ use std::sync::Arc;
 
 pub use self::api::*;
 pub use self::faults::availability::Outage;
+pub use self::faults::look_ahead::LONG_GET_FAILED;
 use self::inheritance::lookup::Lender;
 pub use self::tasks::permit::Permit;
 use crate::Map;

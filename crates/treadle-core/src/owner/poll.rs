@@ -22,6 +22,7 @@ impl Owner {
         }
         self.act_on_news();
         let steps = (0..2 * BUDGET).take_while(|_| self.step()).count();
+        self.scan_one_chunk_ahead();
         self.place_tasks();
         self.send_calls();
         self.send_runs();
@@ -78,6 +79,7 @@ impl Owner {
             || self.pins.has_work()
             || self.shapes.has_work()
             || self.callers.has_work()
+            || self.look_ahead.has_work()
             || self.nested.has_work()
             || self.holds.has_work()
             || self.inheritance_has_work()
@@ -92,7 +94,7 @@ impl Owner {
         self.tend_inheritance();
         self.tend_holds();
         self.tend_loans();
-        self.look_ahead.tick(self.now);
+        self.tend_long_gets();
         self.detours.tick(self.now);
         self.tend_recovery();
         self.tend_repairs();

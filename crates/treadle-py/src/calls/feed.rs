@@ -44,6 +44,10 @@ impl Feed {
         Ok(feed)
     }
 
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
     /// `None` if time ran out.
     pub fn take_by(&self, py: Python<'_>, most: usize, deadline: Time) -> PyResult<Option<Vec<u64>>> {
         self.session.block_on(py, deadline, |state, visit| {
@@ -76,6 +80,6 @@ impl Feed {
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.session.ledger.push(Dropped::Feed(self.ticket));
+        self.session.ledger.push(Dropped::Ticket(self.ticket));
     }
 }

@@ -1,6 +1,5 @@
 //! `get`: from refs to checked values.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,16 +7,17 @@ use bytes::Bytes;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use treadle_core::ids::Span;
-use treadle_core::owner::{Answer, Outage, Owner, Status};
+use treadle_core::ids::{Span, Ticket};
+use treadle_core::owner::{Answer, LONG_GET_FAILED, Outage, Owner, Status, Step};
 use treadle_core::piece::IdHash;
 use treadle_core::time::Time;
 
 use super::failure::Failure;
-use super::feed::{Feed, LOOK_AGAIN_AFTER};
+use super::feed::Feed;
 use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
+use crate::refs::ledger::Dropped;
 use crate::session::{CHUNK, Session};
 use crate::values::decode::{CAREFUL_READS, Checked};
 
@@ -32,7 +32,8 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
         let (object, session) = reference.get().locate()?;
         let spans = [object.span()];
-        let pieces = Reading::new(py, &session, &spans, deadline)?.checked(&spans, || Ok(NEVER))?;
+        let pieces =
+            Reading::new(py, &session, &spans, deadline)?.checked(&spans, |owner, retry| owner.get(&spans, retry))?;
         return pieces[0].decode(py, &session);
     }
     // The copy holds the refs, whatever other threads do to the list meanwhile.
@@ -62,7 +63,18 @@ struct Reading<'py, 's> {
     py: Python<'py>,
     session: &'s Arc<Session>,
     deadline: Time,
-    look_ahead_at: Cell<Time>,
+}
+
+/// The owner looks out for losses in the chunks that have yet to be read, until this is dropped.
+struct LongGet<'s> {
+    session: &'s Session,
+    ticket: Ticket,
+}
+
+impl Drop for LongGet<'_> {
+    fn drop(&mut self) {
+        self.session.ledger.push(Dropped::Ticket(self.ticket));
+    }
 }
 
 impl<'py, 's> Reading<'py, 's> {
@@ -71,17 +83,19 @@ impl<'py, 's> Reading<'py, 's> {
         if deadline != NEVER && session.sift(spans, pending)?.is_empty() {
             deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
         }
-        Ok(Self { py, session, deadline, look_ahead_at: Cell::new(clock::now() + LOOK_AGAIN_AFTER) })
+        Ok(Self { py, session, deadline })
     }
 
     fn values(&self, spans: &[Span]) -> PyResult<Bound<'py, PyList>> {
         let chunks = chunks(spans);
-        if chunks.len() > 1 {
-            self.settle(spans, &chunks)?;
-        }
+        let long_get = (chunks.len() > 1).then(|| self.settle(spans, &chunks)).transpose()?;
         let values = PyList::empty(self.py);
         for (place, chunk) in chunks.iter().enumerate() {
-            for piece in self.checked(chunk, || self.look_ahead(&chunks[place..]))? {
+            let question = |owner: &mut Owner, retry| match &long_get {
+                Some(long_get) => owner.get_chunk(long_get.ticket, place, retry),
+                None => owner.get(chunk, retry),
+            };
+            for piece in self.checked(chunk, question)? {
                 values.append(piece.decode(self.py, self.session)?)?;
             }
             self.py.check_signals()?;
@@ -90,50 +104,21 @@ impl<'py, 's> Reading<'py, 's> {
     }
 
     /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
-    fn settle(&self, spans: &[Span], chunks: &[Vec<Span>]) -> PyResult<()> {
-        let feed = Feed::following(self.session, spans)?;
+    fn settle(&self, spans: &[Span], chunks: &[Arc<[Span]>]) -> PyResult<LongGet<'s>> {
+        let (feed, session) = (Feed::following(self.session, spans)?, self.session);
+        let ticket = session.with(|owner| owner.begin_long_get(chunks.to_vec(), feed.ticket()))?;
+        let long_get = LongGet { session, ticket };
         let mut left = spans.len();
         while left > 0 {
-            let look_at = self.when_due(|| self.read_what_looks_unreadable(chunks, 0))?;
-            match feed.take_by(self.py, CHUNK, self.deadline.min(look_at))? {
-                Some(tokens) => {
-                    left -= tokens.len();
-                    self.raise_any_failure(&tokens.into_iter().map(|token| spans[token as usize]).collect::<Vec<_>>())?;
-                }
-                None if clock::now() >= self.deadline => return Err(timed_out()),
-                None => {}
+            let tokens = feed.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;
+            // The first `get_chunk` gives the failure.
+            if tokens.contains(&LONG_GET_FAILED) {
+                break;
             }
+            left -= tokens.len();
+            self.raise_any_failure(&tokens.into_iter().map(|token| spans[token as usize]).collect::<Vec<_>>())?;
         }
-        Ok(())
-    }
-
-    /// While the first chunk holds the get up, what it has not begun to read may be lost. Returns when to look again.
-    fn look_ahead(&self, chunks: &[Vec<Span>]) -> PyResult<Time> {
-        self.when_due(|| {
-            let is_being_read = !self.session.with(|owner| any_pending(owner, &chunks[0]))?;
-            self.read_what_looks_unreadable(chunks, usize::from(is_being_read))
-        })
-    }
-
-    /// Looks if it is time to, and returns when it next will be.
-    fn when_due(&self, look: impl FnOnce() -> PyResult<()>) -> PyResult<Time> {
-        if clock::now() >= self.look_ahead_at.get() {
-            look()?;
-            self.look_ahead_at.set(clock::now() + LOOK_AGAIN_AFTER);
-        }
-        Ok(self.look_ahead_at.get())
-    }
-
-    /// Only reading tells whether it is, and raises the error if so. A read that gets round a cut may be a long one.
-    fn read_what_looks_unreadable(&self, chunks: &[Vec<Span>], from: usize) -> PyResult<()> {
-        let meanwhile = || self.when_due(|| chunks.iter().try_for_each(|chunk| self.raise_any_failure(chunk)));
-        for mut spans in chunks[from..].iter().cloned() {
-            self.session.with(|owner| spans.retain(|&span| owner.looks_unreadable(span)))?;
-            if !spans.is_empty() {
-                self.fetch(&spans, None, meanwhile)?;
-            }
-        }
-        Ok(())
+        Ok(long_get)
     }
 
     fn raise_any_failure(&self, spans: &[Span]) -> PyResult<()> {
@@ -143,15 +128,17 @@ impl<'py, 's> Reading<'py, 's> {
         };
         // Asking raises the failure, unless it was a loss and the object has been found again.
         for span in self.session.sift(spans, failed)? {
-            self.fetch(&[span.first().span()], None, || Ok(NEVER))?;
+            let first = [span.first().span()];
+            self.fetch(&first, |owner| owner.get(&first, None))?;
         }
         Ok(())
     }
 
-    fn checked(&self, spans: &[Span], meanwhile: impl Fn() -> PyResult<Time>) -> PyResult<Vec<Checked>> {
+    /// `question` asks for `spans`, and is given the outage so far if a checksum has failed.
+    fn checked(&self, spans: &[Span], question: impl Fn(&mut Owner, Option<Outage>) -> Step) -> PyResult<Vec<Checked>> {
         let mut retry = None;
         for _ in 0..=CAREFUL_READS {
-            let (pieces, outage) = self.fetch(spans, retry, &meanwhile)?;
+            let (pieces, outage) = self.fetch(spans, |owner| question(owner, retry))?;
             if let Some(pieces) = Checked::all(self.py, pieces, IdHash::of_spans(spans)) {
                 return Ok(pieces);
             }
@@ -160,14 +147,8 @@ impl<'py, 's> Reading<'py, 's> {
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
 
-    fn fetch(
-        &self,
-        spans: &[Span],
-        retry: Option<Outage>,
-        meanwhile: impl Fn() -> PyResult<Time>,
-    ) -> PyResult<(Vec<Bytes>, Outage)> {
-        let question = |owner: &mut Owner| owner.get(spans, retry);
-        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans), meanwhile)? {
+    fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
+        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
@@ -177,7 +158,7 @@ impl<'py, 's> Reading<'py, 's> {
 }
 
 /// The same objects in the same order, at most [`CHUNK`] to a list.
-fn chunks(spans: &[Span]) -> Vec<Vec<Span>> {
+fn chunks(spans: &[Span]) -> Vec<Arc<[Span]>> {
     let mut chunks = Vec::new();
     let (mut chunk, mut room) = (Vec::new(), CHUNK as u32);
     for mut span in spans.iter().copied() {
@@ -187,11 +168,11 @@ fn chunks(spans: &[Span]) -> Vec<Vec<Span>> {
             span.start += taken;
             room -= taken;
             if room == 0 {
-                chunks.push(std::mem::take(&mut chunk));
+                chunks.push(chunk.drain(..).collect());
                 room = CHUNK as u32;
             }
         }
     }
-    chunks.extend((!chunk.is_empty()).then_some(chunk));
+    chunks.extend((!chunk.is_empty()).then(|| chunk.into()));
     chunks
 }

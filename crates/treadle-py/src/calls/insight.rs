@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const MOST_CLUES: usize = 100_000;
 
 fn inquire(py: Python<'_>, session: &Session, ask: impl FnOnce(&mut Owner) -> Step) -> PyResult<Option<Answer>> {
-    session.ask_idly(py, clock::now() + PATIENCE, ask, |_| false, || Ok(clock::NEVER))
+    session.ask_idly(py, clock::now() + PATIENCE, ask, |_| false)
 }
 
 #[pyfunction]

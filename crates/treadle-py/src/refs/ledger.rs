@@ -25,7 +25,7 @@ static OPEN: AtomicU64 = AtomicU64::new(0);
 pub enum Dropped {
     Refs(Span),
     Stream(RecordId),
-    Feed(Ticket),
+    Ticket(Ticket),
 }
 
 impl Dropped {
@@ -33,7 +33,7 @@ impl Dropped {
         match self {
             Self::Refs(span) => owner.release(span),
             Self::Stream(task) => owner.close_stream(task),
-            Self::Feed(ticket) => owner.forget(ticket),
+            Self::Ticket(ticket) => owner.forget(ticket),
         }
     }
 }

@@ -109,23 +109,11 @@ impl Session {
         &self,
         py: Python<'_>,
         deadline: Time,
-        look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
-    ) -> PyResult<Option<T>> {
-        self.block_with(py, deadline, || Ok(NEVER), look)
-    }
-
-    /// `meanwhile` runs before each look, and may itself block. It says by when it wants to run again.
-    fn block_with<T>(
-        &self,
-        py: Python<'_>,
-        deadline: Time,
-        meanwhile: impl Fn() -> PyResult<Time>,
         mut look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
     ) -> PyResult<Option<T>> {
         let mut visit = Visit { session: self, deadline, ticket: None, gave_up_slot: false };
         let mut woke_at = None;
         loop {
-            let run_again_at = meanwhile()?;
             let mut state = self.state()?;
             let bell = match look(&mut state, &mut visit) {
                 Look::Found(found) => return Ok(Some(found)),
@@ -134,7 +122,7 @@ impl Session {
             };
             let sleeper = state.sleepers.add_this_thread(bell);
             drop(state);
-            let slept = self.sleep(py, &sleeper, bell, run_again_at.min(visit.deadline));
+            let slept = self.sleep(py, &sleeper, bell, visit.deadline);
             if !sleeper.is_woken() {
                 self.state()?.sleepers.remove(bell, &sleeper);
             }
@@ -145,7 +133,7 @@ impl Session {
 
     /// Asks the owner something that it may not know yet.
     pub fn ask(&self, py: Python<'_>, question: impl FnOnce(&mut Owner) -> Step) -> PyResult<Answer> {
-        Ok(self.ask_idly(py, NEVER, question, |_| false, || Ok(NEVER))?.expect("there was no deadline"))
+        Ok(self.ask_idly(py, NEVER, question, |_| false)?.expect("there was no deadline"))
     }
 
     /// Gives up the slot if `idle` says that the answer waits for other tasks. `None` if time ran out.
@@ -155,10 +143,9 @@ impl Session {
         deadline: Time,
         question: impl FnOnce(&mut Owner) -> Step,
         idle: impl Fn(&Owner) -> bool,
-        meanwhile: impl Fn() -> PyResult<Time>,
     ) -> PyResult<Option<Answer>> {
         let mut question = Some(question);
-        self.block_with(py, deadline, meanwhile, |State { owner, .. }, visit| match visit.ticket {
+        self.block_on(py, deadline, |State { owner, .. }, visit| match visit.ticket {
             Some(ticket) => owner.take_answer(ticket).map_or(Look::Again(Bell::Ticket(ticket)), Look::Found),
             None => match question.take().expect("the first look leaves a ticket")(owner) {
                 Step::Done(answer) => Look::Found(answer),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{JobId, ObjectId, OwnerId, RecordId};
-use treadle_core::owner::{Answer, Hints, Owner, Status, Step};
+use treadle_core::owner::{Answer, Hints, LONG_GET_FAILED, Owner, Status, Step};
 use treadle_core::task::{Job, Returns, Strategy, Template};
 use treadle_core::time::Time;
 use treadle_core::timing::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, LOSS_DEADLINE, PROMISED_LIMIT};
@@ -124,4 +124,31 @@ fn a_generator_does_not_end_while_its_driver_has_no_node() {
     poll_for(&mut driver, &mut now, PROMISED_LIMIT);
     assert!(is_transient(&driver.status(item)) && !driver.is_item_decided(item));
     assert!(driver.census().backlog_bytes > 0);
+}
+
+#[test]
+fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
+    for is_reading in [false, true] {
+        let mut crowd = Crowd::gather(3);
+        let doomed = crowd.make_on(1, 0, Vec::new());
+        crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
+        let driver = crowd.hosts[DRIVER].driver(crowd.now);
+        let slow = submit_as(driver, template(1), &Default::default(), iter::once(Vec::new()))[0];
+        let feed = driver.open_feed();
+        let long_get = driver.begin_long_get([slow, doomed].map(|it| [it.span(0..1)].into()).into(), feed);
+        let first = is_reading.then(|| driver.get_chunk(long_get, 0, None));
+
+        crowd.cut = Some(|one, _| one == 1);
+        crowd.run_for(LOSS_DEADLINE);
+        let driver = crowd.hosts[DRIVER].driver(crowd.now);
+        let answer = if let Some(Step::Pending(ticket)) = first {
+            driver.take_answer(ticket)
+        } else {
+            assert_eq!(driver.take_tokens(feed, 2), [LONG_GET_FAILED]);
+            driver.take_answer(long_get)
+        };
+        assert!(matches!(answer, Some(Answer::Failed(object, _)) if object.record == doomed), "{answer:?}");
+        driver.forget(feed);
+        assert_eq!(driver.census().tickets, 0);
+    }
 }

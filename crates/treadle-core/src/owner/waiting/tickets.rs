@@ -6,6 +6,7 @@ use super::get::Get;
 use crate::ids::{NodeId, Party, RecordId, Ticket};
 use crate::message::RequestId;
 use crate::node::Report;
+use crate::owner::faults::look_ahead::LongGet;
 use crate::owner::{Answer, Effect, Owner};
 use crate::time::Time;
 use crate::{Map, Set};
@@ -28,6 +29,7 @@ pub(crate) enum Question {
         missing: usize,
     },
     Get(Box<Get>),
+    LongGet(Box<LongGet>),
     Feed(VecDeque<u64>),
     Reread(RecordId),
     Room,
@@ -109,6 +111,7 @@ impl Owner {
     pub fn forget(&mut self, ticket: Ticket) {
         match self.tickets.open.remove(&ticket) {
             Some(Question::Name { claimant: Some(actor), .. } | Question::Granted(actor)) => self.withdraw_claim(actor),
+            Some(Question::LongGet(get)) => get.probe.into_iter().for_each(|probe| self.forget(probe)),
             Some(Question::Room) => self.tickets.blocked.retain(|&blocked| blocked != ticket),
             _ => {}
         }

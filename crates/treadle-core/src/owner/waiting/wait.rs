@@ -82,7 +82,7 @@ impl Owner {
         }
     }
 
-    pub(super) fn feed(&mut self, feed: u32, token: u64) {
+    pub(crate) fn feed(&mut self, feed: u32, token: u64) {
         if let Some(Question::Feed(tokens)) = self.tickets.open.get_mut(&feed_ticket(feed)) {
             self.effects.extend(tokens.is_empty().then_some(Effect::Wake(feed_ticket(feed))));
             tokens.push_back(token);
