@@ -143,6 +143,9 @@ const _: () =
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The pause doubles each time that the task's own code is interrupted by such a loss, up to this limit.
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
+/// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.
+pub const OWN_SILENCE_WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
+const _: () = assert!(fit_within(&[DETECTION_LIMIT, OWN_SILENCE_WITHDRAWN_WITHIN, TICK], Duration::from_secs(25)));
 /// How often an owner looks for tasks that have been blocked for [`FORGET_AFTER`] and that nobody wants any more.
 pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 

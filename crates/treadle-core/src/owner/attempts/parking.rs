@@ -117,8 +117,10 @@ impl Owner {
         if task.template.retries == 0 || task.cancelled || self.parked.is_repeat(id.serial, interruption) {
             return false;
         }
-        let loss = Some(lost(interruption.object, interruption.cause)).filter(|loss| !self.was_our_own_silence(loss));
-        self.park(id, Some(interruption), loss);
+        let loss = lost(interruption.object, interruption.cause);
+        // If our own silence is over, the next attempt will succeed. If it is not, that one will be back at once.
+        let may_be_over = self.is_our_own_silence(&loss) && !self.parked.was_ever_parked(id.serial);
+        self.park(id, Some(interruption), (!may_be_over).then_some(loss));
         self.try_again(id);
         true
     }

@@ -14,12 +14,14 @@ use crate::ids::{OwnerId, RecordId};
 use crate::message::OwnerToOwner;
 use crate::owner::Owner;
 use crate::time::Time;
-use crate::timing::{EXPIRE_BLOCKED_TASKS_EVERY, FORGET_AFTER};
+use crate::timing::{EXPIRE_BLOCKED_TASKS_EVERY, FORGET_AFTER, OWN_SILENCE_WITHDRAWN_WITHIN};
 
 /// The blocked records that this process owns, and the borrowed ones whose owners have said that they are blocked.
 #[derive(Debug, Default)]
 pub(crate) struct BlockedRecords {
     all: Map<RecordId, Blocked>,
+    /// Reports of our own silence, and when each takes effect unless it is withdrawn first.
+    deferred: Map<RecordId, (Time, Arc<Failure>)>,
     next_expiry_check: Time,
 }
 
@@ -46,6 +48,7 @@ impl BlockedRecords {
         borrowers: impl Iterator<Item = OwnerId>,
     ) -> Option<Vec<OwnerId>> {
         debug_assert!(loss.is_transient(), "a final failure is an outcome: {loss:?}");
+        self.deferred.remove(&id);
         if self.loss(id) == Some(loss) {
             return None;
         }
@@ -57,6 +60,9 @@ impl BlockedRecords {
 
     /// Returns the borrowers to tell, if the record was blocked.
     pub fn unblock(&mut self, id: RecordId) -> Option<Vec<OwnerId>> {
+        if !self.deferred.is_empty() {
+            self.deferred.remove(&id);
+        }
         if self.all.is_empty() { None } else { self.all.remove(&id).map(|blocked| blocked.borrowers) }
     }
 
@@ -105,18 +111,25 @@ impl Owner {
 
     /// The owner of a borrowed record says that it is blocked, or that it no longer is.
     pub(crate) fn on_borrowed_record_blocked(&mut self, id: RecordId, loss: Option<Arc<Failure>>) {
-        if self.records.contains_key(&id) {
-            self.set_blocked_by(id, loss.filter(|loss| !self.was_our_own_silence(loss)));
+        match loss {
+            _ if !self.records.contains_key(&id) => {}
+            Some(loss) if self.is_our_own_silence(&loss) => {
+                self.blocked.deferred.entry(id).or_insert((self.now + OWN_SILENCE_WITHDRAWN_WITHIN, loss));
+            }
+            loss => self.set_blocked_by(id, loss),
         }
     }
 
-    /// Whether this loss is that another process could not hear this one. Since the report has come, that is over.
-    pub(crate) fn was_our_own_silence(&self, loss: &Failure) -> bool {
+    /// Whether this loss is that another process could not hear this one. Such a report usually dates from a pause that
+    /// has just ended, and must then cost no error. But it can also come across a partition that is open one way.
+    pub(crate) fn is_our_own_silence(&self, loss: &Failure) -> bool {
         matches!(*loss, Failure::Lost { object, cause } if cause.is_owners_silence() && object.record.owner == self.id)
     }
 
-    /// Has the tasks that have been blocked for too long looked at, in case nobody holds their results any more.
     pub(crate) fn tend_blocked_records(&mut self) {
+        let due: Vec<_> = self.blocked.deferred.extract_if(|_, (at, _)| *at <= self.now).collect();
+        due.into_iter().for_each(|(id, (_, loss))| self.set_blocked_by(id, Some(loss)));
+        // These are dropped if nobody holds their results any more.
         self.blocked.check_expiry(self.now).into_iter().for_each(|id| self.lifetimes.unsettle(id));
     }
 
@@ -139,6 +152,8 @@ mod tests {
     use super::*;
     use crate::failure::{Loss, lost};
     use crate::ids::NodeId;
+    use crate::member::Member;
+    use crate::owner::Status;
 
     fn process(nth: u32) -> OwnerId {
         OwnerId::worker(NodeId::from_bits(1), nth)
@@ -157,6 +172,23 @@ mod tests {
         assert_eq!(blocked.add_borrower(task(), process(3)), Some(loss));
         assert_eq!(blocked.unblock(task()), Some(vec![process(2), process(3)]));
         assert_eq!(blocked.unblock(task()), None);
+    }
+
+    #[test]
+    fn a_report_of_our_own_silence_reaches_our_waiters_only_if_it_is_not_soon_withdrawn() {
+        for is_withdrawn in [false, true] {
+            let mut owner = Owner::worker(process(2), Member::sample(NodeId::from_bits(1)), 0, Time(0));
+            owner.hold(&[task().span(0..1)]);
+            let loss = lost(owner.own_record(1).object(0), Loss::OwnerSilent);
+            owner.on_borrowed_record_blocked(task(), Some(loss.clone()));
+            assert_eq!(owner.status(task()), Status::Pending);
+            if is_withdrawn {
+                owner.on_borrowed_record_blocked(task(), None);
+            }
+            owner.now = Time(0) + OWN_SILENCE_WITHDRAWN_WITHIN;
+            owner.tend_blocked_records();
+            assert_eq!(owner.status(task()), if is_withdrawn { Status::Pending } else { Status::Failed(loss) });
+        }
     }
 
     #[test]
