@@ -60,7 +60,7 @@ def remote(*targets: Any, **options: Any) -> Any:
     `get_if_exists`, and `allow_out_of_order_execution`.
 
     An actor with `max_restarts` is restarted if its process dies, and also if its node is paused or cut off for 15 s.
-    A restart runs the constructor again, so the state is reset; the driver prints a warning when the node was the cause.
+    A restart runs the constructor again, so the state is reset. If the node was the cause, the driver warns of it.
     An actor with no restart left, or that is tied to its node, keeps its state and waits for the node instead.
     """
     if not targets:

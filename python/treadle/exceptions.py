@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 class RayError(Exception):
     """The base of every error that Treadle defines."""
 
-    # The non-final loss that caused this error, if one did. A task that fails with it is run again, and spends no retry.
+    # The non-final loss that caused this error, if one did. A task that fails with it runs again at no cost.
     _interruption: bytes | None = None
 
 
@@ -168,7 +168,7 @@ class ObjectLostError(RayError):
 
     @property
     def is_final(self) -> bool:
-        """False if the cause is a partition, a pause, a stalled disk or a slow rerun: the same ref may yet give its value.
+        """False if the cause is a partition, a pause, a stalled disk or a slow rerun, so that asking again can help.
 
         A task that lets a non-final error escape is run again when the fault has passed, and spends no retry. With
         `max_retries=0` it cannot be, so the error becomes its outcome, and is final for that task's ref.

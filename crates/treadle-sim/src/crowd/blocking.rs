@@ -1,12 +1,13 @@
 //! Tasks that are blocked by a transient loss, and the deadline after which their waiters are told.
 
 use std::iter;
+use std::sync::Arc;
 use std::time::Duration;
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::{JobId, ObjectId, OwnerId, RecordId};
-use treadle_core::owner::{Answer, Hints, LONG_GET_FAILED, Owner, Status, Step};
-use treadle_core::task::{Job, Returns, Strategy, Template};
+use treadle_core::owner::{Answer, Hints, LONG_GET_FAILED, Owner, Permit, Status, Step, Submission, Target};
+use treadle_core::task::{Function, Job, Kind, Returns, Strategy, Template};
 use treadle_core::time::Time;
 use treadle_core::timing::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, LOSS_DEADLINE, PROMISED_LIMIT};
 
@@ -45,6 +46,11 @@ fn poll_for(owner: &mut Owner, now: &mut Time, duration: Duration) {
         *now = *now + BEAT;
         owner.poll(*now, &mut Vec::new());
     }
+}
+
+fn submission(template: Template, target: Target, inputs: Vec<ObjectId>) -> Submission {
+    let (arguments, nested) = Default::default();
+    Submission { template: Arc::new(template), target, arguments, inputs, put_bytes: 0, nested, parent: None }
 }
 
 fn is_transient(status: &Status) -> bool {
@@ -113,6 +119,41 @@ fn blocked_tasks_are_dropped_after_an_hour_unless_somebody_holds_their_results()
     driver.release(held.span(0..1));
     poll_for(&mut driver, &mut now, BEAT);
     assert_eq!((driver.census().owned_records, driver.census().backlog_bytes), (0, 0));
+}
+
+/// The node drops every call after one whose input it cannot read, and says so only in its report on that one.
+#[test]
+fn calls_go_on_though_the_one_before_them_was_cancelled_while_its_report_could_not_come() {
+    let mut crowd = Crowd::gather(4);
+    let input = crowd.make_on(1, 0, Vec::new());
+    let strategy = Strategy::OnNode { node: crowd.members[2].id, soft: false };
+    let constructor = Template { kind: Kind::Actor, strategy, retries: 0, ..template(1) };
+    let function = Target::Function(Arc::new(Function { id: constructor.function, code: Default::default() }));
+    let driver = crowd.hosts[DRIVER].driver(crowd.now);
+    let actor = driver.reserve_actor();
+    driver.create_actor(actor, submission(constructor, function, Vec::new()), false);
+    crowd.run_for(Duration::from_secs(1));
+
+    crowd.cut = Some(|one, other| (one, other) == (2, 1));
+    let driver = crowd.hosts[DRIVER].driver(crowd.now);
+    let mut permit = Permit::new(driver.id());
+    let [first, second] = [vec![input.object(0)], Vec::new()].map(|inputs| {
+        driver.renew(&mut permit).expect("the backlog has room");
+        let call = submission(Template { kind: Kind::Method, retries: 0, ..template(1) }, Target::Actor(actor), inputs);
+        let id = permit.admit(&call).expect("it has just been renewed");
+        driver.submit(id, call);
+        id
+    });
+    crowd.run_for(BEAT);
+    crowd.cut = Some(|one, other| one == 2 && other != 2);
+    crowd.run_for(PROMISED_LIMIT);
+    assert!(is_transient(&crowd.status(first)) && is_transient(&crowd.status(second)));
+    crowd.hosts[DRIVER].driver(crowd.now).cancel(first, false, false).expect("it is not forced");
+    assert_eq!(crowd.status(first), Status::Failed(Failure::Cancelled { task: first }.into()));
+
+    crowd.cut = None;
+    crowd.run_for(GIVE_UP_AFTER);
+    assert_eq!(crowd.status(second), Status::Saved);
 }
 
 #[test]

@@ -48,6 +48,9 @@ pub(crate) struct Caller {
     pub aside: BTreeSet<u64>,
     /// In the order sent.
     pub sent: VecDeque<u64>,
+    /// Calls that we have cancelled without waiting for the node. They keep their place in `sent` until it reports on
+    /// them, because it may say that it has dropped every call after one of them.
+    pub withdrawn: Set<u64>,
     pub out: usize,
     /// Came back unanswered, and whether each may have run.
     pub limbo: Vec<(u64, bool)>,
@@ -138,6 +141,16 @@ impl Callers {
         self.stirred_mut(actor).out -= 1;
     }
 
+    pub fn withdraw(&mut self, actor: RecordId, serial: u64) {
+        self.round += 1;
+        self.get_mut(actor).withdrawn.insert(serial);
+    }
+
+    /// The node has reported on a call that is not out. Returns its actor, if it was withdrawn.
+    pub fn take_withdrawn(&mut self, serial: u64) -> Option<RecordId> {
+        self.all.iter_mut().find_map(|(&actor, caller)| caller.withdrawn.remove(&serial).then_some(actor))
+    }
+
     pub fn inputs_came(&mut self, actor: RecordId, serial: u64) {
         if self.stirred_mut(actor).aside.remove(&serial) {
             self.requeue(actor, serial);
@@ -170,6 +183,7 @@ impl Owner {
             queue: VecDeque::new(),
             aside: BTreeSet::new(),
             sent: VecDeque::new(),
+            withdrawn: Set::default(),
             out: 0,
             limbo: Vec::new(),
             interrupted_at: None,
@@ -220,6 +234,7 @@ impl Owner {
         caller.round = round;
         let position = caller.sent.iter().rposition(|&sent| sent == serial).expect("it was out until now");
         for later in caller.sent.split_off(position + 1).into_iter().rev() {
+            self.callers.get_mut(actor).withdrawn.remove(&later);
             if let Some(version) = self.oldest_attempt_out(later) {
                 self.land(version, None);
                 self.try_again(version.record);

@@ -98,9 +98,10 @@ impl Owner {
     fn await_stragglers(&mut self, actor: RecordId, outlook: &Outlook) -> bool {
         let Owner { callers, flights, now, .. } = self;
         let caller = callers.get_mut(actor);
-        while caller.sent.pop_front_if(|serial| !flights.has_any(*serial)).is_some() {}
-        if caller.sent.len() > 2 * caller.out + BUDGET {
-            caller.sent.retain(|&serial| flights.has_any(serial));
+        let is_unanswered = |serial: &u64| flights.has_any(*serial) || caller.withdrawn.contains(serial);
+        while caller.sent.pop_front_if(|serial| !is_unanswered(serial)).is_some() {}
+        if caller.sent.len() > 2 * (caller.out + caller.withdrawn.len()) + BUDGET {
+            caller.sent.retain(is_unanswered);
         }
         let is_undisturbed = match *outlook {
             Outlook::Send(_, epoch) => caller.out == 0 || caller.sent_to == Some(epoch),
@@ -112,7 +113,7 @@ impl Owner {
             return true;
         }
         let waited = *now - *caller.interrupted_at.get_or_insert(*now) >= STRAGGLERS_TAKE;
-        let Some(node) = caller.sent.front().and_then(|&serial| Some(flights.of(serial).last()?.node)) else {
+        let Some(node) = caller.sent.iter().find_map(|&serial| Some(flights.of(serial).last()?.node)) else {
             return true;
         };
         let may_yet_answer = match outlook {
@@ -128,6 +129,7 @@ impl Owner {
                 self.callers.get_mut(actor).limbo.push((serial, true));
             }
         }
+        self.callers.get_mut(actor).withdrawn.clear();
         true
     }
 

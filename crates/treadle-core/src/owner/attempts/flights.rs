@@ -122,6 +122,9 @@ impl Owner {
     /// Writes an attempt off, and has it stopped. What it was given is kept a while, in case it passed a ref on.
     pub(crate) fn abandon(&mut self, version: Version) {
         let Some(Flight { node, .. }) = self.land(version, None) else { return };
+        if let Some(actor) = self.task_mut(version.record).target.actor() {
+            self.callers.withdraw(actor, version.record.serial);
+        }
         self.lend_arguments(version, node.into());
         self.send_runs();
         let stop = match self.task_mut(version.record).template.kind {

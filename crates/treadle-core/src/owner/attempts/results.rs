@@ -30,6 +30,9 @@ impl Owner {
             return self.on_put_ended(version, fate);
         }
         if self.land(version, took).is_none() {
+            if let (Some(actor), Fate::InputMissing(_)) = (self.callers.take_withdrawn(id.serial), &fate) {
+                self.take_back_calls_after(actor, id.serial);
+            }
             return self.discard(version, fate);
         }
         if let Some(worker) = borrower {
