@@ -55,7 +55,7 @@ def _due_after(history: History, request: Request, fault: Fault, due: float, ane
 def _holds_up_work(history: History, request: Request, fault: Fault) -> bool:
     """Whether work is slow for as long as the fault lasts: a frozen actor, a lossy link, or a job with no slots."""
     names, reader = request.ask["names"], process_of(request.ask)
-    actors = {history.objects[name].get("actor") for name in names}
+    actors = {history.objects[name].get(key) for name in names for key in ("actor", "calls")}
     called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
     if fault.kind == "freeze" and called & fault.processes:
         return True

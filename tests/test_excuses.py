@@ -117,6 +117,7 @@ QUEUES: Cases = {
 }
 
 SAVED_ONCE = [declare(X, copies=1), made(X, "n1"), *get(3, 4, digests={X: ""})]
+CALLS_ACTOR = [event("actor", 0, actor="job/a"), event("born", 1, "n1", 7, actor="job/a"), declare(X, calls="job/a")]
 FURTHER_FAULTS: Cases = {
     "a pause adds only its length": (
         wait_of(35, fault("freeze", 20, 26, "n1")),
@@ -162,6 +163,10 @@ FURTHER_FAULTS: Cases = {
     "a saved object is not slow because a node without it failed": (
         [*SAVED_ONCE, fault("kill", 20, 21, "n1"), *get(5, 45, error=LOST)],
         [*SAVED_ONCE, fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
+    ),
+    "a task is slow while the actor that it calls is frozen": (
+        [*CALLS_ACTOR, fault("freeze", 6, 44, processes=[("n1", 7)]), *get(5, 45)],
+        [*CALLS_ACTOR, fault("freeze", 6, 44, processes=[("n1", 8)]), *get(5, 45)],
     ),
     "a task does not wait for a frozen worker to thaw": (
         wait_of(30, started(X, 5), fault("freeze", 6, 44, processes=[("n1", 7)])),
