@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from check.actors import call_may_fail, may_have_died, start_may_be_held_up
 from check.copies import can_be_recomputed, had_one_copy, may_all_be_on
-from check.history import HEAL_S, Fault, History, Request, process_of
+from check.history import DYING_S, HEAL_S, SKEW_S, Fault, History, Request, process_of
 from check.reach import COPIES, LATE_HEAL, OWNER, out_of_reach
 
 ALL_DESTROYED = "final (a): every copy may have been destroyed before a repair was due"
@@ -127,14 +127,17 @@ def _sources(history: History, request: Request, name: str) -> Iterator[str]:
 
 def _job_has_ended(history: History, request: Request) -> bool:
     """A task that outlives its driver can expect nothing. The driver itself is never excused."""
-    driver = history.driver_of(request.ask["names"][0])
-    return process_of(request.ask) != driver and history.has_died(driver, history.first_seen(driver), request.end)
+    job = request.ask["names"][0].partition("/")[0]
+    driver = history.jobs[job]
+    return process_of(request.ask) != driver and history.has_died(driver, history.job_starts[job], request.end)
 
 
 def _reader_is_dying(history: History, request: Request) -> bool:
     """A worker whose node was killed may see an error in the moment before it exits."""
     reader = process_of(request.ask)
     return not history.is_driver(reader) and any(
-        fault.destroys and history.hits(fault, reader) and history.first_seen(reader) < fault.strikes <= request.end + 1
+        fault.destroys
+        and history.hits(fault, reader)
+        and fault.start - SKEW_S <= request.end <= fault.strikes + DYING_S
         for fault in history.harms
     )

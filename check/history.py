@@ -17,6 +17,8 @@ BOUND_S, PAUSE_S = 30, 10
 REPAIR_S = BOUND_S + 5
 # How long after a fault has healed its source may still count as out of reach.
 HEAL_S = 5
+# How long a worker may outlive its node.
+DYING_S = 1
 # How long a caller has to acknowledge a record that was still pending when it was returned.
 _ACKNOWLEDGE_S = 2
 # What a process may have of unfinished tasks, and how long a submission beyond that is blocked.
@@ -156,6 +158,7 @@ class History:
         self.objects = {name: event for event in self.events["declare"] for name in event["names"]}
         self.actors = {event["actor"]: event for event in self.events["actor"]}
         self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
+        self.job_starts = {event["job"]: event["time"] for event in self.events["hello"]}
         self._forwarded = {process_of(event): event["via"] for event in self.events["hello"] if event.get("via")}
         self.births = self.grouped("born", "actor")
         self.cancelled = {event["name"]: event["time"] for event in self.events["cancelled"]}
@@ -237,15 +240,14 @@ class History:
         """Every process that took part in the same run of a scene."""
         return self._casts[_scene(name)]
 
-    def first_seen(self, process: Process) -> float:
-        return self._first_seen.get(process, math.inf)
-
     def death_of(self, process: Process, alive: float) -> float:
-        """The earliest time at which a process that was `alive` may have been killed, or ended as it should."""
-        # A worker outlives its node's death for a moment.
+        """The earliest time at which a process that was `alive` may have been killed, or ended as it should.
+
+        A process goes on for a moment after that. Any earlier death was that of another process with the same pid.
+        """
         kills = (each for each in self.harms if each.destroys and self.hits(each, process))
-        times = [each.start - SKEW_S for each in kills if min(alive, self.first_seen(process)) < each.strikes + SKEW_S]
-        return min([*times, self._ends.get(process, math.inf)])
+        times = [each.start - SKEW_S for each in kills if alive < each.strikes + DYING_S]
+        return min([*times, *(end for end in self._ends.get(process, []) if alive < end + HEAL_S)], default=math.inf)
 
     def has_died(self, process: Process, alive: float, time: float) -> bool:
         return self.death_of(process, alive) < time
@@ -337,19 +339,17 @@ class History:
         return {name: event["time"] for event in self.events["answer"] for name in event.get("digests", [])}
 
     @cached_property
-    def _first_seen(self) -> dict[Process, float]:
-        events = [event for kind in ("hello", "declare", "started", "born", "ask") for event in self.events[kind]]
-        return {process_of(event): event["time"] for event in sorted(events, key=lambda event: -event["time"])}
-
-    @cached_property
-    def _ends(self) -> dict[Process, float]:
+    def _ends(self) -> dict[Process, list[float]]:
         """When a driver exited, or an actor's process ended because its last handle was dropped or it was replaced."""
         ends = [(process_of(event), event["time"]) for event in self.events["bye"]]
         for event in self.events["released"]:
             ends += [(process_of(birth), event["time"]) for birth in self.births[event["actor"]]]
         for births in self.births.values():
             ends += [(process_of(old), new["time"]) for old, new in pairwise(births)]
-        return dict(sorted(ends, key=lambda end: -end[1]))
+        times = defaultdict(list)
+        for process, time in ends:
+            times[process].append(time)
+        return times
 
     @cached_property
     def _began(self) -> dict[str, float]:

@@ -441,6 +441,14 @@ FINAL_LOSSES: Cases = {
         lost_after(fault("kill", 10, 10, processes=[DRIVER]), reader="n2"),
         lost_after(fault("cut", 10, 22, processes=[DRIVER]), reader="n2"),
     ),
+    "an owner that has the pid of an earlier process": (
+        lost_after(kill_owner(10), of=LENT),
+        lost_after(started(INPUT, 2) | {"pid": 1}, declare(INPUT), kill_owner(10), of=[declare(X, 100, "n1")]),
+    ),
+    "a worker that started after its node's restart": (
+        [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST)],
+        [*PUT, kill(10, "n2"), *get(12, 13, "n2", error=LOST)],
+    ),
     "an owner that was only cut off": (
         lost_after(kill_owner(10), of=LENT),
         lost_after(fault("cut", 10, 48, "n1"), of=LENT),
