@@ -78,9 +78,10 @@ Lifetimes:
 The limits that only large jobs reach (budgets, credits, list lengths, the grid) were also shrunk by hand to two or
 three items and 90,000 seeds run. That found three of the bugs above, and none in the limits themselves.
 
-## What the ledger lets pass
+## What the ledger once let pass
 
-Each of these began as a failing seed, and is a limit of the design rather than a bug.
+Each of these began as a failing seed, and was taken for a limit of the design. Most were bugs, and the ledger has since been
+rewritten without them: see [strict-simulator.md](strict-simulator.md).
 - A rerun, and a small value read after its owner died, may hold refs that have been freed. They give a lost error.
 - A driver whose TCP link is reset, and who is then unheard for 10 s, is taken for dead. It is told so.
 - A drain ends the actors and owning workers that are still there after 30 s.
