@@ -192,6 +192,8 @@ pub const LEASE: Duration = Duration::from_secs(13);
 
 /// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
 pub const HOLD_GRACE: Duration = Duration::from_secs(30);
+/// How long a worker remembers where the driver said that other workers' objects are, after it last needed to know.
+pub const KEEP_LOCATIONS_FOR: Duration = Duration::from_secs(10);
 /// How long after a worker's death the driver waits for heirs to send their standby copies, before it tells borrowers
 /// that a record has none. An heir sends them once it suspects the worker, and a death may be proved only at the end of
 /// a silence.

@@ -37,7 +37,7 @@ pub enum Inheritance {
         is_heir: bool,
     },
 
-    /// From a borrower to the driver: the creators of these records do not answer. Answered by `Found` and `NotFound`.
+    /// From a borrower to the driver: where are these records? Answered by `Found` and `NotFound`.
     Lookup {
         creator_died: bool,
         records: Runs<RecordId>,

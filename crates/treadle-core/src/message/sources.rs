@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Map;
 use crate::failure::Failure;
 use crate::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::outcome::Outcome;
@@ -93,6 +94,8 @@ impl Serialize for Sources {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
         let mut rows = IndexSet::<&Row, FxBuildHasher>::default();
+        // Records that came in one list share their rows, and an address is far quicker to hash than a row.
+        let mut rows_by_address = Map::<*const NodeId, usize>::default();
         // One exception, of any size, can be the outcome of a million dependents.
         let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
         let mut entries = Vec::with_capacity(self.0.len());
@@ -100,7 +103,8 @@ impl Serialize for Sources {
             let place = match outcome {
                 Outcome::Stored(seal) => {
                     let Seal { attempt, pieces, bytes, home, .. } = **seal;
-                    let row = rows.insert_full(&seal.row).0;
+                    let row =
+                        *rows_by_address.entry(seal.row.as_ptr()).or_insert_with(|| rows.insert_full(&seal.row).0);
                     Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&seal.moved) }
                 }
                 Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),

@@ -1,6 +1,5 @@
 //! What goes into an owner, and what comes out.
 
-use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -83,29 +82,9 @@ pub struct Hints {
     pub(crate) from_creators: Sources,
     /// Records that the job's driver has inherited or is an heir to. The receiver deals only with the driver about them.
     pub(crate) from_driver: Sources,
-}
-
-impl Hints {
-    pub fn in_parts(self, most: usize) -> impl Iterator<Item = Hints> {
-        let (mut from_creators, mut from_driver) = (self.from_creators.0.into_iter(), self.from_driver.0.into_iter());
-        iter::from_fn(move || {
-            (from_creators.len() + from_driver.len() > 0).then(|| Hints {
-                from_creators: Sources(from_creators.by_ref().take(most).collect()),
-                from_driver: Sources(from_driver.by_ref().take(most).collect()),
-            })
-        })
-    }
-}
-
-impl FromIterator<Hints> for Hints {
-    fn from_iter<I: IntoIterator<Item = Hints>>(parts: I) -> Self {
-        let mut all = Self::default();
-        for part in parts {
-            all.from_creators.0.extend(part.from_creators.0);
-            all.from_driver.0.extend(part.from_driver.0);
-        }
-        all
-    }
+    /// Stands for a long `from_driver`: it would list every record here that a worker created. The receiver asks the
+    /// driver where they are, unless it remembers that from an earlier list.
+    pub(crate) all_from_driver: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -120,6 +120,7 @@ impl Owner {
             || !self.tickets.is_empty()
             || !self.loans.is_empty()
             || !self.standby.is_empty()
+            || self.lookups.needs_ticks()
             || self.view.needs_ticks()
             || self.drops.needs_ticks()
             || self.holds.needs_ticks()

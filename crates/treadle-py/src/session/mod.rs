@@ -111,14 +111,15 @@ impl Session {
     }
 
     /// Counts refs that were just decoded.
-    pub fn acquire(&self, spans: &[Span], hints: Hints) -> Result<(), Ended> {
-        for chunk in spans.chunks(CHUNK) {
-            self.with(|owner| owner.acquire(chunk, Hints::default()))?;
-        }
-        hints.in_parts(CHUNK).try_for_each(|part| self.with(|owner| owner.acquire(&[], part)))
+    pub fn acquire(&self, spans: &[Span], hints: Vec<Hints>) -> Result<(), Ended> {
+        let mut hints = hints.into_iter();
+        spans
+            .chunks(CHUNK)
+            .try_for_each(|chunk| self.with(|owner| owner.acquire(chunk, hints.next().unwrap_or_default())))
     }
 
-    pub fn hints(&self, spans: &[Span]) -> Result<Hints, Ended> {
+    /// The hints for each chunk of these refs.
+    pub fn hints(&self, spans: &[Span]) -> Result<Vec<Hints>, Ended> {
         spans.chunks(CHUNK).map(|chunk| self.with(|owner| owner.hints(chunk))).collect()
     }
 

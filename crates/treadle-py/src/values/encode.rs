@@ -10,7 +10,6 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::ids::Span;
-use treadle_core::owner::Hints;
 use treadle_core::piece::{self, ALIGNMENT, IdHash};
 use treadle_core::wire;
 
@@ -143,7 +142,7 @@ impl Encoded {
         let nested = Nested::of(refs)?;
         let hints = match hints_from {
             Some(session) if !nested.spans.is_empty() => session.hints(&nested.spans)?,
-            _ => Hints::default(),
+            _ => Vec::new(),
         };
         let lengths = parts.iter().map(|part| part.as_slice().len()).collect();
         let envelope = wire::to_bytes(&Envelope { refs: nested.spans.clone(), hints, lengths });

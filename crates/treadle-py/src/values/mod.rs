@@ -44,7 +44,7 @@ enum Tag {
 #[derive(Debug, Serialize, Deserialize)]
 struct Envelope {
     refs: Vec<Span>,
-    hints: Hints,
+    hints: Vec<Hints>,
     /// Of the parts that follow.
     lengths: Vec<usize>,
 }

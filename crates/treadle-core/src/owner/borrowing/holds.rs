@@ -21,6 +21,8 @@ type Letter = (OwnerId, OwnerToOwner);
 pub(crate) struct Holds {
     /// How many records we borrow from each owner.
     lenders: Map<OwnerId, usize>,
+    /// How many of those the driver lends us in their creators' place.
+    lent_by_driver: usize,
     lull: Lull,
     /// Borrowed records whose owners' count of us may be out of date.
     changed: Vec<RecordId>,
@@ -62,15 +64,23 @@ impl Holds {
         self.barriers.insert(confirmed);
     }
 
-    /// We no longer borrow one of the records that this process lent us.
-    pub fn remove_borrowed(&mut self, lender: OwnerId) {
+    /// We no longer borrow this record.
+    pub fn remove_borrowed(&mut self, record: RecordId, lender: OwnerId) {
         crate::count_down(&mut self.lenders, lender);
-        self.lull.lost_a_lender(self.lenders.len());
+        self.lent_by_driver -= usize::from(lender != record.owner);
+        self.lull.lost_a_lender(self.sources());
+    }
+
+    /// Our lenders, with the driver counted once more for each creator's record that it stands in for. If each of a
+    /// shuffle's reducers registered those with it, that would be most of the driver's work.
+    fn sources(&self) -> usize {
+        self.lenders.len() + self.lent_by_driver
     }
 
     /// Our hold on this record is to be registered with `lender` instead of its creator.
     pub fn change_lender(&mut self, record: RecordId, lender: OwnerId) {
-        self.remove_borrowed(record.owner);
+        crate::count_down(&mut self.lenders, record.owner);
+        self.lent_by_driver += 1;
         *self.lenders.entry(lender).or_default() += 1;
         self.note(record, false);
         // Letters that waited for the creator's confirmation must now wait for the new lender's.
@@ -107,7 +117,7 @@ impl Owner {
     /// A driver is not one of hundreds that do the same, and it tends to keep its refs.
     pub(crate) fn tend_lull(&mut self) {
         if !self.id.is_driver() {
-            self.holds.lull.tick(self.now, self.holds.lenders.len(), || self.tickets.oldest_read());
+            self.holds.lull.tick(self.now, self.holds.sources(), || self.tickets.oldest_read());
         }
     }
 
@@ -132,9 +142,8 @@ impl Owner {
 
     pub(crate) fn settle_borrowed(&mut self, id: RecordId) {
         let record = &self.records[&id];
-        if record.refs.is_empty() && record.pins == 0 && record.rare.as_ref().is_none_or(|it| it.registered.is_empty())
-        {
-            self.holds.remove_borrowed(self.lender_of(id));
+        if record.refs.is_empty() && record.pins == 0 && !record.has_registered_hold() {
+            self.holds.remove_borrowed(id, self.lender_of(id));
             self.recovery.forget(id);
             self.remove_record(id);
         } else {

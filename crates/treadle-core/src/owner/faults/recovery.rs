@@ -147,6 +147,7 @@ impl Owner {
             self.examine(id);
         } else if self.records.contains_key(&id) && !self.recovery.is_troubled(id) {
             self.recovery.trouble(self.now, id);
+            self.lookups.clear_cache();
             self.tell_owner(self.owner_of(id), OwnerToOwner::Locate(object));
         } else if self.recovery.is_partly_lost(id) {
             self.tell_owner(self.owner_of(id), OwnerToOwner::Locate(object));

@@ -5,16 +5,23 @@
 //! given up on or has died, *and* the driver has said that it knows of no heir. That answer is not final: the driver
 //! tells the borrower to look again if a standby copy reaches it later.
 //!
-//! When the creator has died, the borrower also registers its hold again, with the driver.
+//! When the creator has died, the borrower also registers its hold again, with the driver. So does one that got
+//! the ref from the driver, at once: the driver's own hold covers it, and it never deals with the creator.
 
 use std::mem;
 
-use crate::ids::{OwnerId, RecordId};
+use crate::Map;
+use crate::failure::{Loss, lost};
+use crate::ids::{OwnerId, RecordId, Span};
 use crate::member::Health;
 use crate::message::{Inheritance, LIST_LIMIT, Runs};
 use crate::outcome::Outcome;
 use crate::owner::Owner;
-use crate::owner::objects::record::State;
+use crate::owner::objects::record::{Record, State};
+use crate::time::Time;
+use crate::timing::KEEP_LOCATIONS_FOR;
+
+const MOST_CACHED_LOCATIONS: usize = 1 << 16;
 
 /// The process that counts our hold on a record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,16 +62,42 @@ impl Heir {
 pub(crate) struct Lookups {
     /// The records below this position have yet to be looked at. Removals move records down, so none is missed.
     unscanned: usize,
-    /// The records to ask the driver about, whose creators are silent and whose creators are dead.
-    of_silent: Vec<RecordId>,
+    /// The records to ask the driver about, apart by whether their creators are known to be dead.
+    of_living: Vec<RecordId>,
     of_dead: Vec<RecordId>,
     /// Whether this scan, or anything since, has found a record whose creator does not answer.
     relies_on_driver: bool,
+    /// What the driver has said of the records in long lists, for the next task that is passed such a list. Like any
+    /// hint it may be out of date, and a read that misses empties it.
+    cache: Map<RecordId, Outcome>,
+    cache_used_at: Time,
 }
 
 impl Lookups {
     pub fn has_work(&self) -> bool {
-        self.unscanned > 0 || !self.of_silent.is_empty() || !self.of_dead.is_empty()
+        self.unscanned > 0 || !self.of_living.is_empty() || !self.of_dead.is_empty()
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.cache.is_empty()
+    }
+
+    pub(super) fn tick(&mut self, now: Time) {
+        if now - self.cache_used_at >= KEEP_LOCATIONS_FOR {
+            self.clear_cache();
+        }
+    }
+
+    pub fn clear_cache(&mut self) {
+        self.cache = Map::default();
+    }
+
+    fn remember(&mut self, now: Time, id: RecordId, outcome: Outcome) {
+        if self.cache.len() >= MOST_CACHED_LOCATIONS {
+            self.clear_cache();
+        }
+        self.cache.insert(id, outcome);
+        self.cache_used_at = now;
     }
 
     pub(super) fn relies_on_driver(&self) -> bool {
@@ -99,7 +132,7 @@ impl Owner {
         let Some(record) = self.records.get(&id).filter(|_| !id.owner.is_driver()) else { return Some(id.owner) };
         match record.heir {
             _ if record.lender == Lender::Nobody => None,
-            Heir::Known => self.recovery.is_troubled(id).then(|| self.owner_of(id)),
+            Heir::Known => (record.is_pending() || self.recovery.is_troubled(id)).then(|| self.owner_of(id)),
             heir if heir.is_awaited(self.health(id.owner)) => Some(self.driver_id()),
             _ => Some(id.owner),
         }
@@ -135,8 +168,38 @@ impl Owner {
             return self.learn(id, outcome);
         }
         self.learn_from_heir(id, outcome);
-        if self.records.get(&id).is_some_and(|record| record.rare.as_ref().is_none_or(|it| it.registered.is_empty())) {
+        if self.records.get(&id).is_some_and(|record| !record.has_registered_hold()) {
             self.move_hold_to_driver(id);
+        }
+    }
+
+    /// Whether a process that is passed a ref to this record can deal with the driver in place of the creator.
+    pub(crate) fn driver_stands_in_for(&self, record: &Record) -> bool {
+        match record.lender {
+            Lender::Creator => self.id.is_driver() && record.heir == Heir::Known,
+            Lender::Driver => record.heir == Heir::Known,
+            Lender::Nobody => true,
+        }
+    }
+
+    /// Takes in the hint that the driver stands in for every worker that created one of these, which we have just held.
+    pub(crate) fn borrow_all_from_driver(&mut self, spans: &[Span]) {
+        if self.id.is_driver() {
+            return;
+        }
+        self.lookups.cache_used_at = self.now;
+        let me = self.id;
+        for id in spans.iter().map(|span| span.record).filter(|id| !id.owner.is_driver() && id.owner != me) {
+            let record = &mut self.records[&id];
+            match self.lookups.cache.get(&id) {
+                Some(outcome) => self.borrow_from_driver(id, outcome.clone()),
+                None if matches!(record.state, State::Pending) && !record.has_registered_hold() => {
+                    (record.state, record.heir) = (State::Watched, Heir::Known);
+                    self.lookups.of_living.push(id);
+                    self.move_hold_to_driver(id);
+                }
+                None => {}
+            }
         }
     }
 
@@ -175,7 +238,7 @@ impl Owner {
         }
         self.lookups.relies_on_driver = true;
         if record.heir != Heir::Known && !matches!(record.state, State::Value(_) | State::Failed(_)) {
-            if health == Health::Dead { &mut self.lookups.of_dead } else { &mut self.lookups.of_silent }.push(id);
+            if health == Health::Dead { &mut self.lookups.of_dead } else { &mut self.lookups.of_living }.push(id);
         }
         if health == Health::Dead && !self.id.is_driver() {
             self.move_hold_to_driver(id);
@@ -194,8 +257,8 @@ impl Owner {
         if !self.lookups.has_work() {
             return;
         }
-        let (of_silent, of_dead) = (mem::take(&mut self.lookups.of_silent), mem::take(&mut self.lookups.of_dead));
-        for (creator_died, records) in [(false, of_silent), (true, of_dead)] {
+        let (of_living, of_dead) = (mem::take(&mut self.lookups.of_living), mem::take(&mut self.lookups.of_dead));
+        for (creator_died, records) in [(false, of_living), (true, of_dead)] {
             for records in records.chunks(LIST_LIMIT).map(Runs::of) {
                 self.tell_about_inheritance(self.driver_id(), Inheritance::Lookup { creator_died, records });
             }
@@ -205,16 +268,27 @@ impl Owner {
     pub(super) fn on_found(&mut self, outcomes: Vec<(RecordId, Outcome)>) {
         for (id, outcome) in outcomes {
             if self.records.contains_key(&id) && !self.owns(id) {
-                self.records[&id].heir = Heir::Known;
+                let record = &mut self.records[&id];
+                if mem::replace(&mut record.heir, Heir::Known) == Heir::Known && record.is_pending() {
+                    self.lookups.remember(self.now, id, outcome.clone());
+                } else {
+                    self.recovery.sweep_soon();
+                }
                 self.on_located(id, outcome);
             }
         }
-        self.recovery.sweep_soon();
     }
 
     pub(super) fn on_not_found(&mut self, creator_died: bool, records: &[RecordId]) {
         for &id in records {
-            let Some(record) = self.records.get_mut(&id).filter(|record| record.heir != Heir::Known) else { continue };
+            let Some(record) = self.records.get_mut(&id) else { continue };
+            if record.heir == Heir::Known {
+                // The driver stood in for the record when the ref was passed on, so it must have been freed since.
+                if record.is_pending() {
+                    self.on_located(id, Outcome::Failed(lost(id.object(0), Loss::Freed)));
+                }
+                continue;
+            }
             record.heir = if creator_died { Heir::NoneAfterDeath } else { Heir::NoneDuringSilence };
             if self.required_owner(id).is_some_and(|owner| self.health(owner) >= Health::GivenUp) {
                 self.fire_watchers(id);

@@ -58,6 +58,7 @@ impl Owner {
     pub(crate) fn tend_inheritance(&mut self) {
         self.tend_standby();
         self.tend_succession();
+        self.lookups.tick(self.now);
     }
 
     pub(crate) fn step_inheritance(&mut self) -> bool {

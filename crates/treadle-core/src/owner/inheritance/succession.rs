@@ -172,7 +172,7 @@ impl Owner {
         let (id, attempt) = (saved.id, saved.attempt());
         let record = match self.records.get_mut(&id) {
             Some(record) => {
-                self.holds.remove_borrowed(id.owner);
+                self.holds.remove_borrowed(id, id.owner);
                 record.rare.iter_mut().for_each(|rare| rare.registered = Default::default());
                 record
             }

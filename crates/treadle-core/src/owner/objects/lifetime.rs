@@ -7,12 +7,15 @@ use super::take_next;
 use crate::failure::{Loss, lost};
 use crate::ids::{RecordId, Span};
 use crate::outcome::Outcome;
-use crate::owner::inheritance::lookup::{Heir, Lender};
+use crate::owner::inheritance::lookup::Lender;
 use crate::owner::{Hints, Owner};
 use crate::{BUDGET, Set};
 
 /// A hint that carried a larger value would cost more than the question that it saves.
 const HINT_VALUE_BYTES: usize = 256;
+/// A longer list of workers' records is most likely a column of an exchange. Every column names the same records, so it
+/// costs the driver far less to tell each worker once where they are than to say so in the arguments of every task.
+const MOST_HINTS_FROM_DRIVER: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lifetimes {
@@ -38,9 +41,12 @@ impl Lifetimes {
 }
 
 impl Owner {
-    /// Counts one more ref to each object: for refs that were just unpickled.
+    /// Counts one more ref to each object: for refs that were just unpickled, with the hints made for them.
     pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
         self.hold(spans);
+        if hints.all_from_driver {
+            self.borrow_all_from_driver(spans);
+        }
         hints.from_creators.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome));
         hints.from_driver.0.into_iter().for_each(|(record, outcome)| self.borrow_from_driver(record, outcome));
     }
@@ -103,27 +109,35 @@ impl Owner {
 
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
     pub fn hints(&self, spans: &[Span]) -> Hints {
-        let mut hints = Hints::default();
-        for id in spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record) {
+        let records = || spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record);
+        let is_found_at_driver = |id| {
+            self.records.get(&id).is_some_and(|record| self.driver_stands_in_for(record) && fits_in_a_hint(record))
+        };
+        let mut created_by_workers = records().filter(|id| !id.owner.is_driver());
+        let is_long = created_by_workers.clone().nth(MOST_HINTS_FROM_DRIVER).is_some();
+        let mut hints =
+            Hints { all_from_driver: is_long && created_by_workers.all(is_found_at_driver), ..Hints::default() };
+        for id in records().filter(|id| id.owner.is_driver() || !hints.all_from_driver) {
             let is_worth_a_hint = |_: &&Record| !is_always_with_owner(id) && !self.recovery.is_troubled(id);
             let Some(record) = self.records.get(&id).filter(is_worth_a_hint) else { continue };
-            let driver_has_it = match record.lender {
-                Lender::Creator => self.id.is_driver() && record.heir == Heir::Known,
-                Lender::Driver => record.heir == Heir::Known,
-                Lender::Nobody => true,
-            };
-            match record.outcome_for_borrower() {
-                None | Some(Outcome::Failed(_)) => {}
-                // The creator may have moved such a value to the store, or be gone.
-                Some(Outcome::Value(piece)) if piece.len() > HINT_VALUE_BYTES && driver_has_it => {}
-                Some(Outcome::Value(piece)) if piece.len() > HINT_VALUE_BYTES => {
+            match (record.outcome_for_borrower(), self.driver_stands_in_for(record)) {
+                (None | Some(Outcome::Failed(_)), _) => {}
+                (Some(outcome), true) => hints.from_driver.0.extend(fits_in_a_hint(record).then_some((id, outcome))),
+                (Some(Outcome::Value(_)), false) if !fits_in_a_hint(record) => {
                     hints.from_creators.0.push((id, Outcome::WithOwner));
                 }
-                Some(outcome) if driver_has_it => hints.from_driver.0.push((id, outcome)),
-                Some(outcome) => hints.from_creators.0.push((id, outcome)),
+                (Some(outcome), false) => hints.from_creators.0.push((id, outcome)),
             }
         }
         hints
+    }
+}
+
+/// Whether all that a reader needs to know of the record is small, and does not depend on its owner.
+fn fits_in_a_hint(record: &Record) -> bool {
+    match &record.state {
+        State::Value(piece) => piece.len() <= HINT_VALUE_BYTES,
+        state => matches!(state, State::Stored(_)),
     }
 }
 

@@ -94,6 +94,11 @@ impl Record {
         if let State::Stored(seal) = &self.state { Some(seal) } else { None }
     }
 
+    /// Whether its lender has been told that we hold any of it.
+    pub fn has_registered_hold(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| !rare.registered.is_empty())
+    }
+
     pub fn has_refs_inside(&self) -> bool {
         self.rare.as_ref().is_some_and(|rare| !rare.nested.is_empty())
     }
