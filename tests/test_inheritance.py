@@ -279,3 +279,19 @@ def test_a_paused_caller_delays_readers_of_a_dead_creators_object_but_loses_noth
         assert treadle.get(reader.call.remote(read), timeout=PROMISE_S) == "not final"
         fleet.members[3].thaw()
         eventually(lambda: treadle.get(reader.call.remote(read)) == noise(KIB))
+
+
+def test_tasks_that_are_passed_a_long_list_of_refs_need_none_of_the_creators():
+    with driving(4) as fleet:
+        creators = [pinned(Keeper, node).remote() for node in fleet.members[2:]]
+        put_two = lambda _: [treadle.put(noise(KIB)), treadle.put(noise(2 * KIB))]  # noqa: E731
+        rows = treadle.get([creator.call.remote(put_two) for creator in creators for _ in range(100)])
+        pids = treadle.get([creator.pid.remote() for creator in creators])
+        kill(pids[0])
+        fleet.members[3].freeze_worker(pids[1])
+        keeper = pinned(Keeper, fleet.members[1]).remote()
+        for size, column in zip([KIB, 2 * KIB], zip(*rows, strict=True), strict=True):
+            assert treadle.get(run.remote(resolve, list(column)), timeout=PROMISE_S) == [noise(size)] * len(rows)
+            treadle.get(keeper.add.remote(list(column)))
+        del rows, column
+        assert treadle.get(keeper.call.remote(resolve)) == [[noise(KIB)] * 200, [noise(2 * KIB)] * 200]

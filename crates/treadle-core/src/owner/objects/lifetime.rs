@@ -16,6 +16,8 @@ const HINT_VALUE_BYTES: usize = 256;
 /// A longer list of workers' records is most likely a column of an exchange. Every column names the same records, so it
 /// costs the driver far less to tell each worker once where they are than to say so in the arguments of every task.
 const MOST_HINTS_FROM_DRIVER: usize = 64;
+/// A very long list is given its hints in several parts.
+const LISTS_REMEMBERED: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Lifetimes {
@@ -26,6 +28,8 @@ pub(crate) struct Lifetimes {
     pub thinned: Set<RecordId>,
     /// The bytes of our own values that are in our own memory.
     pub held_bytes: usize,
+    /// The latest long lists of records that were passed on with the hint `all_from_driver`.
+    lists_found_at_driver: VecDeque<Vec<RecordId>>,
 }
 
 impl Lifetimes {
@@ -108,15 +112,10 @@ impl Owner {
     }
 
     /// What to send along with these refs. Hints differ between attempts, so keep them out of tasks' results.
-    pub fn hints(&self, spans: &[Span]) -> Hints {
+    pub fn hints(&mut self, spans: &[Span]) -> Hints {
         let records = || spans.chunk_by(|left, right| left.record == right.record).map(|spans| spans[0].record);
-        let is_found_at_driver = |id| {
-            self.records.get(&id).is_some_and(|record| self.driver_stands_in_for(record) && fits_in_a_hint(record))
-        };
-        let mut created_by_workers = records().filter(|id| !id.owner.is_driver());
-        let is_long = created_by_workers.clone().nth(MOST_HINTS_FROM_DRIVER).is_some();
-        let mut hints =
-            Hints { all_from_driver: is_long && created_by_workers.all(is_found_at_driver), ..Hints::default() };
+        let all_from_driver = self.are_all_found_at_driver(records().filter(|id| !id.owner.is_driver()));
+        let mut hints = Hints { all_from_driver, ..Hints::default() };
         for id in records().filter(|id| id.owner.is_driver() || !hints.all_from_driver) {
             let is_worth_a_hint = |_: &&Record| !is_always_with_owner(id) && !self.recovery.is_troubled(id);
             let Some(record) = self.records.get(&id).filter(is_worth_a_hint) else { continue };
@@ -130,6 +129,25 @@ impl Owner {
             }
         }
         hints
+    }
+
+    /// Whether this is a long list of workers' records, and the driver stands in for all of them.
+    fn are_all_found_at_driver(&mut self, records: impl Iterator<Item = RecordId> + Clone) -> bool {
+        if records.clone().nth(MOST_HINTS_FROM_DRIVER).is_none() {
+            return false;
+        }
+        // At the driver the answer stays true, and comparing two lists is far quicker than looking each record up.
+        let checked = &self.lifetimes.lists_found_at_driver;
+        if checked.iter().any(|list| list.iter().copied().eq(records.clone())) {
+            return true;
+        }
+        let is_found = |id| self.records.get(&id).is_some_and(|it| self.driver_stands_in_for(it) && fits_in_a_hint(it));
+        let all_are_found = records.clone().all(is_found);
+        if all_are_found && self.id.is_driver() {
+            self.lifetimes.lists_found_at_driver.truncate(LISTS_REMEMBERED - 1);
+            self.lifetimes.lists_found_at_driver.push_front(records.collect());
+        }
+        all_are_found
     }
 }
 

@@ -72,11 +72,15 @@ impl Owner {
     /// The largest of a few of its stored inputs. Siblings sample from different places, and so share out a column.
     fn sample_inputs(&self, id: RecordId) -> Option<SmallVec<[Sample<'_>; INPUTS_SAMPLED]>> {
         let task = self.task(id)?;
-        let inputs = self.input_count(task);
+        // A task with no inputs that is passed a long list of refs most likely reads them itself, as a reducer does.
+        let listed = task.needs.as_ref().map(|needs| &needs.nested[..]);
+        let listed = listed.filter(|listed| listed.len() > INPUTS_SAMPLED && self.input_count(task) == 0);
+        let inputs = listed.map_or_else(|| self.input_count(task), <[_]>::len);
         let count = inputs.min(INPUTS_SAMPLED);
         let offset = (id.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
         let sample = |nth: usize| {
-            let input = self.input(task, (offset + nth * inputs / count) % inputs);
+            let position = (offset + nth * inputs / count) % inputs;
+            let input = listed.map_or_else(|| self.input(task, position), |listed| listed[position].first());
             let seal = self.records.get(&input.record)?.seal()?;
             let stripe =
                 (seal.mean_piece_bytes() * inputs as u64 >= NEARBY_FROM_BYTES).then(|| seal.stripe_of(input.index))?;
