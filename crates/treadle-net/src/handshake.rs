@@ -41,6 +41,23 @@ pub struct Welcome {
     pub owner: Option<OwnerId>,
 }
 
+/// What one end of a link says about itself.
+pub(crate) trait Introduction: Serialize {
+    fn is_on_a_drivers_link(&self) -> bool;
+}
+
+impl Introduction for Hello {
+    fn is_on_a_drivers_link(&self) -> bool {
+        matches!(self, Self::Driver { .. })
+    }
+}
+
+impl Introduction for Welcome {
+    fn is_on_a_drivers_link(&self) -> bool {
+        self.owner.is_some_and(|owner| owner.is_driver())
+    }
+}
+
 /// What both ends of one session know, and no end of another.
 pub(crate) type Binding = [u8; 32];
 /// On a Unix socket the kernel vouches for the other end, and nobody can stand in between.
@@ -51,6 +68,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Duplex for S {}
 
 const MAGIC: [u8; 8] = *b"treadle\n";
 const LONGEST_INTRODUCTION: usize = 64 << 10;
+/// The introductions on a driver's link are padded to more than one jumbo frame. An attachment counts as a sign of life,
+/// so it must not succeed over a path that loses full-size packets, on which nothing else would ever arrive.
+const SHORTEST_DRIVER_INTRODUCTION: usize = 10 << 10;
 
 /// Its layout must never change, or versions could not tell each other apart.
 struct Greeting {
@@ -99,8 +119,11 @@ pub(crate) async fn answer(stream: &mut impl Duplex, key: &ClusterKey, binding: 
     introduction(stream).await
 }
 
-pub(crate) async fn introduce(stream: &mut impl Duplex, who: &impl Serialize) -> Result<()> {
-    let body = wire::to_bytes(who);
+pub(crate) async fn introduce(stream: &mut impl Duplex, who: &impl Introduction) -> Result<()> {
+    let mut body = wire::to_bytes(who).to_vec();
+    if who.is_on_a_drivers_link() {
+        body.resize(body.len().max(SHORTEST_DRIVER_INTRODUCTION), 0);
+    }
     send_all(stream, &[&(body.len() as u32).to_le_bytes()[..], &body].concat()).await
 }
 

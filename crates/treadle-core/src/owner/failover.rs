@@ -63,8 +63,13 @@ impl Failover {
         }
     }
 
-    pub fn on_attached(&mut self) {
+    /// The node that answered need not be the one that was dialled, for example behind a port forwarder. A driver that
+    /// lands on a node that it has already left for being cut off has nowhere better to go, and stays for a while.
+    pub fn on_attached(&mut self, now: Time, node: NodeId) {
         self.offered_at = None;
+        if self.cut_off.contains(&node) && now - self.cut_off_reported_at <= GIVE_UP_AFTER {
+            self.stay_until = now + STAY_AFTER_FAILED_MOVE;
+        }
     }
 
     /// Whether it is time to offer candidates. If so, the offer is counted as made.
@@ -85,9 +90,10 @@ impl Failover {
         mut others: Vec<Candidate>,
     ) -> Vec<Arc<Member>> {
         if reason == Reason::NodeCutOff {
+            let is_back = self.cut_off.contains(&current.id);
             self.leave_out_the_cut_off(now, current.id, &mut others);
             self.first_lost = None;
-            let is_back = self.fallback.replace(current.clone()).is_some_and(|node| node.id == current.id);
+            self.fallback = Some(current.clone());
             if is_back && now < self.stay_until {
                 return Vec::new();
             }
@@ -172,6 +178,14 @@ mod tests {
         assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(2, 0))[0], 0);
         assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0)), []);
         assert_ne!(machines(&mut failover, Time(0) + STAY_AFTER_FAILED_MOVE, Reason::NodeCutOff, &node(0, 0)), []);
+    }
+
+    #[test]
+    fn a_driver_that_is_forwarded_to_the_node_that_it_left_stays_for_a_while() {
+        let mut failover = Failover::new(node(0, 0));
+        machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0));
+        failover.on_attached(Time(0), node(0, 0).id);
+        assert_eq!(machines(&mut failover, Time(0), Reason::NodeCutOff, &node(0, 0)), []);
     }
 
     #[test]

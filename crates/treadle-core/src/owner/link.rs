@@ -101,7 +101,7 @@ impl Owner {
     pub fn reattached(&mut self, now: Time, node: Arc<Member>) {
         self.now = self.clock.advance(now);
         let left = mem::replace(&mut self.link, Link::new(node)).node.id;
-        self.failover.on_attached();
+        self.failover.on_attached(self.now, self.link.node.id);
         self.view.moved(self.now, left, self.link.node.id);
         self.view.nodes_just_left().for_each(|node| self.transport.probe(self.now, node.into()));
         self.transport.resend(|_| true);

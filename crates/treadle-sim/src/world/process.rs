@@ -14,6 +14,7 @@ use treadle_core::task::Job;
 use treadle_core::time::Time;
 use treadle_core::timing::BEAT;
 
+use super::geography::Drops;
 use super::links::Wire;
 use super::{Happening, Site, World};
 use crate::agenda::Alarm;
@@ -204,7 +205,12 @@ impl World {
         // A driver dials addresses, and takes whichever node answers.
         let answerer = |member: Arc<Member>| {
             let daemon = self.daemons.get(&self.geography.tenant(self.site_of(member.id.into()))?)?;
-            let answers = !daemon.alarm.is_paused(now) && self.geography.connects(now, site, daemon.site);
+            // The handshake of a driver takes full-size packets in both directions.
+            let loses_large_packets = |from, to| self.geography.drops(Drops::LargePackets, now, from, to);
+            let answers = !daemon.alarm.is_paused(now)
+                && self.geography.connects(now, site, daemon.site)
+                && !loses_large_packets(site, daemon.site)
+                && !loses_large_packets(daemon.site, site);
             answers.then(|| daemon.member.clone())
         };
         let is_online = now >= self.processes[&id].offline_until;
