@@ -62,8 +62,17 @@ impl Node {
     }
 
     fn send_verdicts(&mut self, owner: OwnerId, verdicts: Verdicts, frame: fn(Verdicts) -> Frame) {
-        self.links.set_worried(owner, !verdicts.is_empty());
+        self.links.note_verdicts_sent(owner, &verdicts);
         self.send_to_guest(owner, frame(verdicts));
+    }
+
+    /// A party's health can improve without a change in any detector, for example when a driver moves to a healthier node.
+    fn correct_stale_verdicts(&mut self) {
+        let is_stale = |&(party, health): &(Party, Health)| self.health(party) < health;
+        let misinformed = self.links.worried().filter(|(_, told)| told.iter().any(is_stale));
+        for owner in misinformed.map(|(owner, _)| owner).collect::<Vec<_>>() {
+            self.send_verdicts(owner, self.verdicts(), Frame::Alert);
+        }
     }
 
     pub(crate) fn tend_liveness(&mut self) {
@@ -90,6 +99,7 @@ impl Node {
         self.send_probes(due.probes);
         due.pings.into_iter().for_each(|owner| self.send_to_guest(owner, Frame::Ping));
         self.bear_witness();
+        self.correct_stale_verdicts();
         if let Some(nodes) = self.liveness.take_heartbeat_targets() {
             let members = nodes.into_iter().filter_map(|node| self.member(node).cloned()).collect();
             self.effects.push(Effect::Watch(members));
@@ -146,7 +156,7 @@ impl Node {
             }
         }
         self.route_around_the_unwell();
-        for owner in self.gossip.followers().chain(self.links.worried()).collect::<Set<_>>() {
+        for owner in self.gossip.followers().chain(self.links.worried().map(|(owner, _)| owner)).collect::<Set<_>>() {
             self.send_verdicts(owner, self.verdicts(), Frame::Alert);
         }
     }

@@ -1,6 +1,6 @@
 //! Frames in and out: our own, and those that we relay for the processes attached to us.
 
-use crate::frame::{Frame, Packet, Parcel};
+use crate::frame::{Frame, Packet, Parcel, Verdicts};
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
 use crate::message::{DriverState, DriverStatus, Rumour};
@@ -18,8 +18,8 @@ pub(crate) struct Links {
 struct Guest {
     moves: u32,
     attached: bool,
-    /// It was last told that someone is unwell. It may stop asking, so it must be told when that changes.
-    worried: bool,
+    /// The verdicts that it was last sent. It may stop asking, so it must be told when they no longer hold.
+    last_told: Vec<(Party, Health)>,
     /// Everyone it has exchanged packets with. They are told when it dies.
     contacts: Set<Party>,
 }
@@ -46,12 +46,16 @@ impl Links {
         self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.attached = false);
     }
 
-    pub fn set_worried(&mut self, owner: OwnerId, worried: bool) {
-        self.guests.get_mut(&owner).into_iter().for_each(|guest| guest.worried = worried);
+    pub fn note_verdicts_sent(&mut self, owner: OwnerId, verdicts: &Verdicts) {
+        if let Some(guest) = self.guests.get_mut(&owner) {
+            guest.last_told = verdicts.iter().map(|verdict| (verdict.party, verdict.health)).collect();
+        }
     }
 
-    pub fn worried(&self) -> impl Iterator<Item = OwnerId> {
-        self.guests.iter().filter(|(_, guest)| guest.worried).map(|(id, _)| *id)
+    /// The processes that believe some party to be unhealthy, each with what it believes.
+    pub fn worried(&self) -> impl Iterator<Item = (OwnerId, &[(Party, Health)])> {
+        let worried = self.guests.iter().filter(|(_, guest)| guest.attached && !guest.last_told.is_empty());
+        worried.map(|(id, guest)| (*id, guest.last_told.as_slice()))
     }
 
     /// A driver has turned up at another node. Returns whether it was last attached to this one.
