@@ -98,7 +98,7 @@ def kill(pid):
 
 
 def check_every_reader(fleet, result):
-    """A task that reads the result itself is told nothing about the refs inside, unlike one that the driver passes them to."""
+    """A task that reads the result itself is told nothing about the refs inside, unlike one that is passed them."""
     reader = pinned(run, fleet.members[1])
     assert treadle.get(reader.remote(resolve, result), timeout=PROMISE_S) == EVERY_KIND
     refs = treadle.get(result)
