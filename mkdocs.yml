@@ -7,6 +7,7 @@ nav:
   - Working on a cluster: working.md
   - Running a cluster: cluster.md
   - What Treadle promises: promises.md
+  - Known bugs: known-bugs.md
   - Coming from Ray: ray.md
   - API reference: api.md
 

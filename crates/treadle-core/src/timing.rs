@@ -54,6 +54,14 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 // Relays.
 
+/// How long a link stays in use after the last reason for it, and a relay is avoided after it has failed.
+pub const KEEP_ROUTE_FOR: Duration = Duration::from_secs(30);
+/// How long a node with no working relay waits before it dials. One end is most likely slow, and will soon catch up.
+pub const DIAL_DIRECTLY_AFTER: Duration = Duration::from_secs(3);
+/// The same, when many peers have no working relay. A link to everyone would make a slow node slower still.
+pub const DIAL_MANY_DIRECTLY_AFTER: Duration = Duration::from_secs(7);
+const _: () = assert!(fit_within(&[DIAL_MANY_DIRECTLY_AFTER, TICK, CONNECT_LIMIT], GIVE_UP_AFTER));
+
 // Transfers between nodes.
 
 /// How often the progress of a link is sampled while it has data to deliver.
@@ -112,6 +120,10 @@ const _: () = assert!(fit_within(&[LOSS_DEADLINE, REDIRECT_WAIT, TICK], PROMISED
 
 // The deadline for waiters.
 
+/// How long a task avoids a node that could not read its input.
+pub const AVOID_AFTER_MISS_FOR: Duration = Duration::from_secs(1);
+/// How long a task avoids a node that had no room for its result, or is otherwise unfit to run it.
+pub const AVOID_UNFIT_NODE_FOR: Duration = Duration::from_secs(20);
 /// How long after a source was last known to be good its waiters are given a transient loss, whatever the cause. They are
 /// told sooner, when its holders are given up on, if there is no rerun and no other way to the object left to wait for.
 pub const LOSS_DEADLINE: Duration = Duration::from_secs(20);
@@ -185,13 +197,34 @@ const _: () =
 
 // Actors.
 
+/// How often an actor's node asks its owner for a new lease.
+pub const RENEW_LEASE_EVERY: Duration = Duration::from_secs(2);
+/// How long past the end of a lease an owner waits before a restart, since clocks run at slightly different rates.
+pub const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// How long an actor that was asked to exit may take over it.
+pub const ACTOR_EXIT_LIMIT: Duration = Duration::from_secs(5);
+/// How long answers, or news from the actor's owner, are waited for once an actor is not where it was.
+pub const LATE_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
 /// How long an actor may run after its node asked for a lease that was then granted.
 pub const LEASE: Duration = Duration::from_secs(13);
+// A lease outlasts a harmless pause, and has run out by the time that its node is given up on.
+const _: () = assert!(fit_within(&[RENEW_LEASE_EVERY, TICK, HARMLESS_PAUSE], LEASE));
+const _: () = assert!(fit_within(&[LEASE, LEASE_SLACK], GIVE_UP_AFTER));
 
 // Borrowed and inherited references.
 
+/// How long a worker that borrows from many owners waits before it registers its holds.
+pub const DEFER_HOLDS_FOR: Duration = Duration::from_secs(10);
+/// How long every process has to answer a roll call, which shows that no hold on a dead process's refs is unregistered.
+pub const ROLL_CALL_LASTS: Duration = Duration::from_secs(5);
+/// The time from a death to the first roll call that counts for it.
+pub const ROLL_CALL_AFTER: Duration = Duration::from_secs(14);
+/// The pause after a roll call that somebody did not answer.
+pub const RETRY_ROLL_CALL_AFTER: Duration = Duration::from_secs(15);
 /// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
 pub const HOLD_GRACE: Duration = Duration::from_secs(30);
+// Two roll calls fit in the grace, even if another is under way when the first is due.
+const _: () = assert!(fit_within(&[ROLL_CALL_AFTER, ROLL_CALL_LASTS.saturating_mul(3)], HOLD_GRACE));
 /// How long a worker remembers where the driver said that other workers' objects are, after it last needed to know.
 pub const KEEP_LOCATIONS_FOR: Duration = Duration::from_secs(10);
 /// How long after a worker's death the driver waits for heirs to send their standby copies, before it tells borrowers

@@ -2,13 +2,12 @@
 
 use std::mem;
 
-use super::ways::REMEMBER_FOR;
 use crate::Map;
 use crate::frame::{Frame, Parcel, Way};
 use crate::ids::NodeId;
 use crate::node::Node;
 use crate::time::Time;
-use crate::timing::{BEAT, WATCH_FOR};
+use crate::timing::{BEAT, KEEP_ROUTE_FOR, WATCH_FOR};
 
 /// A row or a column has a crossing in every node, so this many senders at each are a good part of the cluster.
 const POPULAR_FROM: usize = 3;
@@ -43,7 +42,7 @@ impl Node {
         let mut all = mem::take(&mut self.transit.onward);
         all.retain(|&node, onward| {
             self.tell_senders_of(node, onward);
-            let kept_for = if onward.is_blocked { REMEMBER_FOR } else { WATCH_FOR };
+            let kept_for = if onward.is_blocked { KEEP_ROUTE_FOR } else { WATCH_FOR };
             onward.senders.retain(|_, at| self.now - *at < kept_for);
             !onward.senders.is_empty()
         });

@@ -6,7 +6,6 @@
 //! change of way costs at most a resend.
 
 use std::mem;
-use std::time::Duration;
 
 use super::layout::Crossings;
 use crate::frame::{Frame, Packet, Parcel, Way};
@@ -15,15 +14,9 @@ use crate::member::{Health, Standing};
 use crate::message::Message;
 use crate::node::Node;
 use crate::time::Time;
-use crate::timing::{SUSPECT_AFTER, TICK};
+use crate::timing::{DIAL_DIRECTLY_AFTER, DIAL_MANY_DIRECTLY_AFTER, KEEP_ROUTE_FOR, SUSPECT_AFTER, TICK};
 use crate::{Map, Set};
 
-/// How long a link stays in use after the last reason for it, and a crossing is avoided after it has failed us.
-pub(super) const REMEMBER_FOR: Duration = Duration::from_secs(30);
-/// When no crossing is open, one end is most likely slow, and will soon catch up.
-const DIAL_AFTER: Duration = Duration::from_secs(3);
-/// A slow node is finished off by a link to everyone. This still leaves time to get through before anyone is given up on.
-const DIAL_IN_A_CROWD_AFTER: Duration = Duration::from_secs(7);
 /// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
 const BUSY_LOAD: usize = 8 << 20;
 const PACKET_LOAD: usize = 64 << 10;
@@ -71,7 +64,7 @@ impl Ways {
         let route = self.route(now, node);
         route.load += PACKET_LOAD + bytes;
         if route.load > BUSY_LOAD {
-            route.direct_until = now + REMEMBER_FOR;
+            route.direct_until = now + KEEP_ROUTE_FOR;
         }
     }
 
@@ -85,7 +78,7 @@ impl Node {
     /// For a node that this one has business with itself, such as copies or gossip. A newcomer has that before it
     /// knows how large the cluster is.
     pub(crate) fn keep_direct(&mut self, node: NodeId) {
-        self.ways.route(self.now, node).direct_until = self.now + REMEMBER_FOR;
+        self.ways.route(self.now, node).direct_until = self.now + KEEP_ROUTE_FOR;
     }
 
     /// For each packet between this node and `peer`. Small reads are no reason for a link: a task that wants a piece
@@ -144,7 +137,8 @@ impl Node {
         let stranded = route.stranded.get_or_insert(Stranded { since: now, last: now, has_dialled: false });
         let in_a_crowd = route.is_popular || self.liveness.is_congested();
         stranded.last = now;
-        stranded.has_dialled = now - stranded.since >= if in_a_crowd { DIAL_IN_A_CROWD_AFTER } else { DIAL_AFTER };
+        stranded.has_dialled =
+            now - stranded.since >= if in_a_crowd { DIAL_MANY_DIRECTLY_AFTER } else { DIAL_DIRECTLY_AFTER };
         (!stranded.has_dialled).then_some(first)
     }
 
@@ -167,14 +161,14 @@ impl Node {
         let now = self.now;
         self.ways.routes.retain(|&node, route| {
             route.load /= 2;
-            route.blocked.retain(|(_, at)| now - *at < REMEMBER_FOR);
-            route.stranded.take_if(|stranded| now - stranded.last > DIAL_IN_A_CROWD_AFTER);
+            route.blocked.retain(|(_, at)| now - *at < KEEP_ROUTE_FOR);
+            route.stranded.take_if(|stranded| now - stranded.last > DIAL_MANY_DIRECTLY_AFTER);
             // Otherwise a node whose link is cut would seem to come back, until we next had business with it.
             // It is not for long, because a node that is slow for having too many links must be able to shed them.
             if now < route.direct_until && self.liveness.health(node.into()) != Health::Healthy {
                 route.direct_until = route.direct_until.max(now + SUSPECT_AFTER);
             }
-            now - route.used_at < REMEMBER_FOR
+            now - route.used_at < KEEP_ROUTE_FOR
         });
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::time::Duration;
 
 use crate::ids::{Attempt, OwnerId, RecordId, Version};
 use crate::message::{Call, Children, Fate, NodeToOwner, Retire};
@@ -11,12 +10,8 @@ use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::tasks::Task;
 use crate::serial_map::SerialMap;
 use crate::time::Time;
-use crate::timing::LEASE;
+use crate::timing::{ACTOR_EXIT_LIMIT, LEASE, RENEW_LEASE_EVERY};
 use crate::{Map, Set};
-
-const RENEW_EVERY: Duration = Duration::from_secs(2);
-/// How long an actor that was asked to exit may take over it.
-const EXIT_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Actors {
@@ -165,7 +160,7 @@ impl Node {
             self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: false });
         }
         self.retire(worker, Retire::WhenIdle);
-        self.workers.set_deadline(worker, Some(self.now + EXIT_WITHIN));
+        self.workers.set_deadline(worker, Some(self.now + ACTOR_EXIT_LIMIT));
     }
 
     pub(super) fn on_actor_exited(&mut self, id: RecordId, worker: OwnerId, reason: &str) {
@@ -197,7 +192,7 @@ impl Node {
     fn renew_leases(&mut self) {
         let (asked, mut due) = (self.clock.real(), Vec::new());
         for (owner, lease) in &mut self.actors.leases {
-            if lease.asked_at.is_none_or(|at| asked - at >= RENEW_EVERY) {
+            if lease.asked_at.is_none_or(|at| asked - at >= RENEW_LEASE_EVERY) {
                 lease.asked_at = Some(asked);
                 due.push(*owner);
             }

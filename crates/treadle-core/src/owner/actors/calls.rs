@@ -8,7 +8,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::callers::{Caller, Obstacle};
 use super::lives::died;
@@ -19,11 +18,10 @@ use crate::member::Health;
 use crate::message::{Call, Whereabouts};
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Status};
+use crate::timing::LATE_ANSWERS_WITHIN;
 
 /// An async actor's calls may wait for each other, so this is far more than a round trip needs.
 const MOST_OUT: usize = 1 << 16;
-/// How long answers, or news from the actor's owner, are waited for once the actor is not where it was.
-const STRAGGLERS_TAKE: Duration = Duration::from_secs(4);
 
 enum Outlook {
     Send(NodeId, Attempt),
@@ -48,7 +46,7 @@ impl Owner {
             (Whereabouts::Unavailable(loss), _) => Outlook::Blocked(loss.clone()),
             (Whereabouts::Starting, _) => Outlook::AwaitStart,
             (&Whereabouts::At { node, .. }, _) if self.health(node) >= Health::GivenUp => {
-                let waited = caller.interrupted_at.is_some_and(|at| self.now - at >= STRAGGLERS_TAKE);
+                let waited = caller.interrupted_at.is_some_and(|at| self.now - at >= LATE_ANSWERS_WITHIN);
                 if waited { Outlook::Blocked(lost(actor.object(0), Loss::ActorSilent)) } else { Outlook::AwaitNews }
             }
             (&Whereabouts::At { epoch, .. }, _) if caller.ended_epoch >= Some(epoch) => Outlook::AwaitNews,
@@ -112,7 +110,7 @@ impl Owner {
             caller.interrupted_at = None;
             return true;
         }
-        let waited = *now - *caller.interrupted_at.get_or_insert(*now) >= STRAGGLERS_TAKE;
+        let waited = *now - *caller.interrupted_at.get_or_insert(*now) >= LATE_ANSWERS_WITHIN;
         let Some(node) = caller.sent.iter().find_map(|&serial| Some(flights.of(serial).last()?.node)) else {
             return true;
         };

@@ -2,7 +2,6 @@
 //! Calls do not pass through here: callers follow an actor's whereabouts, and go to its node themselves.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use crate::failure::{Failure, Loss, lost};
 use crate::ids::{Attempt, NodeId, OwnerId, RecordId, Version};
@@ -13,12 +12,9 @@ use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Submission};
 use crate::task::Strategy;
 use crate::time::Time;
-use crate::timing::LEASE;
+use crate::timing::{LEASE, LEASE_SLACK};
 use crate::wire::Blob;
 use crate::{Map, Set};
-
-/// For clocks that run at slightly different rates.
-const LEASE_SLACK: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Actors {

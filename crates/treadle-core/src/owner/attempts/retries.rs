@@ -9,10 +9,7 @@ use crate::message::Miss;
 use crate::owner::tasks::task::{Stage, Task};
 use crate::owner::{Owner, Target};
 use crate::task::Kind;
-
-/// How long a node is passed over after it could not read an input, and after it had no room for a result.
-const SHUN_FOR: Duration = Duration::from_secs(1);
-const SHUN_UNFIT_FOR: Duration = Duration::from_secs(20);
+use crate::timing::{AVOID_AFTER_MISS_FOR, AVOID_UNFIT_NODE_FOR};
 
 impl Owner {
     pub(super) fn retry_or_fail(&mut self, id: RecordId, failure: Failure, retryable: bool) {
@@ -67,7 +64,7 @@ impl Owner {
         }
         self.doubt(object);
         if !is_overdue && (!self.owns(object.record) || !self.recovery.is_troubled(object.record)) {
-            self.shun(id, node, SHUN_FOR);
+            self.shun(id, node, AVOID_AFTER_MISS_FOR);
         }
         self.tables.reconsider(table);
         self.try_again(id);
@@ -79,7 +76,7 @@ impl Owner {
             |task: &Task| task.template.kind != Kind::Method && self.shapes.has_other_seat(&task.template, than);
         let has_choice = self.task(id).is_some_and(may_move);
         if has_choice {
-            self.shun(id, than, SHUN_UNFIT_FOR);
+            self.shun(id, than, AVOID_UNFIT_NODE_FOR);
         }
         has_choice
     }

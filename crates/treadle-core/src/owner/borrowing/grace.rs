@@ -5,21 +5,13 @@
 //! It takes two full calls in a row. A ref that was held up behind a cut may arrive just after its receiver has answered
 //! the first, or be passed on by one that then dies.
 
-use std::time::Duration;
-
 use crate::Set;
 use crate::ids::{NodeId, Party};
 use crate::member::Health;
 use crate::message::{OwnerToNode, OwnerToOwner, RequestId};
 use crate::owner::Owner;
 use crate::time::Time;
-use crate::timing::{FORGET_AFTER, HOLD_GRACE};
-
-/// How long everyone has to answer.
-const CALL_LASTS: Duration = Duration::from_secs(5);
-/// From a death to the first call that counts for it. Two more fit in the grace, even if one is under way by then.
-const CALL_AFTER: Duration = Duration::from_secs(14);
-const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
+use crate::timing::{FORGET_AFTER, HOLD_GRACE, RETRY_ROLL_CALL_AFTER, ROLL_CALL_AFTER, ROLL_CALL_LASTS};
 
 #[derive(Debug, Default)]
 pub(crate) struct Grace {
@@ -44,7 +36,7 @@ impl Grace {
     }
 
     fn has_cleared(&self, since: Time) -> bool {
-        self.cleared - since >= CALL_AFTER
+        self.cleared - since >= ROLL_CALL_AFTER
     }
 
     pub fn answered(&mut self, id: RequestId, party: Party) -> bool {
@@ -60,10 +52,10 @@ impl Owner {
 
     pub(crate) fn tend_grace(&mut self) {
         let now = self.now;
-        if let Some(call) = self.grace.call.take_if(|call| now - call.began >= CALL_LASTS) {
+        if let Some(call) = self.grace.call.take_if(|call| now - call.began >= ROLL_CALL_LASTS) {
             self.close_call(&call);
         }
-        let wants_a_call = |since: Time| now - since >= CALL_AFTER && !self.grace.has_cleared(since);
+        let wants_a_call = |since: Time| now - since >= ROLL_CALL_AFTER && !self.grace.has_cleared(since);
         let may_call = self.grace.call.is_none() && now >= self.grace.next_call_from;
         let in_grace = self.borrowers.in_grace_since().chain(self.loans.in_grace_since());
         if may_call && in_grace.chain(self.succession.in_grace_since()).any(wants_a_call) {
@@ -74,7 +66,7 @@ impl Owner {
 
     fn close_call(&mut self, call: &Call) {
         if !call.awaited.iter().all(|&party| self.transport.is_dead(party)) {
-            (self.grace.last_full, self.grace.next_call_from) = (None, self.now + REST_AFTER_FAILURE);
+            (self.grace.last_full, self.grace.next_call_from) = (None, self.now + RETRY_ROLL_CALL_AFTER);
         } else if let Some(began) = self.grace.last_full.replace(call.began) {
             self.grace.cleared = began;
         }

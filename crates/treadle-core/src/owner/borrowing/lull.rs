@@ -3,12 +3,10 @@
 //! A task that reads a piece from each of hundreds of owners will most likely drop them all when it ends. Registering with
 //! each would cost several times what the reads do, on a machine that is busy already.
 
-use std::time::Duration;
-
 use crate::time::Time;
+use crate::timing::DEFER_HOLDS_FOR;
 
 const MANY_LENDERS: usize = 16;
-const LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Lull {
@@ -27,7 +25,7 @@ impl Lull {
     /// A read that began in the lull keeps it up.
     pub fn tick(&mut self, now: Time, lenders: usize, oldest_read: impl FnOnce() -> Option<Time>) {
         self.stage = match self.stage {
-            Stage::FewLenders if lenders >= MANY_LENDERS => Stage::Until(now + LASTS),
+            Stage::FewLenders if lenders >= MANY_LENDERS => Stage::Until(now + DEFER_HOLDS_FOR),
             Stage::Until(end) if end <= now && oldest_read().is_none_or(|since| since >= end) => Stage::Over,
             stage => stage,
         };
