@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import exceptions
 from treadle._current import ambient_task
 from treadle._failures import failure_error, lost_error
-from treadle._pickling import dumps
+from treadle._pickling import dumps, pickle_parts
 from treadle._session import ensure_connected
 from treadle._worker import encode_error
 
@@ -24,6 +24,7 @@ __all__ = [
     "ensure_connected",
     "failure_error",
     "lost_error",
+    "pickle_parts",
     "problem_error",
     "ref_asyncio_future",
     "ref_future",

@@ -40,8 +40,11 @@ class Hooks(Protocol):
     def ensure_connected(self) -> None:
         """Called when something that needs a session finds none. Connects, or raises."""
 
-    def dumps(self, value: object, buffer_callback: Callable[[pickle.PickleBuffer], object] | None, /) -> bytes:
-        """Pickles with protocol 5 whatever has no faster path. What it raises reaches the caller unchanged."""
+    def dumps(self, value: object, /) -> bytes:
+        """Pickles a function or a class, with its buffers inside. What it raises reaches the caller unchanged."""
+
+    def pickle_parts(self, value: object, /) -> list[bytes | pickle.PickleBuffer]:
+        """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers."""
 
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """The exception for a problem that the extension found. The message says what to do."""

@@ -1,19 +1,122 @@
-"""How values that have no faster path become bytes."""
+"""Pickles the values that the extension has no faster encoding for.
 
+The result is what cloudpickle would write, except where a serializer is registered for a class. A task may return
+thousands of small values, so picklers are reused, and the common case (an instance of an importable class) is decided
+here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its buffers.
+"""
+
+from __future__ import annotations
+
+import copyreg
 import pickle
+import sys
 from collections.abc import Callable
+from types import FunctionType, SimpleNamespace
+from typing import Any, TypeVar
 
 import cloudpickle
 
 from treadle.exceptions import SerializationError
 
+T = TypeVar("T")
+S = TypeVar("S")
 
-def dumps(value: object, buffer_callback: Callable[[pickle.PickleBuffer], object] | None = None) -> bytes:
+_PROTOCOL = 5
+# Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
+_CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
+
+# The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
+serializers: dict[type, Callable[[Any], Any]] = {}
+
+
+def register_serializer(cls: type[T], *, serializer: Callable[[T], S], deserializer: Callable[[S], T]) -> None:
+    """Makes this process send each instance of `cls` as `serializer(instance)`, which must itself be picklable.
+
+    The reader calls `deserializer` on that. The deserializer travels with the value, so a reader registers nothing.
+    As in Ray, the registration applies only to this process and only to `cls` itself, not to its subclasses: a task
+    that returns such an instance must register the serializer too. A second registration replaces the first.
+    """
+    if not isinstance(cls, type):
+        raise TypeError(f"A serializer is registered for a class, not for {cls!r}.")
+    if not callable(serializer) or not callable(deserializer):
+        raise TypeError(f"The serializer and the deserializer must be callable, not {serializer!r}, {deserializer!r}.")
+    serializers[cls] = lambda value: (deserializer, (serializer(value),))
+
+
+def deregister_serializer(cls: type) -> None:
+    """Undoes `register_serializer` in this process. Does nothing if `cls` has no serializer."""
+    serializers.pop(cls, None)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickles one value after another. Each pickle stands alone, and the pickler keeps nothing of a value."""
+
+    # Cloudpickle's table is a ChainMap, in which a miss costs more than pickling a small object does.
+    dispatch_table = copyreg.dispatch_table
+
+    def __init__(self, out_of_band: bool) -> None:
+        self._chunks: list[bytes] = []
+        self._buffers: list[pickle.PickleBuffer] = []
+        file = SimpleNamespace(write=self._chunks.append)
+        super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
+
+    def parts(self, value: object) -> list[Any]:
+        """The pickle, and then its out-of-band buffers."""
+        try:
+            self.dump(value)
+            return [b"".join(self._chunks), *self._buffers]
+        except (TypeError, pickle.PicklingError) as error:
+            raise SerializationError(
+                f"Could not serialize a value of type {type(value).__name__}: {error}. Arguments, results and whatever "
+                "a remote function or class refers to must be picklable: make locks, files and the like where they are "
+                "used, or call treadle.util.register_serializer."
+            ) from error
+        finally:
+            self.memo: dict[int, Any] = {}  # `clear_memo` would keep the largest table, and wipe all of it each time.
+            self.globals_ref.clear()
+            self._chunks.clear()
+            self._buffers.clear()
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind is FunctionType or issubclass(kind, type):
+            if _is_importable(obj):
+                return NotImplemented
+            if (reduced := super().reducer_override(obj)) is not NotImplemented:
+                return reduced
+        if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
+            return reducer(obj)
+        return NotImplemented
+
+
+def _is_importable(definition: type | FunctionType) -> bool:
+    """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
+    module = getattr(definition, "__module__", None)
+    return (
+        isinstance(module, str)
+        and module != "__main__"
+        and getattr(sys.modules.get(module), definition.__qualname__, None) is definition
+        and not cloudpickle.list_registry_pickle_by_value()
+    )
+
+
+# A pickler is taken out of its list while it works, since other threads and a value's own `__reduce__` pickle too.
+_idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
+
+
+def pickle_parts(value: object, out_of_band: bool = True) -> list[Any]:
+    """The pickle as `bytes`, and then a `PickleBuffer` for each buffer that was left out of it."""
+    idle = _idle_picklers[out_of_band]
     try:
-        pickled: bytes = cloudpickle.dumps(value, 5, buffer_callback)
-    except (TypeError, pickle.PicklingError) as error:
-        raise SerializationError(
-            f"Could not serialize a value of type {type(value).__name__}: {error}. Arguments, results and whatever a "
-            "remote function or class refers to must be picklable: make locks, files and the like where they are used."
-        ) from error
+        pickler = idle.pop()
+    except IndexError:
+        pickler = _Pickler(out_of_band)
+    parts = pickler.parts(value)
+    idle.append(pickler)
+    return parts
+
+
+def dumps(value: object) -> bytes:
+    """A pickle that has its buffers inside it."""
+    pickled: bytes = pickle_parts(value, out_of_band=False)[0]
     return pickled

@@ -3,10 +3,11 @@
 import importlib
 from typing import TYPE_CHECKING, NoReturn
 
+from treadle._pickling import deregister_serializer, register_serializer
 from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
 
-__all__ = ["placement_group", "scheduling_strategies"]
+__all__ = ["deregister_serializer", "placement_group", "register_serializer", "scheduling_strategies"]
 
 
 def placement_group(*_args: object, **_kwargs: object) -> NoReturn:

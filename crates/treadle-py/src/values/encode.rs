@@ -80,7 +80,7 @@ impl Encoded {
     /// The arrays that it captured are in the pickle, so that each worker has its own, which it may change.
     pub fn function(target: &Bound<'_, PyAny>) -> PyResult<Self> {
         let py = target.py();
-        let (pickle, refs) = pickling::collecting(|| hooks::call(py, "dumps", (target, py.None())));
+        let (pickle, refs) = pickling::collecting(|| hooks::call(py, "dumps", (target,)));
         Self::pickled(vec![Part::Bytes(pickle?.extract()?)], refs, None)
     }
 
@@ -101,9 +101,17 @@ impl Encoded {
             let pickle = DUMPS.import(value.py(), "pickle", "dumps")?.call1((value, PICKLE_PROTOCOL))?;
             return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
         }
+        if has_serializer(value)? {
+            return Self::general(value, hints_from);
+        }
         if let Some(parts) = array::encode(value) {
             return Ok(Self { tag: Tag::Array, parts: parts.into_iter().collect(), nested: Nested::default() });
         }
+        Self::general(value, hints_from)
+    }
+
+    /// The encoding that can take any value.
+    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
         let (parts, refs) = pickling::collecting(|| cloudpickle(value));
         Self::pickled(parts?, refs, hints_from)
     }
@@ -212,13 +220,19 @@ fn is_plain(value: &Bound<'_, PyAny>, depth: usize, items_left: &mut usize) -> b
     }
 }
 
+/// Whether the user has registered a serializer for the value's class. Only the pickler applies those.
+fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static SERIALIZERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    let serializers = SERIALIZERS.import(value.py(), "treadle._pickling", "serializers")?;
+    Ok(!serializers.is_empty() && serializers.contains(value.get_type())?)
+}
+
 /// The pickle, and then its out-of-band buffers.
 fn cloudpickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
     let py = value.py();
-    let buffers = PyList::empty(py);
-    let pickle = hooks::call(py, "dumps", (value, buffers.getattr(intern!(py, "append"))?))?;
-    let mut parts = vec![Part::Bytes(pickle.extract()?)];
-    for buffer in buffers {
+    let pickled = hooks::call(py, "pickle_parts", (value,))?.cast_into::<PyList>()?;
+    let mut parts = vec![Part::Bytes(pickled.get_item(0)?.extract()?)];
+    for buffer in pickled.iter().skip(1) {
         parts.push(Part::Buffer(PyUntypedBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));
     }
     Ok(parts)
