@@ -1,5 +1,6 @@
 """What a task asks for decides where and when it runs."""
 
+import importlib
 import os
 import random
 import time
@@ -123,6 +124,12 @@ def test_node_affinity_picks_the_node_for_tasks_and_actors(soft):
 def test_num_cpus_sets_the_thread_count_of_numeric_libraries():
     threads = treadle.remote(lambda: os.environ["OMP_NUM_THREADS"])
     assert treadle.get(threads.options(num_cpus=2).remote()) == os.environ.get("OMP_NUM_THREADS", "2")
+
+
+@pytest.mark.differs_from_ray("Ray leaves Polars a thread for every core of the machine")
+def test_a_task_with_one_cpu_has_one_thread_in_polars():
+    threads = treadle.remote(lambda: importlib.import_module("polars").thread_pool_size())
+    assert treadle.get(threads.remote()) == int(os.environ.get("POLARS_MAX_THREADS", 1))
 
 
 def test_the_runtime_context_says_who_is_running():

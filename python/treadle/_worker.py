@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from treadle._native import Task
 
 _LONGEST_LABEL = 100
+# Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
+_THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
 
 class _Devices:
@@ -29,7 +31,7 @@ class _Devices:
         # A job that names its own keeps them for the tasks that ask for none.
         self._unasked = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
         self._node_gpus = visible.split(",") if visible else []
-        self._sets_threads = "OMP_NUM_THREADS" not in os.environ
+        self._thread_counts = [name for name in _THREAD_COUNTS if name not in os.environ]
         self._granted: tuple[list[int], int] | None = None
 
     def grant(self, task: Task) -> None:
@@ -39,8 +41,7 @@ class _Devices:
         self._granted = gpus, threads
         _current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
         os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, _current.gpu_ids)) or self._unasked
-        if self._sets_threads:
-            os.environ["OMP_NUM_THREADS"] = str(threads)
+        os.environ.update(dict.fromkeys(self._thread_counts, str(threads)))
 
 
 class _Worker:
