@@ -24,7 +24,8 @@ _NOT_FINAL = (
 _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "owner_died": (
         exceptions.OwnerDiedError,
-        "the process that created it has died. Create refs that must last in a process that does, such as the driver",
+        "the process that created it died before any living caller had been returned the saved object. Return such "
+        "refs from the task or method that creates them, or create them in the driver",
     ),
     "owner_silent": (exceptions.OwnerDiedError, "the process that created it is not answering"),
     "no_copy": (ObjectLostError, "every copy was destroyed, and it cannot be computed again. Make it anew"),

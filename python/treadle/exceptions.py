@@ -177,7 +177,10 @@ class ObjectLostError(RayError):
 
 
 class OwnerDiedError(ObjectLostError):
-    """The process that created the ref has died, or, if the error is not final, is not answering."""
+    """The process that created the ref has died, or, if the error is not final, is not answering.
+
+    A saved object outlives its creator if a task or a method has returned a ref to it, and the caller is still alive.
+    """
 
 
 class ObjectReconstructionFailedError(ObjectLostError):

@@ -244,7 +244,7 @@ impl Owner {
             self.reconsider_creators();
         }
         let waiters_affected = owners && (self.holds.borrowed_records() > 0 || self.has_no_node());
-        if (nodes && self.repairs.has_copies()) || waiters_affected {
+        if (nodes && (self.repairs.has_copies() || self.lookups.relies_on_driver())) || waiters_affected {
             self.recovery.examine_all(self.records.len(), owners);
         }
         if nodes || owners {

@@ -145,6 +145,7 @@ impl Owner {
         if record.refs.is_empty() && record.pins == 0 && !record.has_registered_hold() {
             self.holds.remove_borrowed(id, self.lender_of(id));
             self.recovery.forget(id);
+            self.repairs.forget_flush_of(id);
             self.remove_record(id);
         } else {
             self.holds.note(id, false);

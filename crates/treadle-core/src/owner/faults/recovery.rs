@@ -143,8 +143,8 @@ impl Owner {
     /// A read of this object missed.
     pub(crate) fn doubt(&mut self, object: ObjectId) {
         let id = object.record;
-        if self.owns(id) {
-            self.examine(id);
+        if self.judges_copies_of(id) {
+            self.examine_after_miss(id);
         } else if self.records.contains_key(&id) && !self.recovery.is_troubled(id) {
             self.recovery.trouble(self.now, id);
             self.lookups.clear_cache();
@@ -177,7 +177,7 @@ impl Owner {
         let id = self.records.id_at(position).expect("it is in range");
         if self.owns(id) && self.has_no_node() && self.records[&id].is_pending() {
             self.fire_local_watchers(id);
-        } else if self.owns(id) {
+        } else if self.judges_copies_of(id) {
             self.examine(id);
         } else if self.required_owner(id).is_some_and(|owner| self.health(owner) >= Health::GivenUp) {
             self.fire_watchers(id);
@@ -185,10 +185,22 @@ impl Owner {
         true
     }
 
-    /// Works out afresh how one of our own records stands, from its seal and what we believe of its holders.
+    fn examine_after_miss(&mut self, id: RecordId) {
+        // An heir's list of holders may be out of date, even if every node on it is healthy.
+        if id.owner != self.id {
+            self.repairs.search_for_holders(id);
+        }
+        self.examine(id);
+    }
+
+    /// Works out afresh how one of our own records stands, or one whose silent creator we stand in for, from its seal
+    /// and what we believe of its holders.
     pub(super) fn examine(&mut self, id: RecordId) {
-        if !self.records.get(&id).is_some_and(|record| !record.refs.is_empty() && self.owns(id)) {
+        if !self.records.get(&id).is_some_and(|record| !record.refs.is_empty() && self.judges_copies_of(id)) {
             return;
+        }
+        if let Some(seal) = self.records[&id].seal().filter(|_| !self.owns(id)) {
+            self.repairs.watch_holders_of(seal);
         }
         let Some(health) = self.health_of_copies(id) else { return };
         let awaits_reports = self.awaits_replica_reports(id, health);
@@ -227,14 +239,16 @@ impl Owner {
         let loss = |pieces: &Range<u32>, health| {
             // The deadline of a stripe that was lost long ago says nothing of one that has been readable until now.
             let is_new = is_partial && self.recovery.lost_parts(id.span(pieces.clone())).next().is_none();
-            match health {
+            let cause = match health {
                 Health::Healthy => None,
                 Health::Suspect if is_new => None,
                 _ if self.task(id).is_some() => is_overdue.then_some(Loss::RerunTooSlow),
                 Health::Dead if !awaits_reports => Some(Loss::NoCopy),
                 Health::GivenUp if !awaits_reports => Some(Loss::Unreachable),
                 _ => is_overdue.then_some(Loss::Unreachable),
-            }
+            };
+            // A silent creator may yet come back and compute the record again.
+            cause.map(|cause| if self.owns(id) { cause } else { Loss::OwnerSilent })
         };
         if matches!(self.records[&id].state, State::Freed) {
             return loss(&(0..0), Health::Dead).map(Declared::Whole);
@@ -308,8 +322,8 @@ impl Owner {
         if self.is_gone(object) {
             self.tell_owner(from, OwnerToOwner::Gone(object));
         }
-        if self.owns(id) {
-            self.examine(id);
+        if self.judges_copies_of(id) {
+            self.examine_after_miss(id);
         } else if self.answer_locate_as_heir(from, object) {
             return;
         }
@@ -348,7 +362,7 @@ impl Owner {
             self.recovery.located_across_cuts = Set::default();
         }
         for id in changes.records {
-            if self.owns(id) {
+            if self.judges_copies_of(id) {
                 self.recovery.examine_soon(id);
             } else if self.recovery.is_in_doubt(id) && self.recovery.availability.is_overdue(self.now, id) {
                 self.on_lost(id, Loss::Unreachable);

@@ -49,6 +49,10 @@ struct Flush {
 impl Repairs {
     pub fn count_in(&mut self, seal: &Seal) {
         self.stored_records += 1;
+        self.watch_holders_of(seal);
+    }
+
+    pub fn watch_holders_of(&mut self, seal: &Seal) {
         let moved = seal.moved.iter().flat_map(|(_, holders)| holders);
         self.holders.extend(seal.row.iter().chain(moved).chain([&seal.home]));
     }
@@ -74,7 +78,7 @@ impl Repairs {
         self.awaiting_flush.insert(id);
     }
 
-    fn forget_flush_of(&mut self, id: RecordId) {
+    pub fn forget_flush_of(&mut self, id: RecordId) {
         if !self.flushed.is_empty() {
             self.flushed.remove(&id);
         }
@@ -199,7 +203,7 @@ impl Owner {
         let awaited: Vec<NodeId> = awaited.collect();
         if awaited.is_empty() || self.now >= flush.ends_at {
             for id in flush.records {
-                if self.owns(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
+                if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
                     self.repairs.flushed.insert(id);
                     self.recovery.examine_soon(id);
                 }

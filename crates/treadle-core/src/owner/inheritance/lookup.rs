@@ -100,7 +100,8 @@ impl Lookups {
         self.cache_used_at = now;
     }
 
-    pub(super) fn relies_on_driver(&self) -> bool {
+    /// Whether the creator of some borrowed record does not answer.
+    pub fn relies_on_driver(&self) -> bool {
         self.relies_on_driver
     }
 
@@ -245,10 +246,15 @@ impl Owner {
         }
     }
 
-    /// If a read has missed, whoever was asked about it may now never answer. Readers try again, and ask afresh.
+    /// If a read has missed, whoever was asked about it may now never answer. And a loss that the driver declared in a
+    /// silent creator's place is over when the creator is back. Either way readers try again, and ask afresh.
     fn locate_afresh(&mut self, id: RecordId) {
-        let is_unanswered = self.recovery.is_in_doubt(id) || self.health(id.owner) == Health::Dead;
-        if self.records[&id].heir == Heir::Known && self.recovery.is_troubled(id) && is_unanswered {
+        if self.records[&id].heir != Heir::Known || !self.recovery.is_troubled(id) || self.judges_copies_of(id) {
+            return;
+        }
+        let causes = || self.recovery.lost_parts(id.span(0..u32::MAX)).map(|(_, cause)| cause);
+        let is_ours = self.id.is_driver() && causes().chain(self.recovery.loss(id)).any(|it| it == Loss::OwnerSilent);
+        if is_ours || self.recovery.is_in_doubt(id) || self.health(id.owner) == Health::Dead {
             self.on_located(id, self.outcome_of(id));
         }
     }

@@ -189,6 +189,7 @@ impl Owner {
             record.rare().one_copy = true;
         }
         self.set_state(id, state);
+        self.repairs.forget_flush_of(id);
         for (index, spans) in saved.nested {
             self.hold(&spans);
             self.records[&id].rare().nested.push((index, spans));
@@ -252,6 +253,13 @@ impl Owner {
             self.succession.open(self.now, from);
         }
         self.tell_about_inheritance(from, Inheritance::HandedOver(id));
+    }
+
+    /// Whether this process decides that a record's copies are out of reach, and tells its waiters. The owner does, and
+    /// so does the driver while it stands in for a creator that has been given up on.
+    pub(crate) fn judges_copies_of(&self, id: RecordId) -> bool {
+        let is_heir = || self.records.get(&id).is_some_and(|it| it.seal().is_some() && self.driver_stands_in_for(it));
+        self.owns(id) || (self.id.is_driver() && self.health(id.owner) == Health::GivenUp && is_heir())
     }
 
     /// Where the bytes of a record are, if we have inherited it or have a standby copy.
