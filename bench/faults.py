@@ -37,7 +37,7 @@ Figures = dict[str, Any]
 
 
 def strike_the_job(fault: Fault, args: argparse.Namespace) -> Figures:
-    trial = drill(fault, args.nodes, args.size)
+    trial = drill(fault, args.nodes, args.size, args.form)
     if fault.limit is None:
         return dataclasses.asdict(trial)
     limit_s = round(fault.limit(trial.undisturbed_s), 3)
@@ -72,6 +72,7 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("drills", nargs="*", default=["*"], help=f"patterns for: {', '.join(all_drills(False))}")
     parser.add_argument("--nodes", type=int, default=32)
     parser.add_argument("--size", type=int, default=2000, help="the number of maps, and of reduces")
+    parser.add_argument("--form", choices=["returns", "puts"], default="returns", help="of the job that is struck")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--brief", action="store_true", help="shorten the long cut, and the gaps between kills")
     return parser.parse_args()

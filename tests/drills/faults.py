@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import signal
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -60,11 +61,20 @@ def freeze(scene: Scene) -> None:
 
 @simply
 def freeze_a_worker(scene: Scene) -> None:
-    """Freezes a worker that is on a CPU if the victim has one, and otherwise one that is waiting."""
+    signal_a_worker(scene, signal.SIGSTOP)
+
+
+@simply
+def kill_a_worker(scene: Scene) -> None:
+    signal_a_worker(scene, signal.SIGKILL)
+
+
+def signal_a_worker(scene: Scene, number: signal.Signals) -> None:
+    """Signals a worker that is on a CPU if the victim has one, and otherwise one that is waiting."""
     while scene.run.process.poll() is None:
         with contextlib.suppress(psutil.NoSuchProcess):
             if workers := scene.victim.workers():
-                max(workers, key=lambda worker: worker.status() == psutil.STATUS_RUNNING).suspend()
+                max(workers, key=lambda worker: worker.status() == psutil.STATUS_RUNNING).send_signal(number)
                 return
         time.sleep(0.001)
     scene.run.finish()
@@ -166,6 +176,7 @@ FAULTS = {
     "kill-drivers-node": Fault(kill, twice, victim="driver's"),
     "kill-remote-drivers-node": Fault(kill, twice, victim="driver's", networked=True, remote_driver=True),
     "kill-a-tenth": Fault(kill_a_tenth),
+    "kill-a-worker": Fault(kill_a_worker),
     "freeze": Fault(freeze, six_seconds_later),
     "freeze-drivers-node": Fault(freeze, six_seconds_later, victim="driver's"),
     "freeze-a-worker": Fault(freeze_a_worker, six_seconds_later),

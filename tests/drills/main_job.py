@@ -53,9 +53,9 @@ class Trial:
     wall_s: float
 
 
-def drill(fault: Fault, nodes: int, size: int) -> Trial:
+def drill(fault: Fault, nodes: int, size: int, form: str = "returns") -> Trial:
     for misses in range(MOST_DRAWS):
-        job = Shuffle(size, random.SystemRandom().randrange(2**32))
+        job = Shuffle(size, random.SystemRandom().randrange(2**32), form)
         with Fleet(networked=fault.networked, object_store_memory=f"{40 / nodes}%") as fleet:
             try:
                 return _trial(fault, fleet, nodes, job, EARLIER**misses)

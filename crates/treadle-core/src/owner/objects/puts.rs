@@ -36,6 +36,11 @@ impl Puts {
         self.storing.contains_key(&record)
     }
 
+    /// Whether no value is on its way to the store.
+    pub fn is_idle(&self) -> bool {
+        self.storing.is_empty()
+    }
+
     /// Lets no more values join this record.
     pub fn close_run(&mut self, record: RecordId) {
         self.run.take_if(|(open, _)| *open == record);

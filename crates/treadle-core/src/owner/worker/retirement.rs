@@ -45,12 +45,15 @@ impl Owner {
 
     pub(crate) fn tend_retirement(&mut self) {
         let may_exit = match self.retirement {
+            // A worker that has begun its handover confirms no more holds, so it must not stay on for a late borrower.
+            Retirement::Asked(_) if self.handover.has_begun() => true,
             Retirement::Asked(Retire::WhenUnneeded) => !self.is_needed(),
             Retirement::Asked(Retire::WhenItsTasksEnd) => !self.has_tasks_or_loans(),
             Retirement::Asked(Retire::WhenIdle) => true,
             Retirement::No | Retirement::Exiting => false,
         };
-        if may_exit && self.work.is_idle() && self.bequests.is_idle() && self.hand_over() {
+        let has_saved_its_values = self.puts.is_idle() && self.bequests.is_idle();
+        if may_exit && self.work.is_idle() && has_saved_its_values && self.hand_over() {
             self.retirement = Retirement::Exiting;
             self.effects.push(Effect::Exit);
         }
