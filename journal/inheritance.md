@@ -55,7 +55,6 @@ on a 32-core machine whose load average was 40 to 90 from other work. So only th
 | A long list carries one flag, and each worker asks once and remembers | 10.0 to 12.9 | 6.7 to 7.5 | not measured |
 | Reducers also put off registering with the driver, as they did with many creators | 7.8 | 2.2 to 2.5 | 99 to 103 |
 | Reducers are also placed beside their stripes | 6.2 to 7.2 | 2.4 to 2.5 | 88 to 97 |
-LASTROW
 
 I had guessed that the seals in the arguments were the whole cost. Most of it was that reducers now had one lender, so they
 no longer deferred their holds, and the driver counted millions of them. The form of puts now stores two copies of everything

@@ -70,12 +70,20 @@ def kill_a_worker(scene: Scene) -> None:
 
 
 def signal_a_worker(scene: Scene, number: signal.Signals) -> None:
-    """Signals a worker that is on a CPU if the victim has one, and otherwise one that is waiting."""
+    """Signals a worker in the middle of a task.
+
+    A worker is also on a CPU while it starts and while it cleans up. So it is stopped first, and is let go again unless
+    its node, which has one slot, then counts a task as running.
+    """
     while scene.run.process.poll() is None:
         with contextlib.suppress(psutil.NoSuchProcess):
-            if workers := scene.victim.workers():
-                max(workers, key=lambda worker: worker.status() == psutil.STATUS_RUNNING).send_signal(number)
-                return
+            busy = [worker for worker in scene.victim.workers() if worker.status() == psutil.STATUS_RUNNING]
+            if len(busy) == 1:
+                busy[0].suspend()
+                if scene.victim.metrics()["tasks_running"]:
+                    busy[0].send_signal(number)
+                    return
+                busy[0].resume()
         time.sleep(0.001)
     scene.run.finish()
     raise Missed
