@@ -1,8 +1,10 @@
-"""NumPy and Arrow values are read where they lie, and cannot be changed."""
+"""NumPy, Arrow, Polars and pandas values are read where they lie, and cannot be changed."""
 
 import os
 
 import numpy as np
+import pandas as pd
+import polars as pl
 import psutil
 import pyarrow as pa
 import pytest
@@ -69,6 +71,14 @@ def test_an_arrow_table_is_mapped_read_only():
     assert is_shared(data.address)
     assert not data.is_mutable
     assert table.equals(pa.table({"number": np.arange(LENGTH)}))
+
+
+@pytest.mark.treadle_only("Ray copies a Polars frame")
+@pytest.mark.parametrize("make", [pa.table, pl.DataFrame, pd.DataFrame], ids=["arrow", "polars", "pandas"])
+def test_a_large_table_is_mapped_whether_alone_or_inside_another_value(make):
+    table = make({"number": np.arange(LENGTH)})[3:]
+    for copy in (treadle.get(treadle.put(table)), treadle.get(treadle.put([table]))[0]):
+        assert inspect(copy["number"].to_numpy()) == (True, False, LENGTH - 1)
 
 
 def test_a_view_outlives_its_ref_while_the_store_is_reused():

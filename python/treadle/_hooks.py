@@ -9,6 +9,7 @@ from treadle._current import ambient_task
 from treadle._failures import failure_error, lost_error
 from treadle._pickling import dumps, pickle_parts
 from treadle._session import ensure_connected
+from treadle._tables import polars_survives_arrow
 from treadle._worker import encode_error
 
 if TYPE_CHECKING:
@@ -25,6 +26,7 @@ __all__ = [
     "failure_error",
     "lost_error",
     "pickle_parts",
+    "polars_survives_arrow",
     "problem_error",
     "ref_asyncio_future",
     "ref_future",

@@ -15,6 +15,8 @@ from collections.abc import Callable, Generator, Iterable, Mapping
 from types import GenericAlias
 from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
 
+from typing_extensions import Buffer
+
 from treadle._answers import Clue, Identity, NodeListing, NodeReport
 
 _T = TypeVar("_T")
@@ -45,6 +47,9 @@ class Hooks(Protocol):
 
     def pickle_parts(self, value: object, /) -> list[bytes | pickle.PickleBuffer]:
         """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers."""
+
+    def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
+        """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
 
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """The exception for a problem that the extension found. The message says what to do."""
@@ -180,6 +185,12 @@ class Failure:
     @property
     def interruption(self) -> bytes | None:
         """Only for a loss that is not final. A task that fails because of the loss hands this to its owner."""
+
+def table_buffers(value: object) -> list[Buffer] | None:
+    """A table or column of pyarrow or Polars, encoded. `None` for any other value, and for types left to pickle."""
+
+def restore_table(*buffers: Buffer) -> Any:
+    """The value that `table_buffers` encoded. Buffers that lie in a stored object are read in place."""
 
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
     """Returns once the value is saved, or raises why it could not be. `TypeError` if `value` is itself a ref."""

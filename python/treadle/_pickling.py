@@ -1,6 +1,6 @@
 """Pickles the values that the extension has no faster encoding for.
 
-The result is what cloudpickle would write, except where a serializer is registered for a class. A task may return
+The result is what cloudpickle would write, except for tables and where a serializer is registered. A task may return
 thousands of small values, so picklers are reused, and the common case (an instance of an importable class) is decided
 here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its buffers.
 """
@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
+from treadle import _tables
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -57,6 +58,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, out_of_band: bool) -> None:
         self._chunks: list[bytes] = []
         self._buffers: list[pickle.PickleBuffer] = []
+        self._tables: _tables.Reducer | None = None
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -76,6 +78,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.globals_ref.clear()
             self._chunks.clear()
             self._buffers.clear()
+            self._tables = None
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -86,6 +89,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return reduced
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             return reducer(obj)
+        if str(kind.__module__).startswith(_tables.LIBRARIES):
+            self._tables = self._tables or _tables.Reducer()
+            return self._tables.reduce(obj)
         return NotImplemented
 
 

@@ -45,6 +45,8 @@ mod _native {
         connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, set_job_setup,
     };
     #[pymodule_export]
+    use crate::values::table::{restore_table, table_buffers};
+    #[pymodule_export]
     use crate::worker::{
         output::{drain_output, label_output, relay_output},
         running::current_task,

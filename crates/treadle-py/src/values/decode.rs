@@ -12,7 +12,7 @@ use treadle_core::wire;
 use treadle_net::memory;
 
 use super::view::View;
-use super::{DETACH_FROM_BYTES, Envelope, Tag, array};
+use super::{DETACH_FROM_BYTES, Envelope, Tag, array, frame, table};
 use crate::hooks::Problem;
 use crate::interpreter;
 use crate::refs::ObjectRef;
@@ -47,6 +47,11 @@ impl Checked {
         (found == ids).then_some(all)
     }
 
+    /// For a value that lies inside a piece which has been checked.
+    pub(super) fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
+        Self { tag, copy: (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind()), body }
+    }
+
     /// The piece may be used only if the id that comes with it is the expected one.
     fn identify(py: Python<'_>, mut piece: Bytes) -> Option<(IdHash, Self)> {
         let (header, body) = Header::split(&piece)?;
@@ -67,6 +72,8 @@ impl Checked {
             Tag::Bytes => self.copy.as_ref().expect("it was copied as it was checked").bind(py).clone().into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Array => array::decode(py, &self.body)?,
+            Tag::Table => table::decode(py, &self.body)?,
+            Tag::Frame => frame::decode(py, session, &self.body)?,
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;

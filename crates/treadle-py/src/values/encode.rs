@@ -2,6 +2,7 @@
 
 use std::{mem, slice};
 
+use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -13,7 +14,8 @@ use treadle_core::ids::Span;
 use treadle_core::piece::{self, ALIGNMENT, IdHash};
 use treadle_core::wire;
 
-use super::{Envelope, Tag, array, pack};
+use super::table::{self, LastSchema};
+use super::{Envelope, Tag, array, frame, pack};
 use crate::hooks;
 use crate::refs::{ObjectRef, pickling};
 use crate::session::Session;
@@ -30,6 +32,18 @@ pub(super) enum Part {
     Bytes(PyBackedBytes),
     Str(PyBackedStr),
     Buffer(PyUntypedBuffer),
+    /// Memory of an Arrow array. It may be a NumPy array's too, and so may change.
+    Shared(Bytes),
+}
+
+pub(super) type Parts = SmallVec<[Part; 1]>;
+
+/// What has been learned about the schemas of a task's earlier returns. It costs nothing until a table is met.
+#[derive(Debug, Default)]
+pub struct Schemas {
+    last: LastSchema,
+    /// The `split` method of a `treadle._pandas.Splitter`.
+    pub(super) split_pandas: Option<Py<PyAny>>,
 }
 
 impl Part {
@@ -38,6 +52,7 @@ impl Part {
             Self::Word(word) => word,
             Self::Owned(bytes) => bytes,
             Self::Bytes(bytes) => bytes,
+            Self::Shared(bytes) => bytes,
             Self::Str(text) => text.as_bytes(),
             Self::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
             // SAFETY: only contiguous memory is made a part, and it stays in place while we hold the export. We
@@ -51,7 +66,7 @@ impl Part {
 #[derive(Debug)]
 pub struct Encoded {
     pub(super) tag: Tag,
-    parts: SmallVec<[Part; 1]>,
+    parts: Parts,
     pub nested: Nested,
 }
 
@@ -74,7 +89,12 @@ impl Nested {
 impl Encoded {
     /// For a result. The same value gives the same bytes, so a rerun gives the same digest.
     pub fn repeatable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::new(value, None)
+        Self::repeatable_among(value, &mut Schemas::default())
+    }
+
+    /// For one of several results, which may share a schema.
+    pub fn repeatable_among(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Self> {
+        Self::new(value, None, schemas)
     }
 
     /// The arrays that it captured are in the pickle, so that each worker has its own, which it may change.
@@ -86,10 +106,10 @@ impl Encoded {
 
     /// For an argument or a put. What is known of the refs inside goes along, so that the reader need not ask.
     pub fn with_hints(value: &Bound<'_, PyAny>, session: &Session) -> PyResult<Self> {
-        Self::new(value, Some(session))
+        Self::new(value, Some(session), &mut Schemas::default())
     }
 
-    fn new(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
+    fn new(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, schemas: &mut Schemas) -> PyResult<Self> {
         if let Some(scalar) = Self::scalar(value) {
             return Ok(scalar);
         }
@@ -104,8 +124,11 @@ impl Encoded {
         if has_serializer(value)? {
             return Self::general(value, hints_from);
         }
-        if let Some(parts) = array::encode(value) {
-            return Ok(Self { tag: Tag::Array, parts: parts.into_iter().collect(), nested: Nested::default() });
+        if let Some(columnar) = Self::columnar(value, schemas)? {
+            return Ok(columnar);
+        }
+        if let Some(parts) = frame::encode(value, schemas)? {
+            return Ok(Self { tag: Tag::Frame, parts, nested: Nested::default() });
         }
         Self::general(value, hints_from)
     }
@@ -114,6 +137,24 @@ impl Encoded {
     fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
         let (parts, refs) = pickling::collecting(|| cloudpickle(value));
         Self::pickled(parts?, refs, hints_from)
+    }
+
+    /// For a NumPy array, or a table or column of pyarrow or Polars.
+    fn columnar(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Option<Self>> {
+        let encoded = match array::encode(value) {
+            Some(parts) => Some((Tag::Array, parts.into_iter().collect())),
+            None => table::encode(value, &mut schemas.last)?.map(|parts| (Tag::Table, parts)),
+        };
+        Ok(encoded.map(|(tag, parts)| Self { tag, parts, nested: Nested::default() }))
+    }
+
+    /// For an item of a pandas frame. `None` if it would have to be pickled.
+    pub(super) fn column_or_scalar(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Option<Self>> {
+        Self::scalar(value).map_or_else(|| Self::columnar(value, schemas), |scalar| Ok(Some(scalar)))
+    }
+
+    pub(super) fn into_parts(self) -> Parts {
+        self.parts
     }
 
     fn pickled(mut parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
@@ -160,7 +201,7 @@ impl Encoded {
 
     /// Copies the memory that it shares with the value, which may then change.
     pub fn detach(&mut self) {
-        for part in self.parts.iter_mut().filter(|part| matches!(part, Part::Buffer(_))) {
+        for part in self.parts.iter_mut().filter(|part| matches!(part, Part::Buffer(_) | Part::Shared(_))) {
             *part = Part::Owned(part.as_slice().to_vec());
         }
     }

@@ -5,7 +5,9 @@ pub mod arguments;
 mod array;
 pub mod decode;
 pub mod encode;
+mod frame;
 pub mod pack;
+pub mod table;
 mod view;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,10 @@ enum Tag {
     Inputs,
     /// Only among arguments: the name of the next one.
     Keyword,
+    /// See [`table`].
+    Table,
+    /// See [`frame`].
+    Frame,
 }
 
 /// What a reader needs before it unpickles. It is written after its own length, in eight bytes.

@@ -3,9 +3,11 @@
 use std::ffi::c_int;
 
 use bytes::Bytes;
-use pyo3::ffi;
+use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
+use pyo3::{ffi, intern};
+use treadle_core::piece::ALIGNMENT;
 use treadle_net::memory;
 
 /// It owns its bytes, so an array made on it outlives the ref, the session and the node.
@@ -22,6 +24,30 @@ impl View {
     /// For a pickle, which is only read while it is loaded.
     pub fn brief(bytes: Bytes) -> Self {
         Self(bytes)
+    }
+
+    /// The bytes of a buffer that pickle hands back. They are copied unless the buffer is the whole of a view.
+    pub fn bytes_of(buffer: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+        let py = buffer.py();
+        if buffer.is_instance_of::<PyMemoryView>()
+            && let Ok(view) = buffer.getattr(intern!(py, "obj"))?.cast::<Self>()
+            && view.get().0.len() == buffer.len()?
+        {
+            return Ok(view.get().0.clone());
+        }
+        Ok(PyBuffer::<u8>::get(buffer)?.to_vec(py)?.into())
+    }
+
+    /// The same bytes, copied if they do not start at a multiple of [`ALIGNMENT`].
+    pub fn aligned(bytes: Bytes) -> Bytes {
+        if bytes.as_ptr().addr().is_multiple_of(ALIGNMENT) {
+            return bytes;
+        }
+        let mut copy = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT);
+        let start = copy.as_ptr().align_offset(ALIGNMENT);
+        copy.resize(start, 0);
+        copy.extend_from_slice(&bytes);
+        Bytes::from(copy).slice(start..)
     }
 
     pub fn into_memoryview(self, py: Python<'_>) -> PyResult<Bound<'_, PyMemoryView>> {

@@ -19,7 +19,7 @@ use super::output::drain_output;
 use super::running;
 use super::task::Task;
 use crate::session::waiting::Bell;
-use crate::values::encode::Encoded;
+use crate::values::encode::{Encoded, Schemas};
 use crate::values::pack;
 use crate::{clock, hooks, lock};
 
@@ -131,9 +131,9 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
         PyValueError::new_err(format!("{} has num_returns={count}, but it returned {found}.", template.name))
     };
     let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
-    let mut values = Values::with_capacity(count);
+    let (mut values, mut schemas) = (Values::with_capacity(count), Schemas::default());
     for item in items.by_ref().take(count) {
-        let mut encoded = Encoded::repeatable(&item?)?;
+        let mut encoded = Encoded::repeatable_among(&item?, &mut schemas)?;
         if is_lazy(value) {
             encoded.detach();
         }

@@ -1,0 +1,40 @@
+//! Takes Polars' frames and series apart, and makes them again. Neither step needs pyarrow.
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyList;
+
+use super::ffi::{ArrowArray, ArrowArrayStream, StreamSource};
+use super::schema::Schema;
+use super::{Class, LastSchema, Source};
+use crate::{hooks, interpreter};
+
+pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
+    let py = value.py();
+    let (names, types) = if class == Class::PolarsFrame {
+        (value.getattr(intern!(py, "columns"))?, value.getattr(intern!(py, "dtypes"))?)
+    } else {
+        let alone = |attribute| PyList::new(py, [value.getattr(attribute)?]).map(Bound::into_any);
+        (alone(intern!(py, "name"))?, alone(intern!(py, "dtype"))?)
+    };
+    let own_schema = (&names, &types).into_pyobject(py)?.into_any();
+    let describe = || {
+        // This comes first because Polars aborts the process when it is asked to export some schemas.
+        if !hooks::call(py, "polars_survives_arrow", (&names, &types))?.is_truthy()? {
+            return Ok(None);
+        }
+        Ok(ArrowArrayStream::of(value)?.schema().and_then(|exported| Schema::describe(class, &exported)))
+    };
+    let Some(schema) = last.reuse_or(class, &own_schema, |one, other| one.eq(other), describe)? else {
+        return Ok(None);
+    };
+    Ok(ArrowArrayStream::of(value)?.arrays().map(|batches| (schema, batches)))
+}
+
+pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
+    static FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static SERIES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let (class, name) = if schema.class == Class::PolarsFrame { (&FRAME, "DataFrame") } else { (&SERIES, "Series") };
+    interpreter::call(class.import(py, "polars", name)?, (StreamSource::new(schema.root.clone(), batches),), None)
+}

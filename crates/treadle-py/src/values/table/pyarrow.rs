@@ -1,0 +1,112 @@
+//! Takes pyarrow's tables, record batches, arrays and chunked arrays apart, and makes them again.
+
+use std::sync::Arc;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{IntoPyDict, PyList};
+
+use super::ffi::{ArrowArray, ArrowDeviceArray, ArrowSchema, address};
+use super::schema::Schema;
+use super::{Class, LastSchema, Source};
+use crate::interpreter::call;
+use crate::values::decode::malformed;
+
+/// What we call in pyarrow, looked up once.
+struct Functions {
+    import_schema: Py<PyAny>,
+    import_type: Py<PyAny>,
+    import_batch: Py<PyAny>,
+    import_array: Py<PyAny>,
+    table_from_batches: Py<PyAny>,
+    chunked_array: Py<PyAny>,
+}
+
+fn functions(py: Python<'_>) -> PyResult<&Functions> {
+    static FUNCTIONS: PyOnceLock<Functions> = PyOnceLock::new();
+    FUNCTIONS.get_or_try_init(py, || {
+        let pyarrow = py.import("pyarrow")?;
+        let method = |class, name| pyarrow.getattr(class)?.getattr(name).map(Bound::unbind);
+        Ok(Functions {
+            import_schema: method("Schema", "_import_from_c")?,
+            import_type: method("DataType", "_import_from_c")?,
+            import_batch: method("RecordBatch", "_import_from_c")?,
+            import_array: method("Array", "_import_from_c")?,
+            table_from_batches: method("Table", "from_batches")?,
+            chunked_array: pyarrow.getattr("chunked_array")?.unbind(),
+        })
+    })
+}
+
+fn has_columns(class: Class) -> bool {
+    matches!(class, Class::Table | Class::RecordBatch)
+}
+
+pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
+    let py = value.py();
+    let own_schema = value.getattr(if has_columns(class) { intern!(py, "schema") } else { intern!(py, "type") })?;
+    let Some(schema) = last.reuse_or(class, &own_schema, are_equal, || describe(class, &own_schema))? else {
+        return Ok(None);
+    };
+    let batches = match class {
+        Class::Table => export_each(&call(&value.getattr(intern!(py, "to_batches"))?, (), None)?)?,
+        Class::ChunkedArray => export_each(&value.getattr(intern!(py, "chunks"))?)?,
+        _ => export(value)?.map(|array| vec![array]),
+    };
+    let Some(batches) = batches else { return Ok(None) };
+    // `to_batches` cuts all the columns wherever one of them has a boundary, and leaves out empty batches. That would
+    // repeat a dictionary or lose it, so such a table is pickled, which encodes each of its columns alone.
+    let spoils_dictionary = class == Class::Table && batches.len() != 1 && schema.root.has_dictionary();
+    Ok((!spoils_dictionary).then_some((schema, batches)))
+}
+
+/// For a record batch or an array. `None` if it is not in main memory.
+///
+/// Asking a table for `is_cpu` or for a stream would cost more than all the rest of its encoding.
+fn export(batch: &Bound<'_, PyAny>) -> PyResult<Option<ArrowArray>> {
+    let mut exported = ArrowDeviceArray::default();
+    call(&batch.getattr(intern!(batch.py(), "_export_to_c_device"))?, (address(&mut exported),), None)?;
+    Ok(exported.in_main_memory())
+}
+
+fn export_each(batches: &Bound<'_, PyAny>) -> PyResult<Option<Vec<ArrowArray>>> {
+    batches.cast::<PyList>()?.iter().map(|batch| export(&batch)).collect()
+}
+
+/// `None` unless the reader would get an equal schema. The C data interface cuts a name at a NUL, for example.
+fn describe(class: Class, own_schema: &Bound<'_, PyAny>) -> PyResult<Option<Arc<Schema>>> {
+    let py = own_schema.py();
+    let mut exported = ArrowSchema::default();
+    call(&own_schema.getattr(intern!(py, "_export_to_c"))?, (address(&mut exported),), None)?;
+    let Some(schema) = Schema::describe(class, &exported) else { return Ok(None) };
+    Ok(are_equal(own_schema, in_pyarrow(py, &schema)?)?.then_some(schema))
+}
+
+fn are_equal(one: &Bound<'_, PyAny>, other: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let py = one.py();
+    let options = [(intern!(py, "check_metadata"), true)].into_py_dict(py)?;
+    call(&one.getattr(intern!(py, "equals"))?, (other,), Some(&options))?.is_truthy()
+}
+
+fn in_pyarrow<'a, 'py>(py: Python<'py>, schema: &'a Schema) -> PyResult<&'a Bound<'py, PyAny>> {
+    let imported = schema.in_pyarrow.get_or_try_init(py, || {
+        let functions = functions(py)?;
+        let import = if has_columns(schema.class) { &functions.import_schema } else { &functions.import_type };
+        call(import.bind(py), (address(&mut schema.root.export()),), None).map(Bound::unbind)
+    })?;
+    Ok(imported.bind(py))
+}
+
+pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
+    let (functions, own_schema) = (functions(py)?, in_pyarrow(py, schema)?);
+    let import = if has_columns(schema.class) { &functions.import_batch } else { &functions.import_array };
+    let mut batches =
+        batches.into_iter().map(|mut batch| call(import.bind(py), (address(&mut batch), own_schema), None));
+    let combine = match schema.class {
+        Class::Table => &functions.table_from_batches,
+        Class::ChunkedArray => &functions.chunked_array,
+        _ => return batches.next().ok_or_else(|| malformed("its array is missing"))?,
+    };
+    call(combine.bind(py), (PyList::new(py, batches.collect::<PyResult<Vec<_>>>()?)?, own_schema), None)
+}

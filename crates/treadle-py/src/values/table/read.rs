@@ -1,0 +1,128 @@
+//! Presents what [`super::write`] wrote as Arrow arrays that point into the stored bytes. Nothing is copied.
+
+use std::ptr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use smallvec::{SmallVec, smallvec};
+use treadle_core::piece::ALIGNMENT;
+
+use super::ffi::{ArrowArray, Dependents};
+use super::schema::{Field, Layout, Schema};
+use super::write::number;
+use crate::values::decode::malformed;
+
+/// Stands for every buffer of an array without rows. As offsets, it holds the single zero that Arrow asks for.
+static ZEROS: u128 = 0;
+
+/// The body may be whole, or in the parts that it was written in. Each part must be aligned to [`ALIGNMENT`].
+pub fn table(parts: Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
+    let truncated = || malformed("its table is cut short");
+    let mut reader = Reader { rest: &[], later_parts: &parts, source: &parts };
+    let (schema_bytes, batches) = reader.pair().ok_or_else(truncated)?;
+    let schema = Schema::parse(reader.take(schema_bytes).ok_or_else(truncated)?)?;
+    let batches = (0..batches).map(|_| reader.array(&schema.root)).collect::<Option<_>>().ok_or_else(truncated)?;
+    Ok((schema, batches))
+}
+
+struct Reader<'a> {
+    rest: &'a [u8],
+    later_parts: &'a [Bytes],
+    source: &'a Arc<[Bytes]>,
+}
+
+type Buffers = SmallVec<[*const u8; 4]>;
+
+/// Whatever the pointers of one exported array refer to.
+struct Memory {
+    buffers: Buffers,
+    dependents: Dependents<ArrowArray>,
+    _source: Arc<[Bytes]>,
+}
+
+// SAFETY: the buffers point into `_source`, which never changes and may be dropped on any thread.
+unsafe impl Send for Memory {}
+
+impl<'a> Reader<'a> {
+    fn array(&mut self, field: &Field) -> Option<ArrowArray> {
+        let (rows, nulls) = self.pair()?;
+        let buffers = if rows == 0 { empty_buffers(field.layout) } else { self.buffers(field.layout, rows, nulls)? };
+        let mut dependents = Vec::with_capacity(field.dependents.len());
+        for dependent in &field.dependents {
+            dependents.push(self.array(dependent)?);
+        }
+        let dependents = Dependents::new(dependents);
+        let mut memory = Box::new(Memory { buffers, dependents, _source: Arc::clone(self.source) });
+        let mut array = ArrowArray::default();
+        (array.length, array.null_count) = (rows as i64, nulls as i64);
+        (array.n_buffers, array.buffers) = (memory.buffers.len() as i64, memory.buffers.as_mut_ptr());
+        (array.n_children, array.children, array.dictionary) = memory.dependents.links(field);
+        array.own(memory);
+        Some(array)
+    }
+
+    fn buffers(&mut self, layout: Layout, rows: usize, nulls: usize) -> Option<Buffers> {
+        if layout == Layout::Null {
+            return Some(Buffers::new());
+        }
+        let mut buffers = smallvec![if nulls == 0 { ptr::null() } else { self.take(rows.div_ceil(8))?.as_ptr() }];
+        let mut add = |reader: &mut Self, length| {
+            reader.take(length).inspect(|bytes| Buffers::push(&mut buffers, bytes.as_ptr()))
+        };
+        match layout {
+            Layout::Null | Layout::Struct | Layout::FixedList { .. } => {}
+            Layout::Bits => _ = add(self, rows.div_ceil(8))?,
+            Layout::Fixed { width } => _ = add(self, rows * width)?,
+            Layout::List { offset_width } => _ = add(self, (rows + 1) * offset_width)?,
+            Layout::Binary { offset_width } => {
+                let offsets = add(self, (rows + 1) * offset_width)?;
+                add(self, number(&offsets[rows * offset_width..]))?;
+            }
+            Layout::BinaryView => {
+                add(self, rows * 16)?;
+                let (count, _) = self.pair()?;
+                let sizes = self.take(8 * count)?;
+                for size in sizes.chunks(8) {
+                    add(self, number(size))?;
+                }
+                buffers.push(sizes.as_ptr());
+            }
+        }
+        Some(buffers)
+    }
+
+    fn pair(&mut self) -> Option<(usize, usize)> {
+        let (first, second) = self.take(16)?.split_at(8);
+        Some((number(first), number(second)))
+    }
+
+    /// The next buffer. The padding after it is skipped.
+    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        if length == 0 {
+            return Some(&zeros()[..0]);
+        }
+        if self.rest.is_empty() {
+            let (next, later) = self.later_parts.split_first()?;
+            (self.rest, self.later_parts) = (next, later);
+        }
+        let taken = self.rest.get(..length)?;
+        self.rest = self.rest.get(length.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
+        Some(taken)
+    }
+}
+
+fn zeros() -> &'static [u8] {
+    // SAFETY: these are the bytes of a static number.
+    unsafe { super::ffi::items(ptr::from_ref(&ZEROS).cast(), size_of_val(&ZEROS)) }
+}
+
+fn empty_buffers(layout: Layout) -> Buffers {
+    let after_bitmap = match layout {
+        Layout::Null => return Buffers::new(),
+        Layout::Struct | Layout::FixedList { .. } => 0,
+        Layout::Bits | Layout::Fixed { .. } | Layout::List { .. } => 1,
+        Layout::Binary { .. } | Layout::BinaryView => 2,
+    };
+    [ptr::null()].into_iter().chain(std::iter::repeat_n(zeros().as_ptr(), after_bitmap)).collect()
+}

@@ -1,0 +1,227 @@
+//! A table's schema: as the C data interface describes it, as bytes in a piece, and parsed in a cache.
+
+use std::ffi::{CStr, CString, c_char};
+use std::sync::{Arc, Mutex};
+use std::{fmt, mem, ptr};
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+use treadle_core::wire;
+
+use super::Class;
+use super::ffi::{ArrowSchema, Dependents, items};
+use crate::lock;
+use crate::values::decode::malformed;
+
+/// The cache is emptied when the stored form of its schemas exceeds this. Parsed, they take some twenty times as much.
+const CACHE_BYTES: usize = 512 << 10;
+/// A field with this key in its metadata has an extension type, whose class only pickle can bring to the reader.
+const EXTENSION_KEY: &[u8] = b"ARROW:extension:name";
+
+/// Which buffers an array has after its validity bitmap, by Arrow's columnar format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// No buffers, not even the bitmap.
+    Null,
+    Bits,
+    Fixed {
+        width: usize,
+    },
+    Binary {
+        offset_width: usize,
+    },
+    BinaryView,
+    List {
+        offset_width: usize,
+    },
+    FixedList {
+        size: usize,
+    },
+    Struct,
+}
+
+impl Layout {
+    /// `None` for the types that are left to pickle: unions, list views, run-end encoding, and any that Arrow adds.
+    fn of(format: &str) -> Option<Self> {
+        let fixed = |width| Self::Fixed { width };
+        Some(match format.split_once(':').unwrap_or((format, "")) {
+            ("n", _) => Self::Null,
+            ("b", _) => Self::Bits,
+            ("c" | "C", _) => fixed(1),
+            ("s" | "S" | "e", _) => fixed(2),
+            ("i" | "I" | "f" | "tdD" | "tts" | "ttm" | "tiM", _) => fixed(4),
+            ("l" | "L" | "g" | "tdm" | "ttu" | "ttn" | "tiD", _) => fixed(8),
+            ("tss" | "tsm" | "tsu" | "tsn" | "tDs" | "tDm" | "tDu" | "tDn", _) => fixed(8),
+            ("tin", _) => fixed(16),
+            ("d", parameters) => fixed(parameters.split(',').nth(2).unwrap_or("128").parse::<usize>().ok()? / 8),
+            ("w", width) => fixed(width.parse().ok()?),
+            ("z" | "u", _) => Self::Binary { offset_width: 4 },
+            ("Z" | "U", _) => Self::Binary { offset_width: 8 },
+            ("vz" | "vu", _) => Self::BinaryView,
+            ("+l" | "+m", _) => Self::List { offset_width: 4 },
+            ("+L", _) => Self::List { offset_width: 8 },
+            ("+w", size) => Self::FixedList { size: size.parse().ok()? },
+            ("+s", _) => Self::Struct,
+            _ => return None,
+        })
+    }
+}
+
+/// The contents of an [`ArrowSchema`]. This is the form that is stored.
+#[derive(Debug, Serialize, Deserialize)]
+struct Description {
+    format: CString,
+    name: CString,
+    /// In the C data interface's own encoding, or empty.
+    metadata: Vec<u8>,
+    flags: u8,
+    is_dictionary: bool,
+    /// The children, or else the dictionary's values.
+    dependents: Vec<Self>,
+}
+
+impl Description {
+    fn of(schema: &ArrowSchema) -> Option<Self> {
+        // SAFETY: these are the pointers of a valid schema, and those that may be null are checked.
+        unsafe {
+            let text = |start: *const c_char| if start.is_null() { c"" } else { CStr::from_ptr(start) }.to_owned();
+            let is_dictionary = !schema.dictionary.is_null();
+            let children = items(schema.children, schema.n_children as usize);
+            let dependents = if is_dictionary { &[schema.dictionary] } else { children };
+            Some(Self {
+                format: text(schema.format),
+                name: text(schema.name),
+                metadata: if schema.metadata.is_null() { Vec::new() } else { copy_metadata(schema.metadata)? },
+                flags: schema.flags.try_into().ok()?,
+                is_dictionary,
+                dependents: dependents.iter().map(|&dependent| Self::of(&*dependent)).collect::<Option<_>>()?,
+            })
+        }
+    }
+}
+
+/// `None` if the metadata names an extension type.
+///
+/// # Safety
+///
+/// `start` must point to a count of pairs, followed by each key and each value after its length.
+unsafe fn copy_metadata(start: *const u8) -> Option<Vec<u8>> {
+    // SAFETY: every read lies within what the lengths describe.
+    unsafe {
+        let number_at = |at: usize| start.add(at).cast::<i32>().read_unaligned() as usize;
+        let mut end = 4;
+        for _ in 0..number_at(0) {
+            if items(start.add(end + 4), number_at(end)) == EXTENSION_KEY {
+                return None;
+            }
+            end += 4 + number_at(end);
+            end += 4 + number_at(end);
+        }
+        Some(items(start, end).to_vec())
+    }
+}
+
+/// A column, or a whole table as a struct of its columns. Clones share their contents.
+#[derive(Clone, Debug)]
+pub struct Field(Arc<ParsedField>);
+
+#[derive(Debug)]
+pub struct ParsedField {
+    pub layout: Layout,
+    pub is_dictionary: bool,
+    /// The children, or else the dictionary's values.
+    pub dependents: Vec<Field>,
+    format: CString,
+    name: CString,
+    metadata: Vec<u8>,
+    flags: u8,
+}
+
+impl std::ops::Deref for Field {
+    type Target = ParsedField;
+
+    fn deref(&self) -> &ParsedField {
+        &self.0
+    }
+}
+
+impl Field {
+    fn parse(Description { format, name, metadata, flags, is_dictionary, dependents }: Description) -> Option<Self> {
+        let layout = Layout::of(format.to_str().ok()?)?;
+        let dependents = dependents.into_iter().map(Self::parse).collect::<Option<_>>()?;
+        Some(Self(Arc::new(ParsedField { layout, is_dictionary, dependents, format, name, metadata, flags })))
+    }
+
+    pub fn has_dictionary(&self) -> bool {
+        self.is_dictionary || self.dependents.iter().any(Self::has_dictionary)
+    }
+
+    pub fn export(&self) -> ArrowSchema {
+        let mut memory = Box::new((self.clone(), Dependents::new(self.dependents.iter().map(Self::export).collect())));
+        let mut schema = ArrowSchema {
+            format: self.format.as_ptr(),
+            name: self.name.as_ptr(),
+            metadata: if self.metadata.is_empty() { ptr::null() } else { self.metadata.as_ptr() },
+            flags: self.flags.into(),
+            ..ArrowSchema::default()
+        };
+        (schema.n_children, schema.children, schema.dictionary) = memory.1.links(self);
+        schema.own(memory);
+        schema
+    }
+}
+
+/// All that the pieces of one shuffle have in common.
+pub struct Schema {
+    pub stored: Arc<[u8]>,
+    pub class: Class,
+    pub root: Field,
+    /// pyarrow's own `Schema` or `DataType` for `root`, which every value that is decoded with this schema shares.
+    pub in_pyarrow: PyOnceLock<Py<PyAny>>,
+}
+
+impl fmt::Debug for Schema {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Schema").field(&self.class).field(&self.root).finish()
+    }
+}
+
+struct Cache {
+    schemas: FxHashMap<Arc<[u8]>, Arc<Schema>>,
+    bytes: usize,
+}
+
+impl Cache {
+    const EMPTY: Self = Self { schemas: FxHashMap::with_hasher(FxBuildHasher), bytes: 0 };
+}
+
+impl Schema {
+    /// `None` if one of the types is left to pickle.
+    pub fn describe(class: Class, schema: &ArrowSchema) -> Option<Arc<Self>> {
+        Self::cached(&wire::to_bytes(&(class, Description::of(schema)?)))
+    }
+
+    pub fn parse(stored: &[u8]) -> PyResult<Arc<Self>> {
+        Self::cached(stored).ok_or_else(|| malformed("its schema is unknown"))
+    }
+
+    fn cached(stored: &[u8]) -> Option<Arc<Self>> {
+        static CACHE: Mutex<Cache> = Mutex::new(Cache::EMPTY);
+        if let Some(schema) = lock(&CACHE).schemas.get(stored) {
+            return Some(Arc::clone(schema));
+        }
+        let (class, description) = wire::from_bytes(stored).ok()?;
+        let root = Field::parse(description)?;
+        let schema = Arc::new(Self { stored: stored.into(), class, root, in_pyarrow: PyOnceLock::new() });
+        let mut cache = lock(&CACHE);
+        let evicted = (cache.bytes > CACHE_BYTES).then(|| mem::replace(&mut *cache, Cache::EMPTY));
+        cache.bytes += stored.len();
+        let replaced = cache.schemas.insert(Arc::clone(&schema.stored), Arc::clone(&schema));
+        // Dropping a schema may run Python, which must not happen under a lock.
+        drop(cache);
+        drop((evicted, replaced));
+        Some(schema)
+    }
+}

@@ -1,0 +1,264 @@
+//! Writes Arrow arrays in their canonical form, which depends only on the rows that they hold.
+//!
+//! Every offset starts at zero, and no byte of a neighbouring row is written. Padding, the spare bits of a bitmap and the
+//! fixed-width values under nulls are zero. So a slice stores only its rows, and memory that a library left
+//! uninitialised cannot change a digest. Large buffers that are already canonical are borrowed and not copied.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use treadle_core::piece::ALIGNMENT;
+
+use super::ffi::{ArrowArray, items};
+use super::schema::{Field, Layout, Schema};
+use crate::values::encode::{Part, Parts};
+
+/// A smaller buffer is cheaper to copy than to keep track of.
+const BORROW_FROM_BYTES: usize = 16 << 10;
+const VIEW_BYTES: usize = 16;
+/// A string of at most this length lies inside its view.
+const INLINE_STRING_BYTES: usize = 12;
+
+/// The parts of the body. `None` if an array does not have the buffers or the children that its type calls for.
+pub fn table(schema: &Schema, batches: Vec<ArrowArray>) -> Option<Parts> {
+    let batches = Arc::new(batches);
+    let mut writer = Writer { parts: Parts::new(), open: Vec::with_capacity(4 << 10), source: Arc::clone(&batches) };
+    let lacks_batch = batches.is_empty() && schema.class.needs_batch();
+    writer.pair(schema.stored.len(), batches.len() + usize::from(lacks_batch));
+    writer.copy(&schema.stored);
+    if lacks_batch {
+        writer.empty_array(&schema.root);
+    }
+    for batch in batches.iter() {
+        writer.array(&schema.root, batch, 0..batch.length as usize)?;
+    }
+    writer.close_part();
+    Some(writer.parts)
+}
+
+struct Writer {
+    parts: Parts,
+    /// The part that is being filled. Its length is a multiple of [`ALIGNMENT`] between buffers.
+    open: Vec<u8>,
+    source: Arc<Vec<ArrowArray>>,
+}
+
+/// A buffer of the source arrays, which it keeps alive.
+struct Borrowed {
+    bytes: &'static [u8],
+    _source: Arc<Vec<ArrowArray>>,
+}
+
+impl AsRef<[u8]> for Borrowed {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes
+    }
+}
+
+/// These bytes of one of an array's buffers. Every caller derives the range from the array's own rows and layout.
+fn bytes_of(array: &ArrowArray, buffer: usize, range: Range<usize>) -> Option<&[u8]> {
+    if range.is_empty() {
+        return Some(&[]);
+    }
+    // SAFETY: the buffers of a valid array cover its rows, and last as long as it does.
+    Some(unsafe { items(array.buffer(buffer)?.add(range.start), range.len()) })
+}
+
+/// These bits of a bitmap, moved to start at bit zero, with the spare bits of the last byte cleared.
+fn bits_of(array: &ArrowArray, buffer: usize, rows: &Range<usize>) -> Option<Vec<u8>> {
+    let (source, shift) = (bytes_of(array, buffer, rows.start / 8..rows.end.div_ceil(8))?, rows.start % 8);
+    let byte_at = |at: usize| (u16::from_le_bytes([source[at], *source.get(at + 1).unwrap_or(&0)]) >> shift) as u8;
+    let mut bits: Vec<u8> = (0..rows.len().div_ceil(8)).map(byte_at).collect();
+    *bits.last_mut()? &= u8::MAX >> (rows.len().next_multiple_of(8) - rows.len());
+    Some(bits)
+}
+
+fn is_set(bits: &[u8], index: usize) -> bool {
+    bits[index / 8] >> (index % 8) & 1 == 1
+}
+
+/// The little-endian number in these four or eight bytes.
+pub fn number(bytes: &[u8]) -> usize {
+    match *bytes {
+        [a, b, c, d] => u32::from_le_bytes([a, b, c, d]) as usize,
+        _ => u64::from_le_bytes(bytes.try_into().expect("a number has four or eight bytes")) as usize,
+    }
+}
+
+impl Writer {
+    /// `rows` does not include the array's own offset.
+    fn array(&mut self, field: &Field, array: &ArrowArray, rows: Range<usize>) -> Option<()> {
+        if rows.end > array.length as usize {
+            return None;
+        }
+        let rows = rows.start + array.offset as usize..rows.end + array.offset as usize;
+        let child_rows = if rows.is_empty() {
+            self.pair(0, 0);
+            0..0
+        } else {
+            self.buffers(field.layout, array, rows)?
+        };
+        if field.is_dictionary {
+            // Two dictionary arrays are equal only if their whole dictionaries are, so unused entries stay.
+            let dictionary = array.dictionary()?;
+            return self.array(&field.dependents[0], dictionary, 0..dictionary.length as usize);
+        }
+        let mut children = field.dependents.iter().enumerate();
+        children.try_for_each(|(index, child)| self.array(child, array.child(index)?, child_rows.clone()))
+    }
+
+    fn empty_array(&mut self, field: &Field) {
+        self.pair(0, 0);
+        field.dependents.iter().for_each(|dependent| self.empty_array(dependent));
+    }
+
+    /// Writes the counts and the buffers of an array that has rows. Returns the rows that its children hold for them.
+    fn buffers(&mut self, layout: Layout, array: &ArrowArray, rows: Range<usize>) -> Option<Range<usize>> {
+        if layout == Layout::Null {
+            self.pair(rows.len(), rows.len());
+            return Some(0..0);
+        }
+        let validity = self.validity(array, &rows);
+        let validity = validity.as_deref();
+        match layout {
+            Layout::Null | Layout::Struct => {}
+            Layout::Bits => {
+                let mut bits = bits_of(array, 1, &rows)?;
+                bits.iter_mut().zip(validity.unwrap_or_default()).for_each(|(bits, valid)| *bits &= valid);
+                self.copy(&bits);
+            }
+            Layout::Fixed { width } => {
+                self.fixed(bytes_of(array, 1, rows.start * width..rows.end * width)?, width, validity);
+            }
+            Layout::Binary { offset_width } => {
+                let data = self.offsets(array, &rows, offset_width)?;
+                self.borrow_or_copy(bytes_of(array, 2, data)?);
+            }
+            Layout::BinaryView => self.views(array, &rows, validity)?,
+            Layout::List { offset_width } => return self.offsets(array, &rows, offset_width),
+            Layout::FixedList { size } => return Some(rows.start * size..rows.end * size),
+        }
+        Some(rows)
+    }
+
+    /// Writes the counts of rows and of nulls. If there are nulls, it writes their bitmap too, and returns it.
+    fn validity(&mut self, array: &ArrowArray, rows: &Range<usize>) -> Option<Vec<u8>> {
+        let bits = if array.null_count == 0 { None } else { bits_of(array, 0, rows) };
+        let valid = bits.as_ref().map_or(rows.len(), |bits| bits.iter().map(|byte| byte.count_ones() as usize).sum());
+        self.pair(rows.len(), rows.len() - valid);
+        bits.filter(|_| valid < rows.len()).inspect(|bits| self.copy(bits))
+    }
+
+    fn fixed(&mut self, values: &[u8], width: usize, validity: Option<&[u8]>) {
+        let Some(validity) = validity.filter(|_| width > 0) else { return self.borrow_or_copy(values) };
+        let start = self.open.len();
+        self.open.extend_from_slice(values);
+        for (group, &valid) in self.open[start..].chunks_mut(8 * width).zip(validity) {
+            let mut nulls = !valid;
+            // The spare bits of the last byte have no value.
+            while nulls != 0
+                && let Some(value) = group.chunks_mut(width).nth(nulls.trailing_zeros() as usize)
+            {
+                value.fill(0);
+                nulls &= nulls - 1;
+            }
+        }
+        self.pad();
+    }
+
+    /// Writes the rows' offsets, counted from the first. Returns the range that they span in the source.
+    fn offsets(&mut self, array: &ArrowArray, rows: &Range<usize>, width: usize) -> Option<Range<usize>> {
+        let offsets = bytes_of(array, 1, rows.start * width..(rows.end + 1) * width)?;
+        let (first, last) = (number(&offsets[..width]), number(&offsets[offsets.len() - width..]));
+        match (first, width) {
+            (0, _) => self.borrow_or_copy(offsets),
+            (_, 4) => self.subtract::<4>(offsets, first),
+            _ => self.subtract::<8>(offsets, first),
+        }
+        Some(first..last)
+    }
+
+    fn subtract<const WIDTH: usize>(&mut self, offsets: &[u8], first: usize) {
+        let start = self.open.len();
+        self.copy(offsets);
+        for offset in self.open[start..start + offsets.len()].as_chunks_mut::<WIDTH>().0 {
+            let moved = number(offset).wrapping_sub(first) as u64;
+            offset.copy_from_slice(&moved.to_le_bytes()[..WIDTH]);
+        }
+    }
+
+    /// Writes the views, the number of data buffers, their sizes, and the data buffers.
+    ///
+    /// The strings that the rows use are gathered into one buffer, unless the source's own buffers are no larger. That
+    /// is so for a whole column, and when many rows share one string.
+    fn views(&mut self, array: &ArrowArray, rows: &Range<usize>, validity: Option<&[u8]>) -> Option<()> {
+        let views = bytes_of(array, 1, rows.start * VIEW_BYTES..rows.end * VIEW_BYTES)?.as_chunks::<VIEW_BYTES>().0;
+        let length_of =
+            |row: usize| if validity.is_none_or(|bits| is_set(bits, row)) { number(&views[row][..4]) } else { 0 };
+        let count = (array.n_buffers as usize).checked_sub(3)?;
+        let sizes = bytes_of(array, count + 2, 0..8 * count)?;
+        let data_buffer = |index: usize| bytes_of(array, 2 + index, 0..number(sizes.get(8 * index..8 * index + 8)?));
+        let used: usize = (0..views.len()).map(length_of).filter(|&length| length > INLINE_STRING_BYTES).sum();
+        let gathers = used < sizes.chunks(8).map(number).sum::<usize>().min(i32::MAX as usize);
+
+        let mut gathered = Vec::with_capacity(if gathers { used } else { 0 });
+        self.open.reserve(views.len() * VIEW_BYTES);
+        for (row, &(mut view)) in views.iter().enumerate() {
+            match length_of(row) {
+                0 => view.fill(0),
+                length @ ..=INLINE_STRING_BYTES => view[4 + length..].fill(0),
+                length if gathers => {
+                    let (buffer, offset) = (data_buffer(number(&view[8..12]))?, number(&view[12..]));
+                    view[8..].copy_from_slice(&((gathered.len() as u64) << 32).to_le_bytes());
+                    gathered.extend_from_slice(buffer.get(offset..offset + length)?);
+                }
+                _ => {}
+            }
+            self.open.extend_from_slice(&view);
+        }
+        if gathers {
+            self.pair(1, 0);
+            self.copy(&(used as u64).to_le_bytes());
+            self.copy(&gathered);
+        } else {
+            self.pair(count, 0);
+            self.copy(sizes);
+            for index in 0..count {
+                self.borrow_or_copy(data_buffer(index)?);
+            }
+        }
+        Some(())
+    }
+
+    fn pair(&mut self, first: usize, second: usize) {
+        self.open.extend_from_slice([first, second].map(|number| (number as u64).to_le_bytes()).as_flattened());
+    }
+
+    fn copy(&mut self, bytes: &[u8]) {
+        self.open.extend_from_slice(bytes);
+        self.pad();
+    }
+
+    /// `bytes` must come from [`bytes_of`].
+    fn borrow_or_copy(&mut self, bytes: &[u8]) {
+        if bytes.len() < BORROW_FROM_BYTES {
+            return self.copy(bytes);
+        }
+        self.close_part();
+        // SAFETY: the bytes belong to the source arrays, and the owner holds those for as long as it lends them.
+        let bytes = unsafe { items(bytes.as_ptr(), bytes.len()) };
+        self.parts.push(Part::Shared(Bytes::from_owner(Borrowed { bytes, _source: Arc::clone(&self.source) })));
+    }
+
+    fn pad(&mut self) {
+        self.open.resize(self.open.len().next_multiple_of(ALIGNMENT), 0);
+    }
+
+    fn close_part(&mut self) {
+        if !self.open.is_empty() {
+            self.parts.push(Part::Owned(mem::take(&mut self.open)));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+"""Hypothesis strategies for the tables and columns of pyarrow and pandas. Polars has its own."""
+
+import datetime as dt
+import decimal
+import uuid
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+from hypothesis import strategies as st
+
+MOST_ROWS = 20
+# Longer than the twelve bytes that fit inside a string view, shorter, and empty.
+TEXT = st.text(st.characters(codec="utf-8"), max_size=3) | st.text("aå\0", min_size=10, max_size=30)
+NAMES = st.sampled_from(["a", "b", "", "grå", "with\0nul"])
+METADATA = st.none() | st.dictionaries(st.binary(max_size=3), st.binary(max_size=3), max_size=2)
+SMALL = st.integers(0, 100)
+HUNDREDTHS = st.integers(-9999, 9999).map(lambda number: decimal.Decimal(number).scaleb(-2))
+
+
+def _each(types, values):
+    return [(kind, values) for kind in types]
+
+
+_FLAT_ARROW_TYPES = [
+    (pa.null(), st.none()),
+    (pa.bool_(), st.booleans()),
+    *_each([pa.int8(), pa.uint16(), pa.int32(), pa.uint64(), pa.date32(), pa.time32("s"), pa.time64("ns")], SMALL),
+    *_each([pa.timestamp("s"), pa.timestamp("ns", "Europe/Oslo"), pa.timestamp("us", "+01:00")], SMALL),
+    *_each([pa.duration("ms"), pa.float32()], SMALL),
+    (pa.float64(), st.floats(allow_nan=False)),
+    (pa.date64(), st.dates()),
+    (pa.month_day_nano_interval(), st.tuples(SMALL, SMALL, SMALL)),
+    *_each([pa.decimal32(5, 2), pa.decimal64(5, 2), pa.decimal128(5, 2), pa.decimal256(40, 2)], HUNDREDTHS),
+    *_each([pa.string(), pa.large_string(), pa.string_view()], TEXT),
+    *_each([pa.binary(), pa.large_binary(), pa.binary_view()], TEXT.map(str.encode)),
+    (pa.binary(3), st.binary(min_size=3, max_size=3)),
+    *_each([pa.dictionary(pa.int8(), pa.string()), pa.dictionary(pa.int32(), pa.string(), ordered=True)], TEXT),
+]
+
+
+@st.composite
+def _nested_arrow_type(draw, inner):
+    kind, values = draw(inner)
+    field, values = pa.field(draw(NAMES), kind, metadata=draw(METADATA)), st.none() | values
+    lists, pairs = st.lists(values, max_size=3), st.dictionaries(SMALL, values, max_size=3)
+    choices = [
+        *_each([pa.list_(field), pa.large_list(field), pa.list_view(field)], lists),
+        (pa.list_(field, 2), st.lists(values, min_size=2, max_size=2)),
+        (pa.map_(pa.int8(), kind), pairs.map(lambda items: list(items.items()))),
+        (pa.struct([field, ("number", pa.int16())]), st.tuples(values, st.none() | SMALL)),
+    ]
+    return draw(st.sampled_from(choices))
+
+
+ARROW_TYPES = st.recursive(st.sampled_from(_FLAT_ARROW_TYPES), _nested_arrow_type, max_leaves=3)
+"""Each is a type, and a strategy for its values."""
+
+
+@st.composite
+def arrow_arrays(draw, rows=None, types=ARROW_TYPES):
+    """A slice from the middle of a longer array."""
+    (kind, values), before, after = draw(types), draw(st.integers(0, 9)), draw(st.integers(0, 2))
+    rows = draw(st.integers(0, MOST_ROWS)) if rows is None else rows
+    values = st.none() | values if draw(st.booleans()) else values
+    length = before + rows + after
+    return pa.array(draw(st.lists(values, min_size=length, max_size=length)), kind)[before : before + rows]
+
+
+@st.composite
+def arrow_columns(draw, rows=None):
+    rows = draw(st.integers(0, MOST_ROWS)) if rows is None else rows
+    kind, values = draw(ARROW_TYPES)
+    bounds = [0, *sorted(draw(st.lists(st.integers(0, rows), max_size=2))), rows]
+    lengths = [] if rows == 0 and draw(st.booleans()) else np.diff(bounds).tolist()
+    return pa.chunked_array([draw(arrow_arrays(length, st.just((kind, values)))) for length in lengths], kind)
+
+
+@st.composite
+def arrow_tables(draw, columns_of=arrow_columns, build=pa.Table.from_arrays):
+    columns = draw(st.lists(columns_of(draw(st.integers(0, MOST_ROWS))), max_size=4))
+    fields = [pa.field(draw(NAMES), column.type, metadata=draw(METADATA)) for column in columns]
+    return build(columns, schema=pa.schema(fields, draw(METADATA)))
+
+
+ARROW_VALUES = (
+    arrow_arrays() | arrow_columns() | arrow_tables() | arrow_tables(arrow_arrays, pa.RecordBatch.from_arrays)
+)
+
+_MOMENTS = st.none() | st.datetimes(dt.datetime(1990, 1, 1), dt.datetime(2030, 1, 1)).map(lambda at: at.replace(hour=9))
+_PANDAS_TYPES = [
+    *_each(["int8", "uint64", "int64", "float32", "complex128"], SMALL),
+    ("float64", st.floats()),
+    ("bool", st.booleans()),
+    *_each(["Int32", "UInt8", "Float64", "int16[pyarrow]", pd.SparseDtype(float)], st.none() | SMALL),
+    *_each(["boolean", "bool[pyarrow]"], st.none() | st.booleans()),
+    *_each(["str", "string[pyarrow]", "string[python]", pd.ArrowDtype(pa.string()), "category"], st.none() | TEXT),
+    (pd.CategoricalDtype(["low", "high", "unused"], ordered=True), st.sampled_from([None, "low", "high"])),
+    (pd.CategoricalDtype([3, 1, 2]), st.integers(1, 3)),
+    *_each(["datetime64[us]", "datetime64[ns]", "datetime64[us, Europe/Oslo]", "period[D]"], _MOMENTS),
+    (pd.DatetimeTZDtype("us", dt.timezone(dt.timedelta(hours=2))), _MOMENTS),
+    ("timedelta64[s]", st.none() | SMALL.map(lambda seconds: dt.timedelta(seconds=seconds))),
+    (pd.ArrowDtype(pa.list_(pa.int8())), st.none() | st.lists(SMALL, max_size=2)),
+    (pd.ArrowDtype(pa.decimal128(5, 2)), st.none() | HUNDREDTHS),
+    ("interval[int64, right]", SMALL.map(lambda start: pd.Interval(start, start + 1))),
+    ("object", st.none() | TEXT | SMALL | st.just(uuid.UUID(int=1))),
+]
+_LABELS = st.sampled_from([None, "a", "b", 0, 1, 1.0, True, ("x", 1)])
+
+
+@st.composite
+def _pandas_values(draw, rows):
+    dtype, values = draw(st.sampled_from(_PANDAS_TYPES))
+    return pd.Series(draw(st.lists(values, min_size=rows, max_size=rows)), dtype=dtype)
+
+
+@st.composite
+def _pandas_indexes(draw, rows):
+    choices = [
+        st.just(pd.RangeIndex(rows)),
+        st.just(pd.RangeIndex(3 * rows, 0, -3)),
+        st.just(pd.date_range("2020-01-01", periods=rows, tz="UTC")),
+        st.just(pd.Index([f"label {row}" for row in range(rows)])),
+        _pandas_values(rows).map(lambda series: pd.Index(series, dtype=series.dtype)),
+    ]
+    if draw(st.integers(0, 9)) == 9:
+        return pd.MultiIndex.from_arrays([range(rows), [row % 2 for row in range(rows)]], names=["outer", None])
+    return draw(st.one_of(choices)).set_names([draw(_LABELS)])
+
+
+@st.composite
+def pandas_values(draw):
+    """A frame or a series that is a slice of a longer one."""
+    rows = draw(st.integers(0, MOST_ROWS))
+    columns = draw(st.lists(_pandas_values(rows), max_size=4))
+    if len(columns) == 1 and draw(st.booleans()):
+        value = columns[0].rename(draw(_LABELS))
+    else:
+        value = pd.DataFrame(dict(enumerate(columns)), index=range(rows))
+        value.columns = draw(_pandas_indexes(len(columns)))
+    value.index = draw(_pandas_indexes(rows))
+    if draw(st.integers(0, 9)) == 9:
+        value.attrs["unit"] = "metres"
+    return value.iloc[draw(st.slices(rows))]
