@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::availability::Availability;
+use super::repair::Reports;
 use crate::failure::Loss;
 use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Span, Version};
 use crate::member::Health;
@@ -203,7 +204,8 @@ impl Owner {
             self.repairs.watch_holders_of(seal);
         }
         let Some(health) = self.health_of_copies(id) else { return };
-        let awaits_reports = self.awaits_replica_reports(id, health);
+        let reports = self.replica_reports(id, health);
+        let awaits_reports = reports == Reports::Awaited;
         if health != Health::Healthy || self.records[&id].lacks_wanted_pieces() {
             self.forget_task_if_its_refs_are_gone(id);
         }
@@ -223,7 +225,7 @@ impl Owner {
             self.recovery.reruns += 1;
             self.rerun(id);
         }
-        if let Some(declared) = self.what_is_lost(id, awaits_reports) {
+        if let Some(declared) = self.what_is_lost(id, reports) {
             self.declare_lost(id, declared);
         } else if !awaits_reports && self.recovery.declared(id).is_some() {
             // What was lost is back, and another stripe has only just become suspect.
@@ -232,8 +234,8 @@ impl Owner {
         }
     }
 
-    /// For one of our records that is in trouble. `awaits_reports` if it may have holders that we do not know of.
-    fn what_is_lost(&self, id: RecordId, awaits_reports: bool) -> Option<Declared> {
+    /// For one of our records that is in trouble.
+    fn what_is_lost(&self, id: RecordId, reports: Reports) -> Option<Declared> {
         let is_overdue = self.recovery.availability.is_overdue(self.now, id);
         let is_partial = self.recovery.is_partly_lost(id);
         let loss = |pieces: &Range<u32>, health| {
@@ -243,8 +245,8 @@ impl Owner {
                 Health::Healthy => None,
                 Health::Suspect if is_new => None,
                 _ if self.task(id).is_some() => is_overdue.then_some(Loss::RerunTooSlow),
-                Health::Dead if !awaits_reports => Some(Loss::NoCopy),
-                Health::GivenUp if !awaits_reports => Some(Loss::Unreachable),
+                Health::Dead if reports == Reports::Complete => Some(Loss::NoCopy),
+                Health::Dead | Health::GivenUp if reports != Reports::Awaited => Some(Loss::Unreachable),
                 _ => is_overdue.then_some(Loss::Unreachable),
             };
             // A silent creator may yet come back and compute the record again.

@@ -7,20 +7,22 @@
 //! Reports can lag behind the news of a death, above all when the owner has been paused. So before the owner concludes
 //! that a record has no holder left, it makes one round trip to every node, which flushes out any reports on their way.
 //! An heir has missed the reports that went to a record's creator, so its round trip also asks who has those replicas.
+//!
+//! A node that does not answer may have a replica too. The loss is final only once every node has answered or is dead.
 
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::Set;
 use crate::ids::{NodeId, RecordId, Version};
-use crate::member::Health;
+use crate::member::{Health, Standing};
 use crate::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
 use crate::seal::{Holders, Seal};
 use crate::time::Time;
 use crate::timing::FLUSH_REPORTS_WITHIN;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(crate) struct Repairs {
@@ -33,7 +35,19 @@ pub(crate) struct Repairs {
     /// Records with no known holder that were noticed after the running flush began, and so need the next one.
     awaiting_flush: Set<RecordId>,
     /// Records that had no known holder throughout a flush.
-    flushed: Set<RecordId>,
+    flushed: Map<RecordId, Reports>,
+    /// Whether some node did not answer a flush, so that another is due as soon as every node can answer.
+    has_unanswered_flush: bool,
+}
+
+/// How sure the owner is that it knows every holder of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reports {
+    /// The nodes are being asked.
+    Awaited,
+    /// A node that may be alive has not answered.
+    Incomplete,
+    Complete,
 }
 
 /// One round trip to every node.
@@ -153,21 +167,24 @@ impl Owner {
         }
     }
 
-    /// Whether it is too early to conclude that a record has no holder within reach. `health` is that of the holders
-    /// which are listed. If it is too early, the record is examined again when the nodes have been asked.
-    pub(super) fn awaits_replica_reports(&mut self, id: RecordId, health: Health) -> bool {
-        if health < Health::GivenUp || self.has_no_node() || self.records[&id].seal().is_none() {
+    /// Whether a record may have holders that are not listed. `health` is that of the holders which are. If none of
+    /// those is within reach, the nodes are asked, and the record is examined again whenever this answer changes.
+    pub(super) fn replica_reports(&mut self, id: RecordId, health: Health) -> Reports {
+        if health < Health::GivenUp || self.records[&id].seal().is_none() {
             self.repairs.forget_flush_of(id);
-            return false;
+            return Reports::Complete;
         }
-        let Repairs { flush, awaiting_flush, flushed, .. } = &mut self.repairs;
-        if flushed.contains(&id) {
-            return false;
+        if let Some(&reports) = self.repairs.flushed.get(&id) {
+            return reports;
         }
+        if self.has_no_node() {
+            return Reports::Incomplete;
+        }
+        let Repairs { flush, awaiting_flush, .. } = &mut self.repairs;
         if flush.as_ref().is_none_or(|flush| !flush.records.contains(&id)) {
             awaiting_flush.insert(id);
         }
-        true
+        Reports::Awaited
     }
 
     pub(crate) fn on_reports_flushed(&mut self, node: NodeId, id: RequestId) {
@@ -184,6 +201,12 @@ impl Owner {
                 self.repairs.early_reports.insert((node, version, indices));
             }
         }
+        let is_retry_due = self.repairs.has_unanswered_flush && self.repairs.flush.is_none();
+        if is_retry_due && self.possible_holders().all(|node| self.may_answer(node)) {
+            let Repairs { awaiting_flush, flushed, has_unanswered_flush, .. } = &mut self.repairs;
+            awaiting_flush.extend(flushed.iter().filter(|(_, it)| **it == Reports::Incomplete).map(|(id, _)| id));
+            *has_unanswered_flush = false;
+        }
         if self.repairs.flush.is_none() && !self.repairs.awaiting_flush.is_empty() {
             self.follow_roster();
             let (id, records) = (self.new_request(), mem::take(&mut self.repairs.awaiting_flush));
@@ -193,18 +216,27 @@ impl Owner {
         self.advance_flush();
     }
 
+    /// Every node that is not known to be dead, and has not been silent for so long that it has left the cluster.
+    fn possible_holders(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.view.listings.iter().filter(|(_, listing)| listing.standing < Standing::Expired);
+        members.map(|(&node, _)| node).filter(|&node| self.health(node) != Health::Dead)
+    }
+
+    fn may_answer(&self, node: NodeId) -> bool {
+        self.view.standing(node).is_some_and(Standing::is_running) && self.health(node) == Health::Healthy
+    }
+
     /// A node that is learnt of during the flush is asked too: after a pause, the roster itself may be out of date.
     fn advance_flush(&mut self) {
         let Some(mut flush) = self.repairs.flush.take() else { return };
-        let may_answer = |&node: &NodeId| {
-            self.view.standing(node).is_some_and(|it| it.is_running()) && self.health(node) == Health::Healthy
-        };
-        let awaited = self.view.listings.keys().copied().filter(may_answer).filter(|it| !flush.answered.contains(it));
-        let awaited: Vec<NodeId> = awaited.collect();
+        let unanswered: Vec<NodeId> = self.possible_holders().filter(|node| !flush.answered.contains(node)).collect();
+        let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| self.may_answer(node)).collect();
         if awaited.is_empty() || self.now >= flush.ends_at {
+            let reports = if unanswered.is_empty() { Reports::Complete } else { Reports::Incomplete };
+            self.repairs.has_unanswered_flush |= reports == Reports::Incomplete;
             for id in flush.records {
                 if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
-                    self.repairs.flushed.insert(id);
+                    self.repairs.flushed.insert(id, reports);
                     self.recovery.examine_soon(id);
                 }
             }

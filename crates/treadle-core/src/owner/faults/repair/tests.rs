@@ -82,6 +82,10 @@ impl Scene {
         self.owner.seal_of(self.version).expect("it is saved").all_holders()
     }
 
+    fn is_lost_for_good(&self) -> bool {
+        matches!(self.owner.status(self.version.record), Status::Failed(failure) if !failure.is_transient())
+    }
+
     fn is_lost(&self) -> bool {
         matches!(self.owner.status(self.version.record), Status::Failed(_))
     }
@@ -132,4 +136,21 @@ fn the_loss_is_declared_once_every_node_has_answered_or_the_time_is_up() {
         scene.run_for(ticks);
         assert!(scene.is_lost());
     }
+}
+
+#[test]
+fn the_loss_is_final_only_once_a_silent_node_has_said_that_it_has_no_replica_either() {
+    let mut scene = Scene::saved();
+    scene.owner.on_roster(vec![listing(NEW, Standing::Silent)]);
+    scene.lose_both_holders();
+    scene.run_for(3);
+    scene.answer_flush(HERE);
+    scene.run_for(100);
+    assert!(scene.is_lost() && !scene.is_lost_for_good());
+
+    scene.owner.on_roster(vec![Listing { edition: 1, ..listing(NEW, Standing::Alive) }]);
+    scene.run_for(3);
+    [HERE, NEW].into_iter().for_each(|machine| scene.answer_flush(machine));
+    scene.run_for(2);
+    assert!(scene.is_lost_for_good());
 }
