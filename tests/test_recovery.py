@@ -100,3 +100,32 @@ def test_the_other_copy_of_a_put_serves_and_replaces_a_spoiled_one(fleet, where)
     eventually(lambda: node.metrics()["stored_parts"] == 1)
     fleet.kill(fleet.members[0])
     assert treadle.get(ref, timeout=PROMISE_S) == value
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_a_call_whose_input_is_spoiled_waits_in_its_turn_for_a_copy_that_is_out_of_reach(fleet, threads):
+    @treadle.remote(max_concurrency=threads)
+    class Journal:
+        def __init__(self):
+            self.entries = []
+
+        def add(self, value):
+            self.entries.append(fingerprint(value))
+
+        def read(self):
+            return self.entries
+
+    [here], [there] = fleet.members[:1], fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 2)
+    journal, values = pinned(Journal, here).remote(), [os.urandom(MIB - KIB), b"weft"]
+    ref = treadle.put(values[0])
+    treadle.wait([ref, journal.read.remote()], num_returns=2)
+    assert flip_in_memory(here.pid, values[0][:32])
+    there.freeze()
+    calls = [journal.add.remote(ref), journal.add.remote(values[1])]
+    eventually(lambda: here.metrics()["corrupt_copies_total"])
+    eventually(lambda: not here.metrics()["tasks_running"])
+    there.thaw()
+    treadle.get(calls, timeout=PROMISE_S)
+    entries, expected = treadle.get(journal.read.remote()), [fingerprint(value) for value in values]
+    assert entries == expected if threads == 1 else sorted(entries) == sorted(expected)

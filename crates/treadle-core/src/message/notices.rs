@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, Children, Ended, Execution, Finding, HistoryPage, Miss, RequestId, Runs, Sources, StreamId};
-use crate::ids::{Attempt, NodeId, ObjectId, Party, RecordId, Ticket, Version};
+use crate::ids::{Attempt, NodeId, ObjectId, OwnerId, Party, RecordId, Ticket, Version};
 use crate::member::Listing;
 use crate::node::Report;
 use crate::resources::Resources;
@@ -110,6 +110,8 @@ pub enum NodeToOwner {
     Discarded(Version),
     /// On this machine's clock.
     LeaseUntil(Time),
+    /// Answers a call's `InputMissing`: the node has taken back that caller's later calls, so any that follow may run.
+    ResumeCalls(OwnerId),
     Retire(Retire),
 }
 

@@ -42,7 +42,8 @@ impl Batch {
 pub struct Call {
     pub actor: RecordId,
     pub epoch: Attempt,
-    /// When a call's input is missing, its node drops every later call of that round, and the caller begins a new one.
+    /// When a call's input is missing, its node drops every later call, until the caller has heard of that and has
+    /// begun a new round. The node and the caller each count one round for each such report.
     pub round: u32,
 }
 
@@ -124,7 +125,11 @@ pub enum Fate {
         by: Box<Interruption>,
     },
     /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
+    /// If the task is a call, none of its caller's later calls has run, and all of those have been dropped.
     InputMissing(Miss),
+    /// As `InputMissing`, for a call to an actor that runs several at once and has started a later one. Only this call
+    /// is sent again.
+    Overtaken(Miss),
     /// Handed back untouched.
     Unstarted,
     /// Handed back untouched, because no worker is starting on this node.

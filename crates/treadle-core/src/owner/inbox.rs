@@ -115,6 +115,7 @@ impl Owner {
             Interrupt { version, children } => self.on_interrupt(version, children),
             Discarded(version) => self.end_result_loan(version),
             LeaseUntil(until) => self.on_lease(until),
+            ResumeCalls(caller) => self.work.resume_calls(caller),
             Retire(when) => self.on_retire(when),
         }
     }

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use crate::failure::Failure;
 use crate::ids::{Attempt, OwnerId, RecordId, Version};
-use crate::message::{Call, Children, Fate, NodeToOwner, Retire};
+use crate::message::{Call, Children, Fate, Miss, NodeToOwner, Retire};
 use crate::node::Node;
 use crate::node::scheduling::inputs::Inputs;
-use crate::node::scheduling::tasks::Task;
+use crate::node::scheduling::tasks::{Stage, Task};
 use crate::serial_map::SerialMap;
 use crate::time::Time;
 use crate::timing::{ACTOR_EXIT_LIMIT, LEASE, RENEW_LEASE_EVERY};
@@ -110,7 +111,7 @@ impl Node {
             let task = &self.tasks[&next];
             if let (&Inputs::Missing(miss), Some(call)) = (&task.inputs, task.batch.call) {
                 // Later calls must not overtake it, so their caller sends them again, in a new round.
-                queue.first_valid_round = call.round + 1;
+                queue.first_valid_round = queue.first_valid_round.max(call.round) + 1;
                 let dropped = mem::take(&mut queue.calls);
                 self.end_task(next, Fate::InputMissing(miss));
                 dropped.into_iter().for_each(|version| _ = self.remove_task(version));
@@ -119,6 +120,33 @@ impl Node {
             }
         }
         self.execute(worker, &ready);
+    }
+
+    /// The worker could not read an input of this call, and has dropped the calls that the same caller made after it.
+    /// They all go back to the front of the caller's queue, as if this node had found the input missing.
+    pub(super) fn take_back_calls_from(&mut self, worker: OwnerId, unread: Version, miss: Miss) {
+        let (caller, first) = (unread.record.owner, self.tasks[&unread].sent_as);
+        let sent = self.workers.all[&worker].sent.iter().filter(|version| version.record.owner == caller);
+        let mut calls: Vec<_> = sent.map(|&version| (self.tasks[&version].sent_as, version)).collect();
+        calls.retain(|&(sent_as, _)| sent_as >= first);
+        calls.sort_unstable();
+        self.tell_owner(worker, NodeToOwner::ResumeCalls(caller));
+        for (_, version) in calls.into_iter().rev() {
+            let task = &self.tasks[&version];
+            let call = task.batch.call.expect("an actor's worker is sent only calls");
+            if task.is_cancelled {
+                self.end_task(version, Fate::failed(Failure::Cancelled { task: version.record }));
+            } else if let Some(actor) = self.actors.hosted.get_mut(&call.actor).filter(|it| it.worker == worker) {
+                actor.callers.entry(caller).or_default().calls.push_front(version);
+                self.actors.stir(call.actor, caller);
+                self.unassign(worker, version);
+                let task = self.tasks.get_mut(&version).expect("it was just looked at");
+                task.stage = Stage::Queued;
+                task.inputs = if version == unread { Inputs::Missing(miss) } else { Inputs::NotAskedFor };
+            } else {
+                self.end_task(version, Fate::ActorGone { may_have_run: false });
+            }
+        }
     }
 
     /// Takes no more calls for the actor, and hands back those that are waiting.

@@ -2,9 +2,8 @@
 
 use std::mem;
 
-use crate::failure::{Failure, Loss};
 use crate::ids::{OwnerId, Version};
-use crate::message::{Ended, Execution, Fate, Miss, NodeToOwner, Pieces, Retire};
+use crate::message::{Ended, Execution, Fate, NodeToOwner, Pieces, Retire};
 use crate::node::Node;
 use crate::node::copying::commit::Storage;
 use crate::node::scheduling::inputs::Inputs;
@@ -97,14 +96,11 @@ impl Node {
         match (&ended.fate, template.kind) {
             (Fate::Unstarted | Fate::NoWorker, _) => return self.requeue(id, version),
             (Fate::Made(_), _)
-            | (Fate::Failed { .. } | Fate::Interrupted { .. }, Kind::Method)
+            | (Fate::Failed { .. } | Fate::Interrupted { .. } | Fate::Overtaken(_), Kind::Method)
             | (_, Kind::Function) => {}
             (_, Kind::Actor) => self.dismiss_actor(id, None),
             (Fate::ActorGone { .. }, Kind::Method) => self.on_exit_actor(id),
-            // Later calls may have run by now, so this one cannot be tried again in its turn.
-            (&Fate::InputMissing(Miss { object, .. }), Kind::Method) => {
-                ended.fate = Fate::failed(Failure::Lost { object, cause: Loss::NoCopy });
-            }
+            (&Fate::InputMissing(miss), Kind::Method) => return self.take_back_calls_from(id, version, miss),
         }
         self.count_call(id, template);
         self.counters.tasks_finished += 1;

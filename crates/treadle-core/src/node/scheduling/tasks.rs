@@ -24,6 +24,8 @@ pub(crate) struct Task {
     pub may_bounce: bool,
     /// It was among several that a worker held when it crashed, so it must run alone to be blamed or cleared.
     pub alone: bool,
+    /// Its owner cancelled it after it had been sent to a worker.
+    pub is_cancelled: bool,
     pub arguments: Blob,
     pub inputs: Inputs,
     pub stage: Stage,
@@ -72,6 +74,7 @@ impl Node {
                 arrived_at: self.now,
                 may_bounce,
                 alone: false,
+                is_cancelled: false,
                 arguments,
                 inputs: Inputs::NotAskedFor,
                 stage: Stage::Queued,
@@ -110,11 +113,12 @@ impl Node {
 
     pub(crate) fn on_cancel(&mut self, version: Version, force: bool, children: Children) {
         let cancelled = Failure::Cancelled { task: version.record };
-        match self.tasks.get(&version).map(|task| task.stage) {
-            None => {}
-            Some(Stage::Sent(worker)) if force => self.kill_worker_for(worker, version, cancelled),
-            Some(Stage::Sent(worker)) => self.tell_owner(worker, NodeToOwner::Interrupt { version, children }),
-            Some(_) => self.end_task(version, Fate::failed(cancelled)),
+        let Some(task) = self.tasks.get_mut(&version) else { return };
+        task.is_cancelled = true;
+        match task.stage {
+            Stage::Sent(worker) if force => self.kill_worker_for(worker, version, cancelled),
+            Stage::Sent(worker) => self.tell_owner(worker, NodeToOwner::Interrupt { version, children }),
+            _ => self.end_task(version, Fate::failed(cancelled)),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::lives::died;
 use crate::failure::Failure;
-use crate::ids::{Attempt, NodeId, RecordId};
+use crate::ids::{Attempt, NodeId, RecordId, Version};
 use crate::message::{OwnerToOwner, Whereabouts};
 use crate::owner::Owner;
 use crate::time::Time;
@@ -18,8 +18,9 @@ pub(crate) struct Callers {
     stirred: Set<RecordId>,
     /// Only for the actors that have blocked calls.
     obstacles: Map<RecordId, Obstacle>,
-    /// Shared, so that a caller that is dropped and made again does not go back to a round that has been voided.
-    round: u32,
+    /// No node has voided this round, or will do so on account of a call that has been withdrawn. A caller that is new,
+    /// or that has written off its calls, starts from here.
+    fresh_round: u32,
 }
 
 /// The transient loss that blocks calls to one actor.
@@ -50,7 +51,7 @@ pub(crate) struct Caller {
     pub sent: VecDeque<u64>,
     /// Calls that we have cancelled without waiting for the node. They keep their place in `sent` until it reports on
     /// them, because it may say that it has dropped every call after one of them.
-    pub withdrawn: Set<u64>,
+    pub withdrawn: Map<u64, Attempt>,
     pub out: usize,
     /// Came back unanswered, and whether each may have run.
     pub limbo: Vec<(u64, bool)>,
@@ -141,14 +142,25 @@ impl Callers {
         self.stirred_mut(actor).out -= 1;
     }
 
-    pub fn withdraw(&mut self, actor: RecordId, serial: u64) {
-        self.round += 1;
-        self.get_mut(actor).withdrawn.insert(serial);
+    pub fn withdraw(&mut self, actor: RecordId, call: Version) {
+        self.fresh_round += 1;
+        self.get_mut(actor).withdrawn.insert(call.record.serial, call.attempt);
+    }
+
+    /// Stops waiting for reports on the withdrawn calls. One of those may have said that the node has voided the round.
+    pub fn write_off_withdrawn(&mut self, actor: RecordId) {
+        let round = self.fresh_round;
+        let caller = self.get_mut(actor);
+        caller.withdrawn.clear();
+        caller.round = round;
     }
 
     /// The node has reported on a call that is not out. Returns its actor, if it was withdrawn.
-    pub fn take_withdrawn(&mut self, serial: u64) -> Option<RecordId> {
-        self.all.iter_mut().find_map(|(&actor, caller)| caller.withdrawn.remove(&serial).then_some(actor))
+    pub fn take_withdrawn(&mut self, call: Version) -> Option<RecordId> {
+        let serial = call.record.serial;
+        let (&actor, caller) = self.all.iter_mut().find(|(_, it)| it.withdrawn.get(&serial) == Some(&call.attempt))?;
+        caller.withdrawn.remove(&serial);
+        Some(actor)
     }
 
     pub fn inputs_came(&mut self, actor: RecordId, serial: u64) {
@@ -178,12 +190,12 @@ impl Owner {
             whereabouts: Whereabouts::Starting,
             ended_epoch: None,
             sent_to: None,
-            round: self.callers.round,
+            round: self.callers.fresh_round,
             unfinished: 0,
             queue: VecDeque::new(),
             aside: BTreeSet::new(),
             sent: VecDeque::new(),
-            withdrawn: Set::default(),
+            withdrawn: Map::default(),
             out: 0,
             limbo: Vec::new(),
             interrupted_at: None,
@@ -228,10 +240,9 @@ impl Owner {
 
     /// The node has dropped every call that was sent after this one, unrun.
     pub(crate) fn take_back_calls_after(&mut self, actor: RecordId, serial: u64) {
-        self.callers.round += 1;
-        let round = self.callers.round;
+        self.callers.fresh_round += 1;
         let caller = self.callers.stirred_mut(actor);
-        caller.round = round;
+        caller.round += 1;
         let position = caller.sent.iter().rposition(|&sent| sent == serial).expect("it was out until now");
         for later in caller.sent.split_off(position + 1).into_iter().rev() {
             self.callers.get_mut(actor).withdrawn.remove(&later);

@@ -96,7 +96,7 @@ impl Owner {
     fn await_stragglers(&mut self, actor: RecordId, outlook: &Outlook) -> bool {
         let Owner { callers, flights, now, .. } = self;
         let caller = callers.get_mut(actor);
-        let is_unanswered = |serial: &u64| flights.has_any(*serial) || caller.withdrawn.contains(serial);
+        let is_unanswered = |serial: &u64| flights.has_any(*serial) || caller.withdrawn.contains_key(serial);
         while caller.sent.pop_front_if(|serial| !is_unanswered(serial)).is_some() {}
         if caller.sent.len() > 2 * (caller.out + caller.withdrawn.len()) + BUDGET {
             caller.sent.retain(is_unanswered);
@@ -127,7 +127,7 @@ impl Owner {
                 self.callers.get_mut(actor).limbo.push((serial, true));
             }
         }
-        self.callers.get_mut(actor).withdrawn.clear();
+        self.callers.write_off_withdrawn(actor);
         true
     }
 

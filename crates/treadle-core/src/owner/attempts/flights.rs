@@ -123,7 +123,7 @@ impl Owner {
     pub(crate) fn abandon(&mut self, version: Version) {
         let Some(Flight { node, .. }) = self.land(version, None) else { return };
         if let Some(actor) = self.task_mut(version.record).target.actor() {
-            self.callers.withdraw(actor, version.record.serial);
+            self.callers.withdraw(actor, version);
         }
         self.lend_arguments(version, node.into());
         self.send_runs();

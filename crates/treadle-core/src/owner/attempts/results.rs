@@ -30,7 +30,7 @@ impl Owner {
             return self.on_put_ended(version, fate);
         }
         if self.land(version, took).is_none() {
-            if let (Some(actor), Fate::InputMissing(_)) = (self.callers.take_withdrawn(id.serial), &fate) {
+            if let (Some(actor), Fate::InputMissing(_)) = (self.callers.take_withdrawn(version), &fate) {
                 self.take_back_calls_after(actor, id.serial);
             }
             return self.discard(version, fate);
@@ -73,7 +73,11 @@ impl Owner {
                     self.retry_or_fail(id, Failure::Raised(error), retryable);
                 }
             }
-            (Fate::InputMissing(miss), _) => self.on_input_missing(id, node, miss),
+            (Fate::InputMissing(miss), Some(actor)) => {
+                self.take_back_calls_after(actor, id.serial);
+                self.on_input_missing(id, node, miss);
+            }
+            (Fate::InputMissing(miss) | Fate::Overtaken(miss), _) => self.on_input_missing(id, node, miss),
             (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
             (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
             (Fate::NoWorker, _) => {

@@ -52,9 +52,6 @@ impl Owner {
         let is_overdue = self.recovery.availability.task_missed(self.now, id.serial, object.record, sought_for);
         let task = self.task_mut(id);
         let (actor, table) = (task.target.actor(), task.table().expect("it missed an input"));
-        if let Some(actor) = actor {
-            self.take_back_calls_after(actor, id.serial);
-        }
         if self.is_gone(object) {
             return self.fail(id, lost(object, Loss::Freed));
         }

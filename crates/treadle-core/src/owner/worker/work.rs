@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Map;
 use crate::failure::{Failure, Loss, lost};
-use crate::ids::{Attempt, FunctionId, ObjectId, RecordId, Ticket, Version};
+use crate::ids::{Attempt, FunctionId, ObjectId, OwnerId, RecordId, Ticket, Version};
 use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, Nested, OwnerToNode, Product, Retire};
 use crate::owner::waiting::tickets::Question;
 use crate::owner::{Answer, Assignment, Effect, Ending, Outage, Output, Owner, Step, Target};
 use crate::task::{Function, Kind};
 use crate::time::Time;
 use crate::wire::Blobs;
+use crate::{Map, Set};
 
 /// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
 const HAND_BACK_AFTER: Duration = Duration::from_millis(3);
@@ -29,6 +29,11 @@ pub(crate) struct Work {
     last_started_at: Time,
     /// By the clock that counts pauses.
     lease_until: Time,
+    /// The callers whose calls are dropped, because an earlier call could not be read and the node has yet to hear that.
+    suspended_callers: Set<OwnerId>,
+    /// The position of each caller's latest call that started while another call was running.
+    latest_concurrent_calls: Map<OwnerId, u64>,
+    tasks_started: u64,
 }
 
 #[derive(Debug)]
@@ -46,10 +51,12 @@ pub(crate) struct Running {
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     unreadable: Option<ObjectId>,
+    /// Its place in the order in which this worker has started tasks.
+    position: u64,
 }
 
 impl Running {
-    fn new(batch: &Batch, attempt: Attempt, started_at: Time, depth: u16) -> Self {
+    fn new(batch: &Batch, attempt: Attempt, started_at: Time, depth: u16, position: u64) -> Self {
         let Batch { template, inline_bytes, .. } = batch;
         Self {
             kind: template.kind,
@@ -62,20 +69,44 @@ impl Running {
             items: 0,
             inline_bytes: *inline_bytes,
             unreadable: None,
+            position,
         }
-    }
-
-    /// It was not run, because an input failed its checksum and no better copy came.
-    fn fate_if_unreadable(&self, took: Duration) -> Fate {
-        let Some(object) = self.unreadable else {
-            let reason = "an input kept failing its checksum".to_owned();
-            return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
-        };
-        Fate::InputMissing(Miss { object, sought_for: took, isolated: false, cut_off: false })
     }
 }
 
 impl Work {
+    /// The task was not run, because an input failed its checksum and no better copy came. If it is a call, its
+    /// caller's later calls are dropped, so that they cannot overtake it. The node takes those back.
+    fn give_up_on_inputs(&mut self, task: RecordId, running: &Running, took: Duration) -> Fate {
+        let Some(object) = running.unreadable else {
+            let reason = "an input kept failing its checksum".to_owned();
+            return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
+        };
+        let miss = Miss { object, sought_for: took, isolated: false, cut_off: false };
+        if running.kind == Kind::Method {
+            if self.latest_concurrent_calls.get(&task.owner).is_some_and(|&latest| latest > running.position) {
+                return Fate::Overtaken(miss);
+            }
+            self.suspended_callers.insert(task.owner);
+            self.queue.retain(|(.., queued)| queued.version.record.owner != task.owner);
+        }
+        Fate::InputMissing(miss)
+    }
+
+    pub fn resume_calls(&mut self, caller: OwnerId) {
+        self.suspended_callers.remove(&caller);
+    }
+
+    fn start(&mut self, task: RecordId, batch: &Batch, attempt: Attempt, now: Time, depth: u16) {
+        self.tasks_started += 1;
+        if self.running.is_empty() {
+            self.latest_concurrent_calls.clear();
+        } else {
+            self.latest_concurrent_calls.insert(task.owner, self.tasks_started);
+        }
+        self.running.insert(task, Running::new(batch, attempt, now, depth, self.tasks_started));
+    }
+
     pub fn define(&mut self, function: Arc<Function>) {
         self.functions.insert(function.id, function);
     }
@@ -110,7 +141,10 @@ impl Work {
 }
 
 impl Owner {
-    pub(crate) fn on_execute(&mut self, batch: Arc<Batch>, executions: Vec<Execution>) {
+    pub(crate) fn on_execute(&mut self, batch: Arc<Batch>, mut executions: Vec<Execution>) {
+        if !self.work.suspended_callers.is_empty() {
+            executions.retain(|execution| !self.work.suspended_callers.contains(&execution.version.record.owner));
+        }
         let target = match batch.call {
             Some(call) => Target::Actor(call.actor),
             None => Target::Function(self.work.functions[&batch.template.function].clone()),
@@ -135,7 +169,7 @@ impl Owner {
         })?;
         let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
             execution;
-        running.insert(task, Running::new(&batch, attempt, now, depth));
+        self.work.start(task, &batch, attempt, now, depth);
         self.work.last_started_at = self.now;
         let (template, restarted) = (batch.template.clone(), batch.restarted);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -194,7 +228,7 @@ impl Owner {
             }
             Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
             Ending::ActorExited => Fate::ActorGone { may_have_run: true },
-            Ending::Unreadable => running.fate_if_unreadable(took),
+            Ending::Unreadable => self.work.give_up_on_inputs(task, &running, took),
         };
         // The next attempt will submit its own children.
         if running.abandoned || matches!(fate, Fate::Interrupted { .. }) {
