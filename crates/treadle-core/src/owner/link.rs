@@ -177,7 +177,9 @@ impl Owner {
 
     pub(super) fn on_node_cut_off(&mut self, is_degraded: bool) {
         self.link.is_degraded = is_degraded;
-        self.look_for_another_node(Reason::NodeCutOff);
+        // A driver may have chosen to stay with a node that is cut off, but only because that node still hears it.
+        let hears_us = self.link.silence(self.now) < SUSPECT_AFTER;
+        self.look_for_another_node(if hears_us { Reason::NodeCutOff } else { Reason::NodeLost });
     }
 
     /// Asks the shell to move a driver, unless it has only just been asked to.

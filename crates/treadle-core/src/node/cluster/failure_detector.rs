@@ -13,6 +13,7 @@
 //! It leaves to its callers whom to watch, how probes travel (`probes`), and what to do about a verdict (`verdicts`).
 
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::local_health::{LocalHealth, LocalHealthScore, Observation};
@@ -68,6 +69,9 @@ struct RemoteProcess {
     /// Where it is attached, or last was.
     node: NodeId,
     is_reported_silent: bool,
+    /// The last stretch in which there was no word of the process. A node does not count its own pauses, and so vouches
+    /// for its processes when it wakes. A later report may show that the process was not heard from after all.
+    last_silence: Option<Range<Time>>,
 }
 
 /// What a tick asks the node to send.
@@ -131,6 +135,18 @@ impl WatchedNode {
 }
 
 impl RemoteProcess {
+    fn take_report(&mut self, now: Time, silent_for: Option<Duration>) {
+        self.is_reported_silent = silent_for.is_some();
+        let good_at = now.earlier_by(silent_for.unwrap_or_default());
+        if good_at > self.last_good + PROBE_EVERY + LATE_AFTER {
+            self.last_silence = Some(self.last_good..now);
+        }
+        self.last_good = match &self.last_silence {
+            Some(silence) if self.is_reported_silent && good_at <= silence.end + BEAT => silence.start,
+            _ => good_at,
+        };
+    }
+
     /// `node` is `None` if the process's node is dead. A driver outlives its node, and may yet move to another.
     fn judge(&mut self, now: Time, node: Option<&WatchedNode>) -> Option<Health> {
         let is_in_doubt = self.is_reported_silent || node.is_none_or(|node| node.health != Health::Healthy);
@@ -177,8 +193,14 @@ impl FailureDetector {
                 let process = self.remote_processes.entry(owner).or_insert_with(|| {
                     // A worker is as silent as its node. Counting afresh would let a chain of waits outlast any limit.
                     let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
-                    let (health, last_good) = (Health::Healthy, home.map_or(now, |home| home.last_good));
-                    RemoteProcess { health, wanted_at: now, last_good, node: owner.home, is_reported_silent: false }
+                    RemoteProcess {
+                        health: Health::Healthy,
+                        wanted_at: now,
+                        last_good: home.map_or(now, |home| home.last_good),
+                        node: owner.home,
+                        is_reported_silent: false,
+                        last_silence: None,
+                    }
                 });
                 process.wanted_at = now;
             }
@@ -267,8 +289,7 @@ impl FailureDetector {
     /// The process's node says how long the process has been silent, or with `None` that it is answering.
     pub fn reported(&mut self, now: Time, owner: OwnerId, silent_for: Option<Duration>) {
         let Some(process) = self.remote_processes.get_mut(&owner) else { return };
-        process.last_good = now.earlier_by(silent_for.unwrap_or_default());
-        process.is_reported_silent = silent_for.is_some();
+        process.take_report(now, silent_for);
         // A process that has only just been watched is judged at the next tick, when its node is watched too.
         if let Some(node) = self.nodes.get(&process.node) {
             self.changes.extend(process.judge(now, Some(node)).map(|health| (owner.into(), health)));

@@ -170,3 +170,18 @@ fn a_healthy_party_is_dropped_when_nobody_needs_it_and_a_silent_one_when_it_is_f
     assert_eq!(scene.detector.take_heartbeat_targets(), Some(Vec::new()));
     assert_eq!(scene.detector.unhealthy().count(), 0);
 }
+
+#[test]
+fn a_process_that_froze_with_its_node_is_not_counted_afresh_when_only_the_node_wakes() {
+    let driver = OwnerId::driver(node(1), 0);
+    let mut scene = Scene::watching([driver.into()]);
+    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
+    scene.run_for(GIVE_UP_AFTER - PROBE_EVERY - BEAT);
+
+    (scene.beating, scene.replying) = (vec![node(1)], vec![node(1)]);
+    scene.time_until(driver, Health::Healthy);
+    let woke_at = scene.now;
+    scene.run_for(SUSPECT_AFTER + BEAT);
+    scene.frozen = Some((driver, woke_at));
+    assert!(scene.time_until(driver, Health::GivenUp) <= PROBE_EVERY);
+}
