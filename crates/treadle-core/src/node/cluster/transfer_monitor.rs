@@ -1,7 +1,7 @@
 //! Judges each peer by the progress of the transfers between it and this node, whatever its heartbeats say.
 //!
 //! A link that has one bad sample is put in doubt, and is sent test transfers until it has either proved itself or
-//! failed. Each bad sample adds its period to the link's score, and each good one takes its period off, or twice
+//! failed. Each bad sample adds its weight to the link's score, and each good one takes its weight off, or twice
 //! that if it is full-size and needed no retransmission. The monitor
 //! guarantees that:
 //!
@@ -97,12 +97,12 @@ impl DoubtedLink {
     fn add(&mut self, now: Time, sample: &LinkSample) {
         let score_before = self.score;
         if sample.is_bad() {
-            self.score = (self.score + sample.period).min(MOST_STALL_SCORE);
+            self.score = (self.score + sample.weight()).min(MOST_STALL_SCORE);
             self.delivered_since_bad = 0;
         } else if sample.is_good() {
             let is_flawless =
                 sample.retransmitted_segments == 0 && sample.delivered_bytes >= TEST_TRANSFER_BYTES as u64;
-            self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { sample.period });
+            self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { sample.weight() });
             self.delivered_since_bad += sample.delivered_bytes;
         }
         if self.score.is_zero() {
