@@ -24,7 +24,7 @@ def output_of(*command: object) -> list[str]:
 
 
 @contextlib.contextmanager
-def cluster(nodes: int) -> Iterator[str | None]:
+def cluster(nodes: int, *options: str) -> Iterator[str | None]:
     """Nodes of one CPU, in a state folder of their own, so that `init()` finds these and no others.
 
     Gives the first one's address. With none, each `init()` starts a node for itself.
@@ -32,7 +32,7 @@ def cluster(nodes: int) -> Iterator[str | None]:
     with tempfile.TemporaryDirectory(prefix="treadle-") as home, patch.dict(os.environ, TREADLE_HOME=home):
         os.environ.pop("TREADLE_ADDRESS", None)
         try:
-            yield output_of(TREADLE, "up", "--nodes", nodes, "--cpus", 1)[-1] if nodes else None
+            yield output_of(TREADLE, "up", "--nodes", nodes, "--cpus", 1, *options)[-1] if nodes else None
         finally:
             output_of(TREADLE, "down")
 

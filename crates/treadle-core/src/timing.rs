@@ -236,3 +236,16 @@ const _: () = assert!(fit_within(&[SUSPECT_AFTER, BEAT, TICK], HEIRS_REPORT_WITH
 pub const SILENT_HEIR_LIMIT: Duration = Duration::from_secs(12);
 const _: () = assert!(fit_within(&[HARMLESS_PAUSE, BEAT, TICK], SILENT_HEIR_LIMIT));
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, BEAT, TICK, SILENT_HEIR_LIMIT, TICK], PROMISED_LIMIT));
+
+// Sharing the cluster between jobs. Nothing but speed depends on these.
+
+/// How often an owner repeats its demand, and how long a demand counts if it is not repeated.
+pub const RENEW_DEMAND_EVERY: Duration = Duration::from_secs(3);
+pub const DEMAND_LASTS: Duration = Duration::from_secs(8);
+const _: () = assert!(fit_within(&[RENEW_DEMAND_EVERY, TICK, RENEW_DEMAND_EVERY, TICK], DEMAND_LASTS));
+/// How often a node divides the cluster afresh while demands keep changing.
+pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
+/// Jobs are taken to have stopped arriving when none has for this long.
+pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
+/// The longest that a new job waits for that.
+pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);

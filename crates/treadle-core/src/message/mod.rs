@@ -8,6 +8,7 @@ mod owners;
 mod pieces;
 mod requests;
 mod runs;
+mod sharing;
 mod sources;
 mod work;
 
@@ -24,6 +25,7 @@ pub use self::owners::OwnerToOwner;
 pub use self::pieces::{Pieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::Runs;
+pub use self::sharing::{Demand, NodeSet};
 pub use self::sources::{Picks, Sources};
 pub use self::work::{
     Batch, Body, Call, Children, Ended, Execution, Fate, Miss, Nested, Order, Product, RefsByPiece, Whereabouts,

@@ -152,6 +152,7 @@ pub enum Redirect {
 pub enum Rumour {
     Node(Listing),
     Driver(DriverState),
+    Demand(super::Demand),
 }
 
 /// What the membership says of a driver. One that has never moved or fallen silent is not listed.

@@ -93,6 +93,7 @@ pub enum NodeToOwner {
     /// Before a driver's first `Roster`: there are no more drivers here than CPUs, so start your tasks here.
     Uncrowded,
     Roster(Vec<Listing>),
+    NodeSet(super::NodeSet),
     /// All the nodes that the roster calls silent, though they still answer us.
     StillHeard(Vec<NodeId>),
     Job(Arc<Job>),

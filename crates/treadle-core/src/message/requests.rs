@@ -27,6 +27,8 @@ pub enum OwnerToNode {
         sources: Recurring,
     },
     ForgetTable(TableId),
+    /// From now on, keep the second copies of this job's results on these nodes. If there are none, use the grid.
+    StripeOver(crate::seal::Row),
     Run {
         batch: Arc<Batch>,
         orders: Vec<Order>,
@@ -121,6 +123,8 @@ pub enum OwnerToNode {
     },
     /// Answered by `Roster`, now and whenever it changes.
     FollowRoster,
+    /// Answered by `NodeSet`, now and whenever that changes, until the demand is withdrawn.
+    Demand(super::Demand),
     /// Once a tick at most.
     Score(Score),
     /// From a worker: how a task went, or an item that it yielded.

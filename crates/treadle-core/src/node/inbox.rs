@@ -54,6 +54,8 @@ impl Node {
                 self.gather(Purpose::Read(owner, id), &sources.into(), &picks, verify)
             }
             Put { version, segment, second_copy } => self.on_put(version, segment, second_copy),
+            Demand(demand) => self.on_demand(demand),
+            StripeOver(row) => self.on_stripe_over(owner, row),
             FollowRoster => self.on_follow_roster(owner),
             Score(score) => self.on_score(owner, score),
             Ended(ended) => self.on_worker_report(owner, ended),

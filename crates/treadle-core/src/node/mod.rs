@@ -6,6 +6,7 @@
 //!
 //! - `cluster`: who is in the cluster, and who is answering.
 //! - `routes`: the way to every other party.
+//! - `sharing`: which nodes each job works on, when the cluster is busy.
 //! - `scheduling`: a task's wait for its inputs and a slot.
 //! - `running`: workers, and the tasks and actors in them.
 //! - `copying`: giving a result its second copy, and replacing copies that are lost.
@@ -24,6 +25,7 @@ mod roll;
 mod routes;
 mod running;
 mod scheduling;
+mod sharing;
 mod storing;
 mod subscriptions;
 
@@ -35,6 +37,7 @@ pub(crate) use self::cluster::failure_detector::health_after;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
+pub use self::sharing::Method as SharingMethod;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::link_quality::StallNotice;
@@ -102,6 +105,7 @@ pub struct Node {
     cache: reading::cache::Cache,
     subscriptions: subscriptions::Subscriptions,
 
+    advisor: sharing::Advisor,
     clients: Map<OwnerId, scheduling::clients::Client>,
     tasks: SerialMap<Version, Box<scheduling::tasks::Task>>,
     jobs: Map<JobId, scheduling::queues::JobQueues>,
@@ -162,6 +166,7 @@ impl Node {
             proxy_credit: Default::default(),
             cache: reading::cache::Cache::new(me.store_bytes / 5),
             subscriptions: Default::default(),
+            advisor: Default::default(),
             clients: Map::default(),
             tasks: SerialMap::default(),
             jobs: Map::default(),
@@ -222,6 +227,7 @@ impl Node {
         let wakes = [
             self.send_convoys(),
             self.run_what_can_run(),
+            self.advise_owners(),
             self.send_rumours(),
             self.tend_subscriptions(),
             self.release_held_frames(),
@@ -260,6 +266,7 @@ impl Node {
         self.tend_store();
         self.tend_disk();
         self.tend_workers();
+        self.tend_demands();
         self.tend_leases();
         self.assess_replicas();
         self.tend_catch_up();

@@ -102,6 +102,8 @@ impl Owner {
             Streamed { stream, positions, pieces } => self.on_streamed(stream, positions, pieces),
             DropInputs(version) => self.streamed.drop_inputs(version),
             Uncrowded => self.view.has_node_to_itself = true,
+            NodeSet(set) if node == self.node().id => self.on_node_set(set),
+            NodeSet(_) => {}
             Roster(listings) => self.on_roster(listings),
             StillHeard(_) if node != self.node().id => {}
             StillHeard(nodes) => self.view.set_still_heard(nodes),

@@ -108,6 +108,7 @@ impl Owner {
         self.view.following = false;
         self.follow_roster();
         self.scoring.tell_again();
+        self.declare_demand_again();
         self.watch_again();
         self.read_again();
         self.put_again();

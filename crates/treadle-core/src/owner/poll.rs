@@ -104,6 +104,7 @@ impl Owner {
         self.trim_records();
         self.drops.tick();
         self.tend_shapes();
+        self.tend_demand();
         self.tend_functions();
         self.tend_actors();
         self.callers.stir_all();
@@ -122,6 +123,7 @@ impl Owner {
             || !self.standby.is_empty()
             || self.lookups.needs_ticks()
             || self.view.needs_ticks()
+            || self.sharing.needs_ticks()
             || self.drops.needs_ticks()
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()

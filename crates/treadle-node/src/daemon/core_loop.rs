@@ -52,7 +52,14 @@ impl CoreLoop {
         let (joined, has_joined) = oneshot::channel();
         let core_loop = Self {
             io_pool: IoPool::new(&config.spill, context.inbox.clone())?,
-            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
+            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()).with_sharing_method(
+                match std::env::var("TREADLE_SHARING").as_deref() {
+                    Ok("off") => treadle_core::node::SharingMethod::Off,
+                    Ok("ranges") => treadle_core::node::SharingMethod::Ranges,
+                    Ok("plain") => treadle_core::node::SharingMethod::PlainRendezvous,
+                    _ => treadle_core::node::SharingMethod::BoundedRendezvous,
+                },
+            ),
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
             zygote: Zygote::start(config, context.member.id, context.inbox.clone()),

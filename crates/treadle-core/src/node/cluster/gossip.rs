@@ -169,6 +169,7 @@ impl Node {
                     self.publish_own(self.roster.own().standing, listing.edition);
                 }
             }
+            Rumour::Demand(demand) => self.hear_demand(demand, from),
             _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
             Rumour::Node(listing) => {
                 self.grid.invalidate(self.now);
@@ -282,8 +283,11 @@ impl Node {
                     }
                 }
                 Party::Owner(owner) => {
-                    let listings = self.roster.since(cursor, None).filter_map(Rumour::listing).cloned().collect();
-                    self.tell_owner(owner, NodeToOwner::Roster(listings));
+                    let listings: Vec<_> =
+                        self.roster.since(cursor, None).filter_map(Rumour::listing).cloned().collect();
+                    if !listings.is_empty() {
+                        self.tell_owner(owner, NodeToOwner::Roster(listings));
+                    }
                 }
             }
         }

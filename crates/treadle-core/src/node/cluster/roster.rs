@@ -1,22 +1,30 @@
-//! The list of nodes, and of drivers that have moved. Merging is order-free, so every node ends with the same list.
+//! The list of nodes, of drivers that have moved or are silent, and of what busy owners ask for.
+//! Merging is order-free, so every node ends with the same list.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::Map;
-use crate::ids::{NodeId, OwnerId, Party};
+use crate::ids::{NodeId, OwnerId};
 use crate::member::{Listing, Member, Standing};
-use crate::message::{DriverState, DriverStatus, Rumour};
+use crate::message::{Demand, DriverState, DriverStatus, Rumour};
 use crate::time::Time;
-use crate::timing::FORGET_AFTER;
+use crate::timing::{DEMAND_LASTS, FORGET_AFTER};
 
 #[derive(Debug)]
 pub(crate) struct Roster {
     me: NodeId,
-    entries: Map<Party, Entry>,
+    entries: Map<Subject, Entry>,
     /// Each entry once, in the order of its last change. A follower's place in this is all that is kept for it.
-    changes: BTreeMap<u64, Party>,
+    changes: BTreeMap<u64, Subject>,
     last_change: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Node(NodeId),
+    Driver(OwnerId),
+    Demand(OwnerId),
 }
 
 #[derive(Debug)]
@@ -37,13 +45,15 @@ impl Roster {
     /// Returns whether this was news.
     pub fn merge(&mut self, now: Time, rumour: Rumour, heard_from: Option<NodeId>) -> bool {
         let subject = match &rumour {
-            Rumour::Node(listing) => listing.member.id.into(),
-            Rumour::Driver(state) => state.owner.into(),
+            Rumour::Node(listing) => Subject::Node(listing.member.id),
+            Rumour::Driver(state) => Subject::Driver(state.owner),
+            Rumour::Demand(demand) => Subject::Demand(demand.owner),
         };
         if let Some(known) = self.entries.get(&subject) {
             match (&rumour, &known.rumour) {
                 (Rumour::Node(new), Rumour::Node(old)) if new.supersedes(old) => {}
                 (Rumour::Driver(new), Rumour::Driver(old)) if new.supersedes(old) => {}
+                (Rumour::Demand(new), Rumour::Demand(old)) if new.sequence > old.sequence => {}
                 _ => return false,
             }
             self.changes.remove(&known.change);
@@ -75,7 +85,7 @@ impl Roster {
     }
 
     pub fn listing(&self, node: NodeId) -> Option<&Listing> {
-        self.entries.get(&node.into()).and_then(|entry| entry.rumour.listing())
+        self.entries.get(&Subject::Node(node)).and_then(|entry| entry.rumour.listing())
     }
 
     pub fn own(&self) -> &Listing {
@@ -99,10 +109,19 @@ impl Roster {
     }
 
     pub fn driver_state(&self, driver: OwnerId) -> Option<&DriverState> {
-        match &self.entries.get(&driver.into())?.rumour {
+        match &self.entries.get(&Subject::Driver(driver))?.rumour {
             Rumour::Driver(state) => Some(state),
-            Rumour::Node(_) => None,
+            _ => None,
         }
+    }
+
+    pub fn demand_of(&self, owner: OwnerId) -> Option<&Demand> {
+        self.entries.get(&Subject::Demand(owner))?.rumour.demand()
+    }
+
+    /// The demands that were last declared or repeated no earlier than `time`.
+    pub fn demands_since(&self, time: Time) -> impl Iterator<Item = &Demand> {
+        self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.rumour.demand())
     }
 
     pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
@@ -126,10 +145,11 @@ impl Roster {
     /// Removes what has been listed as over for long enough for every node to have heard. Returns the expired nodes
     /// among those.
     pub fn prune(&mut self, now: Time) -> Vec<NodeId> {
-        let is_prunable = |subject: &Party, entry: &mut Entry| {
+        let is_prunable = |subject: &Subject, entry: &mut Entry| {
             let is_over = match &entry.rumour {
-                Rumour::Node(listing) => listing.standing >= Standing::Expired && *subject != self.me.into(),
+                Rumour::Node(listing) => listing.standing >= Standing::Expired && *subject != Subject::Node(self.me),
                 Rumour::Driver(state) => state.node().is_none(),
+                Rumour::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
             };
             is_over && now - entry.heard_at > FORGET_AFTER
         };
@@ -146,7 +166,11 @@ impl Rumour {
     pub(crate) fn listing(&self) -> Option<&Listing> {
         match self {
             Rumour::Node(listing) => Some(listing),
-            Rumour::Driver(_) => None,
+            _ => None,
         }
+    }
+
+    fn demand(&self) -> Option<&Demand> {
+        if let Rumour::Demand(demand) = self { Some(demand) } else { None }
     }
 }

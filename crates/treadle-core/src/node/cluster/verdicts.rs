@@ -198,6 +198,7 @@ impl Node {
             self.end_actors_of(owner);
             self.close_score(owner);
             self.drop_client(owner);
+            self.withdraw_demand_of(owner);
             if owner.is_driver() {
                 self.end_job(JobId { driver: owner });
                 self.forget_unreachable_workers_of(JobId { driver: owner });

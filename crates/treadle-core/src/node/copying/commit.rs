@@ -109,7 +109,7 @@ impl Node {
     fn start_commit(&mut self, version: Version, segment: Segment, storage: Storage) {
         self.note_job_of(version, storage.job);
         let (pieces, bytes) = (segment.contents.index_limit(), segment.contents.bytes());
-        let row = if storage.second_copy { self.row_for(pieces) } else { Row::default() };
+        let row = if storage.second_copy { self.row_for(version, pieces) } else { Row::default() };
         let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };
         let destined = |stripe| Some((stripe, seal.indices_of(stripe), seal.second_holder(stripe)?));
         let stripes: Vec<_> = (0..seal.stripes()).filter_map(destined).collect();

@@ -2,12 +2,13 @@
 //!
 //! Every node stripes its results along its own row of the grid (`layout`). So stripe `s` of every
 //! task lands in column `s`, and a reader of that stripe needs only that column: 2 sqrt(N) peers a node, not N. A small
-//! cluster is one row, where each stripe lands whole on the node that will read it.
+//! cluster is one row, where each stripe lands whole on the node that will read it. A job that is confined to a node set
+//! (`node/sharing`) has a row of its own, and so is a small cluster within the large one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
@@ -52,18 +53,45 @@ impl Node {
     }
 
     /// Empty if there is no other node.
-    pub(super) fn row_for(&mut self, pieces: u32) -> Row {
+    pub(super) fn row_for(&mut self, version: Version, pieces: u32) -> Row {
         self.refresh_row();
         self.grid.used_at = self.now;
 
-        let (row, pieces) = (&self.grid.row, pieces as usize);
+        let (row, pieces) = (self.row_of_job(version).unwrap_or(&self.grid.row), pieces as usize);
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            self.choose_target(self.me.id, &[self.me.id]).or_else(|| self.roster.others().next()).into_iter().collect()
+            let in_job = self.target_in_row_of_job(version, self.me.id, &[self.me.id]);
+            in_job
+                .or_else(|| self.choose_target(self.me.id, &[self.me.id]))
+                .or_else(|| self.roster.others().next())
+                .into_iter()
+                .collect()
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
         } else {
             row.clone()
         }
+    }
+
+    /// The row of the job that this result belongs to, if that job is confined to a node set.
+    fn row_of_job(&self, version: Version) -> Option<&Row> {
+        let job = self.jobs.get(&self.worker_jobs.job_of(version.record.owner)?)?;
+        Some(&job.row).filter(|row| !row.is_empty())
+    }
+
+    /// A node of the job's own row that can take a replica, and is on another machine than `sibling`.
+    pub(super) fn target_in_row_of_job(
+        &mut self,
+        version: Version,
+        sibling: NodeId,
+        except: &[NodeId],
+    ) -> Option<NodeId> {
+        let row = self.row_of_job(version)?;
+        let is_one_machine = row.iter().all(|node| node.machine() == sibling.machine());
+        let is_apart = |node: &NodeId| is_one_machine || node.machine() != sibling.machine();
+        let able =
+            row.iter().copied().filter(|node| is_apart(node) && !except.contains(node) && self.may_push_to(*node));
+        let able: Vec<NodeId> = able.collect();
+        self.rng.choice(able)
     }
 
     /// The node that takes a stripe which was meant for `node`: another of the same column. It is on a third machine,

@@ -113,7 +113,9 @@ impl Node {
         }
         let apart_from = self.staying_holder(&push);
         let preferred = match push.reason {
-            Reason::SecondCopy(_, node) => self.fallback_target(node, &push.except),
+            Reason::SecondCopy(_, node) => self
+                .target_in_row_of_job(push.replica.stripe.version, apart_from, &push.except)
+                .or_else(|| self.fallback_target(node, &push.except)),
             Reason::FirstCopy(_) => None,
             Reason::Repair(_) => self.owners_node_as_target(&push),
         };

@@ -25,6 +25,8 @@ pub(crate) struct JobQueues {
     /// The most recently used last.
     pub idle_workers: Vec<OwnerId>,
     pub cpu_used: u64,
+    /// The nodes that take its second copies while it is confined to a node set. Otherwise it is empty.
+    pub row: crate::seal::Row,
     pub driver_is_silent: bool,
     pub uncommitted_bytes: u64,
     /// Orders jobs by when they last got a slot.
@@ -40,6 +42,7 @@ impl JobQueues {
             queues: Vec::new(),
             idle_workers: Vec::new(),
             cpu_used: 0,
+            row: Default::default(),
             driver_is_silent: false,
             uncommitted_bytes: 0,
             last_turn: 0,

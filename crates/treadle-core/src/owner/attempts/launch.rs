@@ -104,6 +104,7 @@ impl Owner {
 
     fn introduce(&mut self, id: RecordId, node: NodeId) {
         self.introduce_job(node);
+        self.tell_row(node);
         let task = self.records[&id].task.as_ref().expect("it is queued");
         let table = task.table();
         if let Target::Function(function) = &task.target {

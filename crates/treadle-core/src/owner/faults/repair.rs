@@ -27,6 +27,8 @@ use crate::{Map, Set};
 #[derive(Debug, Default)]
 pub(crate) struct Repairs {
     stored_records: usize,
+    /// What those records take up, with two copies of each.
+    stored_bytes: u64,
     /// Every node that has had a copy of ours since we last had none.
     holders: Set<NodeId>,
     /// Reports that overtook the result which they are about. They are applied once that result has arrived.
@@ -63,6 +65,7 @@ struct Flush {
 impl Repairs {
     pub fn count_in(&mut self, seal: &Seal) {
         self.stored_records += 1;
+        self.stored_bytes += 2 * seal.bytes;
         self.watch_holders_of(seal);
     }
 
@@ -71,12 +74,17 @@ impl Repairs {
         self.holders.extend(seal.row.iter().chain(moved).chain([&seal.home]));
     }
 
-    pub fn count_out(&mut self, id: RecordId) {
+    pub fn count_out(&mut self, id: RecordId, seal: &Seal) {
+        self.stored_bytes -= 2 * seal.bytes;
         self.stored_records -= 1;
         self.forget_flush_of(id);
         if self.stored_records == 0 {
             self.holders.clear();
         }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
     }
 
     pub fn has_copies(&self) -> bool {

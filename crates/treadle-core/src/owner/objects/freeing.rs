@@ -67,7 +67,7 @@ impl Owner {
         let old = mem::replace(&mut self.records[&id].state, state);
         self.lifetimes.held_bytes -= old.bytes();
         if let State::Stored(seal) = old {
-            self.repairs.count_out(id);
+            self.repairs.count_out(id, &seal);
             self.drop_copies(id, seal);
         }
     }

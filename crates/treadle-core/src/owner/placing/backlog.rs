@@ -64,6 +64,8 @@ pub(crate) struct Seat {
     pub slots: u32,
     /// Whether it could run one, were it well.
     pub feasible: bool,
+    /// The node is not in the job's node set, so it is given only tasks whose inputs it has.
+    pub is_outside_set: bool,
     pub placed: u32,
     pub placed_work: Duration,
     /// When one of its tasks last ended, or it was given one while it had none.
@@ -175,7 +177,11 @@ impl Seat {
     }
 
     pub fn idle_slots(&self) -> u32 {
-        if self.full || self.shunned_until.is_some() { 0 } else { self.slots.saturating_sub(self.placed) }
+        if self.full || self.is_outside_set || self.shunned_until.is_some() {
+            0
+        } else {
+            self.slots.saturating_sub(self.placed)
+        }
     }
 
     /// Whether a task sent now would start at once, or as good as.

@@ -50,12 +50,16 @@ impl Owner {
             column => {
                 let in_column = column.and_then(|column| {
                     let mates = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathering);
-                    let best =
-                        mates.filter(|&it| self.may_return(it)).min_by_key(|it| (!self.is_usable(*it), load(it)));
+                    let best = mates
+                        .filter(|&it| self.may_return(it) && self.sharing.may_read_on(it))
+                        .min_by_key(|it| (!self.is_usable(*it), load(it)));
                     Some(Preference::InColumn(best?, column))
                 });
                 let holders = samples.iter().filter_map(|it| {
-                    it.gathering.into_iter().chain(it.seal.holders(it.stripe)).find(|&node| self.is_usable(node))
+                    // A task with few inputs goes to them wherever they are. One with many would find most elsewhere.
+                    let is_allowed = |node| it.gathering.is_none() || self.sharing.may_read_on(node);
+                    let mut holders = it.gathering.into_iter().chain(it.seal.holders(it.stripe));
+                    holders.find(|&node| self.is_usable(node) && is_allowed(node))
                 });
                 in_column
                     .or_else(|| holders.min_by_key(load).map(Preference::Holder))

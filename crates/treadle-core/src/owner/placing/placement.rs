@@ -28,7 +28,11 @@ impl Pass {
         [Self::IdleNearby, Self::IdleAnywhere, Self::BusyNearby, Self::BusyAnywhere, Self::IdleSteal];
 
     fn has_room(self, seat: &Seat) -> bool {
-        if matches!(self, Self::BusyNearby | Self::BusyAnywhere) { seat.takes(WINDOW) } else { seat.is_hungry() }
+        match self {
+            Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal if seat.is_outside_set => false,
+            Self::BusyNearby | Self::BusyAnywhere => seat.takes(WINDOW),
+            Self::IdleNearby | Self::IdleAnywhere | Self::IdleSteal => seat.is_hungry(),
+        }
     }
 
     fn is_anywhere(self) -> bool {
@@ -87,9 +91,11 @@ impl Owner {
         if !mem::take(&mut self.shapes.stirred) {
             return;
         }
+        self.raise_demand();
         let mut budget = 2 * BUDGET;
         for index in 0..self.shapes.all.len() {
-            if mem::take(&mut self.shapes.all[index].stirred) {
+            let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
+            if mem::take(&mut shape.stirred) && !(self.sharing.is_undecided() && key.is_confined()) {
                 Pass::ALL.into_iter().for_each(|pass| self.fill_seats(index, pass, &mut budget));
                 if budget == 0 {
                     return self.shapes.stir(index);

@@ -48,6 +48,7 @@ impl Owner {
         let is_wanted = |&seat: &usize| {
             let (seat, before) = (&shape.seats[seat], wanted);
             wanted = match seat.has_stopped(self.now) {
+                _ if seat.is_outside_set => wanted,
                 true => wanted.saturating_add(seat.slots * (STAND_INS - 1)),
                 false => wanted.saturating_sub(seat.slots),
             };
@@ -57,7 +58,7 @@ impl Owner {
     }
 
     /// `None` if there is no telling.
-    fn slots_worth_using(&self, shape: &Shape) -> Option<u32> {
+    pub(super) fn slots_worth_using(&self, shape: &Shape) -> Option<u32> {
         if shape.functions.len() > MOST_FUNCTIONS {
             return None;
         }

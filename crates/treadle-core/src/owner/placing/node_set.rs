@@ -1,0 +1,192 @@
+//! An owner's part in sharing a busy cluster by space (`node/sharing`): it declares its demand, and keeps its tasks and its
+//! replicas to the node set that its node works out for it.
+//!
+//! The set is where tasks that could run anywhere are sent, and it follows every change. The row is where results are
+//! striped. A task that reads one piece of many results is cheapest if they were all striped alike, so the row changes
+//! only when it has come to differ greatly from the set.
+//!
+//! Only tasks that need nothing but CPUs, and have no placement of their own, are confined. An owner with few tasks
+//! declares nothing, and is never confined.
+
+use std::mem;
+
+use super::backlog::Key;
+use crate::Set;
+use crate::ids::NodeId;
+use crate::message::{Demand, NodeSet, OwnerToNode};
+use crate::node::ONE_ROW_UP_TO;
+use crate::owner::Owner;
+use crate::seal::Row;
+use crate::task::Strategy;
+use crate::time::Time;
+use crate::timing::RENEW_DEMAND_EVERY;
+
+/// An owner with fewer ready tasks than this takes too little of a cluster to be worth the gossip.
+const DECLARE_FROM_TASKS: u64 = 16;
+/// A smaller cluster cannot be divided into sets of two nodes.
+const DIVIDE_FROM_NODES: usize = 4;
+/// A demand that is rising is overstated by this factor, so that it takes few rumours to reach any size.
+const HEADROOM: u64 = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Sharing {
+    /// What was last declared, and when. It is `None` while there is no demand.
+    declared: Option<(Demand, Time)>,
+    sequence: u64,
+    /// The demand at the last tick. A demand is lowered only once two ticks agree, as it dips between a job's stages.
+    cpu_at_last_tick: u64,
+    set: NodeSet,
+    /// Empty if results are striped over the cluster's own grid.
+    row: Row,
+    /// The nodes that know the present row.
+    knows_row: Set<NodeId>,
+    has_ever_had_a_row: bool,
+}
+
+impl Sharing {
+    pub fn is_undecided(&self) -> bool {
+        self.set == NodeSet::Undecided
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.declared.is_some()
+    }
+
+    pub fn includes(&self, node: NodeId) -> bool {
+        if let NodeSet::Only(nodes) = &self.set { nodes.binary_search(&node).is_ok() } else { true }
+    }
+
+    /// Whether a task may be sent to this node for the sake of the stripes that are gathered there.
+    pub fn may_read_on(&self, node: NodeId) -> bool {
+        self.row.is_empty() || self.includes(node) || self.row.contains(&node)
+    }
+
+    /// The row, if this node has yet to be told it.
+    fn row_to_tell(&mut self, node: NodeId) -> Option<Row> {
+        (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
+    }
+
+    fn adopt(&mut self, set: NodeSet, cluster_size: usize) {
+        let row = match &set {
+            NodeSet::Undecided => self.row.clone(),
+            NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => {
+                let (size, kept) = match self.row.len() {
+                    0 => (cluster_size, nodes.len()),
+                    size => (size, self.row.iter().filter(|node| nodes.contains(node)).count()),
+                };
+                let still_fits = 3 * kept >= 2 * size.max(nodes.len());
+                if still_fits { self.row.clone() } else { nodes.clone() }
+            }
+            NodeSet::Only(_) | NodeSet::All => Row::default(),
+        };
+        if row != self.row {
+            (self.row, self.has_ever_had_a_row) = (row, true);
+            self.knows_row.clear();
+        }
+        self.set = set;
+    }
+}
+
+impl Key {
+    pub(super) fn is_confined(&self) -> bool {
+        self.strategy == Strategy::Default && self.demand.cpu > 0 && self.demand.named().next().is_none()
+    }
+}
+
+impl Owner {
+    /// The CPUs that the ready tasks could use, or zero if they are few.
+    fn cpu_demand(&self) -> u64 {
+        let (mut tasks, mut cpu) = (0, 0);
+        for (key, shape) in self.shapes.all.iter().filter(|(key, _)| key.is_confined()) {
+            let ready = shape.queued() as u64 + shape.seats.values().map(|seat| u64::from(seat.placed)).sum::<u64>();
+            tasks += ready;
+            cpu += key.demand.cpu * ready.min(self.slots_worth_using(shape).map_or(u64::MAX, u64::from));
+        }
+        if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
+    }
+
+    /// Call this before tasks are placed. The first declaration holds them back until the node has answered it.
+    pub(super) fn raise_demand(&mut self) {
+        if self.view.listings.len() < DIVIDE_FROM_NODES || (self.tasks.active as u64) < DECLARE_FROM_TASKS {
+            return;
+        }
+        let (cpu, declared) = (self.cpu_demand(), self.sharing.declared.map_or(0, |(demand, _)| demand.cpu));
+        if cpu > declared {
+            self.declare_demand(cpu * HEADROOM);
+        }
+    }
+
+    pub(crate) fn tend_demand(&mut self) {
+        let Some((declared, at)) = self.sharing.declared else { return };
+        let now = self.cpu_demand();
+        let cpu = now.max(mem::replace(&mut self.sharing.cpu_at_last_tick, now));
+        // A demand beyond the whole cluster's CPUs means the same whatever its size.
+        let all_cpu: u64 = self.view.listings.values().map(|listing| listing.member.resources.cpu).sum();
+        if 2 * cpu < declared.cpu.min(all_cpu) {
+            self.declare_demand(cpu + cpu / 4);
+        } else if self.now - at >= RENEW_DEMAND_EVERY || self.repairs.stored_bytes() > 2 * declared.stored_bytes {
+            self.declare_demand(declared.cpu);
+        }
+    }
+
+    /// After a move: the demand was known to the old node.
+    pub(crate) fn declare_demand_again(&mut self) {
+        if let Some((declared, _)) = self.sharing.declared {
+            self.declare_demand(declared.cpu);
+        }
+    }
+
+    fn declare_demand(&mut self, cpu: u64) {
+        // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
+        self.sharing.sequence += 2;
+        let (owner, job, sequence) = (self.id, self.own_job().id, self.sharing.sequence);
+        let demand = Demand { owner, job, sequence, cpu, stored_bytes: self.repairs.stored_bytes() };
+        self.tell_own_node(OwnerToNode::Demand(demand));
+        match (mem::replace(&mut self.sharing.declared, (cpu > 0).then_some((demand, self.now))), cpu) {
+            (None, _) => (self.sharing.set, self.sharing.cpu_at_last_tick) = (NodeSet::Undecided, cpu),
+            (Some(_), 0) => {
+                self.sharing.set = NodeSet::All;
+                self.reseat();
+            }
+            (Some(_), _) => {}
+        }
+    }
+
+    pub(crate) fn on_node_set(&mut self, set: NodeSet) {
+        if self.sharing.declared.is_some() {
+            self.sharing.adopt(set, self.view.members().len());
+            self.reseat();
+        }
+    }
+
+    /// Call this before a task is sent to the node.
+    pub(crate) fn tell_row(&mut self, node: NodeId) {
+        if let Some(row) = self.sharing.row_to_tell(node) {
+            self.tell_node(node, OwnerToNode::StripeOver(row));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nodes(numbers: std::ops::Range<u64>) -> Row {
+        numbers.map(NodeId::from_bits).collect()
+    }
+
+    #[test]
+    fn the_row_follows_only_large_changes_of_the_set() {
+        let mut sharing = Sharing::default();
+        let mut row_after = |set: NodeSet| {
+            sharing.adopt(set, 100);
+            sharing.row.clone()
+        };
+        assert_eq!(row_after(NodeSet::Only(nodes(0..80))), nodes(0..0));
+        assert_eq!(row_after(NodeSet::Only(nodes(0..10))), nodes(0..10));
+        assert_eq!(row_after(NodeSet::Only(nodes(2..13))), nodes(0..10));
+        assert_eq!(row_after(NodeSet::Undecided), nodes(0..10));
+        assert_eq!(row_after(NodeSet::Only(nodes(0..20))), nodes(0..20));
+        assert_eq!(row_after(NodeSet::All), nodes(0..0));
+    }
+}
