@@ -17,10 +17,21 @@ use crate::time::Time;
 /// Names one part for good: a part that is dropped and stored again has a new, larger stamp.
 pub(crate) type Stamp = u64;
 
-/// The order in which parts are spilled: those of jobs whose drivers are silent, and then the oldest.
+/// How likely a part is to be read soon, least first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Its job's driver is silent.
+    #[default]
+    Dormant,
+    /// Readers are placed by the other copy, so most of this one is read only if that is lost.
+    Backup,
+    Normal,
+}
+
+/// The order in which parts are spilled: by priority, and then the oldest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SpillRank {
-    is_in_use: bool,
+    priority: Priority,
     stamp: Stamp,
 }
 
@@ -43,6 +54,8 @@ pub(crate) struct Store {
 pub(crate) struct Part {
     pub stamp: Stamp,
     pub stored_at: Time,
+    /// Its priority while its job is not dormant.
+    priority: Priority,
     /// What it was given. After compaction, `contents` has fewer.
     pub indices: Range<u32>,
     pub contents: Contents,
@@ -82,10 +95,18 @@ impl Store {
         self.last_stamp
     }
 
-    pub fn insert(&mut self, now: Time, version: Version, indices: Range<u32>, segment: Segment) -> Stamp {
+    pub fn insert(
+        &mut self,
+        now: Time,
+        version: Version,
+        indices: Range<u32>,
+        segment: Segment,
+        priority: Priority,
+    ) -> Stamp {
         self.last_stamp += 1;
         let Segment { contents, data } = segment;
-        let part = Part { stamp: self.last_stamp, stored_at: now, indices, contents, place: Place::Memory(data.0) };
+        let part =
+            Part { stamp: self.last_stamp, stored_at: now, priority, indices, contents, place: Place::Memory(data.0) };
         self.put(version, part);
         self.last_stamp
     }
@@ -110,10 +131,12 @@ impl Store {
 
     /// Puts the parts of the owners that are picked out ahead of all others in the order of spilling.
     pub fn spill_first(&mut self, is_picked: impl Fn(OwnerId) -> bool) {
-        let rerank = |(rank, version): (SpillRank, Version)| {
-            (SpillRank { is_in_use: !is_picked(version.record.owner), ..rank }, version)
+        let rerank = |(&rank, &version): (&SpillRank, &Version)| {
+            let part = self.part(version, rank.stamp).expect("only parts that exist are ranked");
+            let priority = if is_picked(version.record.owner) { Priority::Dormant } else { part.priority };
+            (SpillRank { priority, ..rank }, version)
         };
-        self.in_memory = mem::take(&mut self.in_memory).into_iter().map(rerank).collect();
+        self.in_memory = self.in_memory.iter().map(rerank).collect();
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Version, &Part)> {
@@ -171,7 +194,7 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes += part.contents.bytes();
-                self.in_memory.insert(SpillRank { is_in_use: true, stamp: part.stamp }, version);
+                self.in_memory.insert(SpillRank { priority: part.priority, stamp: part.stamp }, version);
             }
             Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
         }
@@ -193,8 +216,8 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes -= part.contents.bytes();
-                for is_in_use in [true, false] {
-                    self.in_memory.remove(&SpillRank { is_in_use, stamp });
+                for priority in [part.priority, Priority::Dormant] {
+                    self.in_memory.remove(&SpillRank { priority, stamp });
                 }
             }
             Place::Disk(file) => {
@@ -204,5 +227,37 @@ impl Store {
         }
         crate::count_down(&mut self.parts_by_owner, version.record.owner);
         Some(part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+    use crate::ids::{Attempt, NodeId, RecordId};
+
+    fn driver(nth: u32) -> OwnerId {
+        OwnerId::driver(NodeId::from_bits(1), nth)
+    }
+
+    fn spill_order(store: &Store) -> Vec<u64> {
+        let first = store.next_to_spill(SpillRank::default());
+        iter::successors(first, |(rank, ..)| store.next_to_spill(*rank)).map(|(_, it, _)| it.record.serial).collect()
+    }
+
+    #[test]
+    fn backups_spill_before_older_copies_and_a_dormant_job_spills_before_both() {
+        let mut store = Store::default();
+        let parts = [(0, Priority::Normal), (0, Priority::Backup), (1, Priority::Normal), (0, Priority::Backup)];
+        for (serial, (job, priority)) in (0..).zip(parts) {
+            let version = Version { record: RecordId { owner: driver(job), serial, item: 0 }, attempt: Attempt(0) };
+            store.insert(Time(0), version, 0..1, Segment::single("piece".into()), priority);
+        }
+        assert_eq!(spill_order(&store), [1, 3, 0, 2]);
+        store.spill_first(|owner| owner == driver(1));
+        assert_eq!(spill_order(&store), [2, 1, 3, 0]);
+        store.spill_first(|_| false);
+        assert_eq!(spill_order(&store), [1, 3, 0, 2]);
     }
 }

@@ -1,4 +1,4 @@
-//! Keeping the store within its size: taking in copies, and spilling the oldest to disk.
+//! Keeping the store within its size: taking in copies, and spilling to disk those least likely to be read.
 //!
 //! A new copy is already in memory when we hear of it. If that overfills the store, it is not acknowledged until
 //! spilling has made room, which slows whoever made it; and if the disk cannot help, it is refused.
@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
-use super::store::{Place, SpillRank, Stamp};
+use super::store::{Place, Priority, SpillRank, Stamp};
 use crate::ids::{NodeId, Version};
 use crate::message::RequestId;
 use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
@@ -30,9 +30,16 @@ pub(crate) enum Depositor {
 }
 
 impl Node {
-    pub(crate) fn deposit(&mut self, version: Version, indices: Range<u32>, segment: Segment, from: Depositor) {
+    pub(crate) fn deposit(
+        &mut self,
+        version: Version,
+        indices: Range<u32>,
+        segment: Segment,
+        priority: Priority,
+        from: Depositor,
+    ) {
         self.make_contact(self.responsible_for(version));
-        let stamp = self.store.insert(self.now, version, indices, segment);
+        let stamp = self.store.insert(self.now, version, indices, segment, priority);
         self.upkeep.awaiting_room.push_back((version, stamp, from));
     }
 
