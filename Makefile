@@ -5,6 +5,7 @@
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
 # make check-attacks   attacks real nodes without the key; needs root
+# make check-libraries runs queries in Modin and Daft, in an environment of their own
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -21,7 +22,7 @@ MINUTES ?= 60
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises check-attacks soak demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries soak demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -58,6 +59,12 @@ soak: build
 check-attacks: build
 	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack
 
+check-libraries: build
+	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
+	.venv-libraries/bin/python packaging/develop.py daft modin
+	.venv-libraries/bin/pip install --quiet pytest pytest-timeout
+	.venv-libraries/bin/pytest check/libraries
+
 demo: build
 	$(BIN)/python examples/demo.py
 
@@ -70,4 +77,4 @@ format: $(BIN)/treadle
 	$(BIN)/ruff format
 
 clean:
-	rm -rf .cache .venv site target python/treadle/bin python/treadle/*.so
+	rm -rf .cache .venv .venv-libraries site target python/treadle/bin python/treadle/*.so

@@ -1,5 +1,9 @@
-"""Points the virtual environment that runs this at the checkout, without building anything: `make build` does that."""
+"""Points the virtual environment that runs this at the checkout, without building anything: `make build` does that.
 
+The arguments name the extras to install. The default is `dev`.
+"""
+
+import itertools
 import shlex
 import subprocess
 import sys
@@ -12,7 +16,8 @@ ROOT = Path(__file__).resolve().parent.parent
 
 def main() -> None:
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
-    requirements = project["dependencies"] + project["optional-dependencies"]["dev"]
+    extras = [project["optional-dependencies"][extra] for extra in sys.argv[1:] or ["dev"]]
+    requirements = itertools.chain(project["dependencies"], *extras)
     subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *requirements], check=True)
 
     Path(sysconfig.get_path("purelib"), "treadle.pth").write_text(f"{ROOT / 'python'}\n")

@@ -25,6 +25,7 @@ def test_added_and_removed_nodes_show_in_the_roster(cluster, first_node):
     cluster.wait_for_nodes()
     assert living_node_ids() == {first_node.node_id, added.node_id}
     assert treadle.cluster_resources().items() >= {"CPU": 4, "a": 2}.items()
+    assert all(node["Resources"]["memory"] > 0 for node in treadle.nodes())
     cluster.remove_node(added)
     eventually(lambda: living_node_ids() == {first_node.node_id})
     assert treadle.cluster_resources()["CPU"] == 1

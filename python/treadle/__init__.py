@@ -13,7 +13,7 @@ from treadle._generator import ObjectRefGenerator
 from treadle._native import ObjectRef
 from treadle._objects import cancel, get, put, wait
 from treadle._remote import remote
-from treadle._session import Context, init, is_initialized, shutdown
+from treadle._session import Context, init, install_as_ray, is_initialized, shutdown
 from treadle.actor import get_actor, kill, method
 from treadle.runtime_context import get_gpu_ids, get_runtime_context
 
@@ -51,6 +51,7 @@ __all__ = [
     "get_gpu_ids",
     "get_runtime_context",
     "init",
+    "install_as_ray",
     "is_initialized",
     "kill",
     "method",

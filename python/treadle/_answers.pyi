@@ -18,6 +18,7 @@ class NodeListing(TypedDict):
     pid: int
     resources: dict[str, float]
     store_bytes: int
+    memory_limit_bytes: int
     python: tuple[int, int] | None
     standing: Literal["alive", "degraded", "draining", "silent", "dead"]
 

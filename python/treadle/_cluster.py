@@ -42,9 +42,20 @@ def cluster_resources() -> dict[str, float]:
 def available_resources() -> dict[str, float]:
     """What no task or actor holds at the moment. A resource that is used up is left out."""
     return _total(
-        report["available"] | {"object_store_memory": max(0, report["store_bytes"] - report["memory_bytes"])}
+        report["available"] | _memory(report, max(0, report["store_bytes"] - report["memory_bytes"]))
         for report in _native.reports()
     )
+
+
+def get_node_ip_address() -> str:
+    """The host by which other nodes reach this process's node. It is a name if the node was told to advertise one."""
+    return _native.identity()["address"].rpartition(":")[0].strip("[]")
+
+
+def _memory(node: NodeListing, store_bytes: int) -> dict[str, float]:
+    """As in Ray, "memory" is what the store leaves to the workers. No task can reserve any of it."""
+    for_workers = max(0, node["memory_limit_bytes"] - node["store_bytes"])
+    return {"memory": float(for_workers), "object_store_memory": float(store_bytes)}
 
 
 def _describe(node: NodeListing) -> NodeInfo:
@@ -58,7 +69,7 @@ def _describe(node: NodeListing) -> NodeInfo:
         NodeManagerPort=node["port"],
         NodeName=host,
         MetricsExportPort=node["http_port"],
-        Resources=node["resources"] | {"object_store_memory": float(node["store_bytes"])} if alive else {},
+        Resources=node["resources"] | _memory(node, node["store_bytes"]) if alive else {},
         Labels={},
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",

@@ -40,13 +40,14 @@ class Setup(NamedTuple):
     env_vars: dict[str, str]
     namespace: str
     log_to_driver: bool
+    as_ray: bool  # The driver has called `install_as_ray`.
     parcels: list[Parcel]
 
     @staticmethod
-    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool) -> Setup:
+    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool) -> Setup:
         module_path = [os.path.abspath(entry) for entry in sys.path]
         namespace = namespace or os.urandom(16).hex()
-        return Setup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, [])
+        return Setup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [])
 
     @staticmethod
     def of_this_job() -> Setup:

@@ -104,7 +104,7 @@ def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, A
     for name, value in options.items():
         if name not in checks and name not in _UNSUPPORTED:
             raise ValueError(f"Invalid option keyword '{name}' for {subject}s. Valid ones are {sorted(checks)}.")
-        if value is None:
+        if value is None or (name == "memory" and value == 0):
             continue
         if name in _UNSUPPORTED:
             raise UnsupportedError(f"Treadle does not support the option '{name}'. {_UNSUPPORTED[name]}")

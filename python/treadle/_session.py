@@ -50,6 +50,8 @@ class _Driver:
 
 
 _driver = _Driver()
+# Whether the jobs that this process starts are to import Treadle as Ray.
+_as_ray = False
 _caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
 
 
@@ -112,13 +114,29 @@ def init(
     with _driver.lock:
         if not _native.is_connected():
             packed = _pack(runtime_env)
-            setup = Setup.of_this_process(dict(runtime_env.get("env_vars") or {}), namespace, bool(log_to_driver))
+            env_vars = dict(runtime_env.get("env_vars") or {})
+            setup = Setup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
             _begin_job(setup, packed)
         elif not ignore_reinit_error:
             raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         return Context()
+
+
+def install_as_ray() -> None:
+    """Makes `import ray` give Treadle, here and in every worker, so that Modin and Daft run unchanged.
+
+    Call it before `init`, and before anything imports Ray. It lasts for as long as this process does.
+    """
+    global _as_ray
+    from treadle._as_ray import install
+
+    with _driver.lock:
+        if _native.is_connected() and not _native.identity()["is_worker"] and not _as_ray:
+            raise RuntimeError("Call install_as_ray() before init(), which tells the workers about it.")
+        install()
+        _as_ray = True
 
 
 def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:

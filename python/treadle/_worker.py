@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, NoReturn
 from treadle import _current, _failures, _native
 from treadle._actor_host import ActorHost, ThreadedHost
 from treadle._job import Setup
+from treadle._session import install_as_ray
 from treadle._shelf import Shelf
 from treadle._templates import ActorDetails, details_of
 
@@ -59,6 +60,8 @@ class _Worker:
         if self._devices is None:
             setup = Setup.of_this_job()
             setup.adopt(self._shelf)
+            if setup.as_ray:
+                install_as_ray()
             self._devices = _Devices(setup)
         # Before the function is unpickled, since that imports the libraries that read these settings.
         self._devices.grant(task)

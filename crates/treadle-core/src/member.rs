@@ -19,6 +19,8 @@ pub struct Member {
     pub pid: u32,
     pub resources: Resources,
     pub store_bytes: u64,
+    /// The memory of its machine, or of its control group if that is less. It is only reported, and places nothing.
+    pub memory_limit_bytes: u64,
     /// The major and minor version that its workers run, unless that could not be found out.
     pub python: Option<(u8, u8)>,
 }
@@ -39,7 +41,17 @@ impl Member {
     #[cfg(test)]
     pub(crate) fn sample(id: NodeId) -> Arc<Self> {
         let (host, resources) = Default::default();
-        Arc::new(Self { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None })
+        Arc::new(Self {
+            id,
+            host,
+            port: 1,
+            http_port: 2,
+            pid: 3,
+            resources,
+            store_bytes: 4,
+            memory_limit_bytes: 0,
+            python: None,
+        })
     }
 }
 

@@ -3,11 +3,18 @@
 import importlib
 from typing import TYPE_CHECKING, NoReturn
 
+from treadle._cluster import get_node_ip_address
 from treadle._pickling import deregister_serializer, register_serializer
 from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
 
-__all__ = ["deregister_serializer", "placement_group", "register_serializer", "scheduling_strategies"]
+__all__ = [
+    "deregister_serializer",
+    "get_node_ip_address",
+    "placement_group",
+    "register_serializer",
+    "scheduling_strategies",
+]
 
 
 def placement_group(*_args: object, **_kwargs: object) -> NoReturn:

@@ -103,6 +103,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         pid: process::id(),
         resources: config.resources.clone(),
         store_bytes: config.store_bytes,
+        memory_limit_bytes: crate::memory_limits::tightest(),
         python: zygote::python_version(&config.python).await,
     };
     let (inbox, inputs) = inbox::channel();

@@ -233,7 +233,17 @@ mod tests {
         let (listener, endpoint) = (UnixListener::bind(&path).unwrap(), Endpoint::new(key.clone()));
         let far_end = spawn_blocking(move || connect_unix(&path, &key, Hello::Admin, Duration::from_secs(60)).unwrap());
         let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
-        let member = Member { id, host, port: 1, http_port: 2, pid: 3, resources, store_bytes: 4, python: None };
+        let member = Member {
+            id,
+            host,
+            port: 1,
+            http_port: 2,
+            pid: 3,
+            resources,
+            store_bytes: 4,
+            memory_limit_bytes: 0,
+            python: None,
+        };
         let arrival = endpoint.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
         let link = arrival.welcome(&Welcome { member, owner: None }).await.unwrap();
         let mut far_end = far_end.await.unwrap();

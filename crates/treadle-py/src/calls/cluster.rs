@@ -46,7 +46,7 @@ pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 
 fn describe_listing<'py>(py: Python<'py>, Listing { member, standing, .. }: &Listing) -> PyResult<Bound<'py, PyDict>> {
     let dict = PyDict::new(py);
-    fill!(dict, member, host, port, http_port, pid, store_bytes, python);
+    fill!(dict, member, host, port, http_port, pid, store_bytes, memory_limit_bytes, python);
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;

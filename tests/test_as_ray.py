@@ -1,0 +1,86 @@
+"""`install_as_ray`. It cannot be undone, so each test has a driver of its own. check/libraries runs Modin and Daft."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+pytestmark = pytest.mark.treadle_only("Ray is Ray already")
+
+
+@pytest.fixture
+def run(tmp_path, shared_cluster):
+    """Runs a script beside a package that stands for an installed Ray, and returns what it printed."""
+    (tmp_path / "ray").mkdir()
+    (tmp_path / "ray/__init__.py").write_text("REAL = True")
+    (tmp_path / "library.py").write_text("import ray\nfrom ray.util import get_node_ip_address")
+
+    def run(code):
+        (tmp_path / "script.py").write_text(
+            f"import treadle\nADDRESS = {shared_cluster.address!r}\n{textwrap.dedent(code)}"
+        )
+        return subprocess.check_output([sys.executable, tmp_path / "script.py"], text=True).splitlines()
+
+    return run
+
+
+def test_a_library_that_imports_ray_gets_treadle_in_the_driver_in_tasks_and_in_actors(run):
+    printed = run("""
+        treadle.install_as_ray()
+        import library, ray
+
+        def describe():
+            mode = library.ray._private.worker.global_worker.mode
+            return library.ray.get is treadle.get, mode == ray.WORKER_MODE, library.get_node_ip_address()
+
+        @ray.remote
+        class Actor:
+            def describe(self):
+                return ray.get(ray.remote(describe).remote()) == describe()
+
+        ray.init(ADDRESS, _redis_password=ray.ray_constants.REDIS_DEFAULT_PASSWORD)
+        treadle.install_as_ray()
+        print(*describe())
+        print(*ray.get(ray.remote(describe).remote()))
+        print(ray.get(Actor.remote().describe.remote()))
+    """)
+    assert printed == ["True False 127.0.0.1", "True True 127.0.0.1", "True"]
+
+
+def test_each_module_is_treadles_own_and_what_treadle_lacks_cannot_be_imported(run):
+    printed = run("""
+        treadle.install_as_ray()
+        import importlib
+        from ray import ObjectID, ObjectRef
+
+        for name in ("exceptions", "util.scheduling_strategies", "cluster_utils"):
+            module = importlib.import_module(f"ray.{name}")
+            assert module is importlib.import_module(f"treadle.{name}") and module.__spec__.name == f"treadle.{name}"
+        assert ObjectID is ObjectRef is treadle.ObjectRef
+        for name in ("tune", "data.extensions", "_private.ray_option_utils", "util.placement_group"):
+            try:
+                importlib.import_module(f"ray.{name}")
+            except ModuleNotFoundError as error:
+                print(error.name)
+    """)
+    assert printed == ["ray.tune", "ray.data.extensions", "ray._private.ray_option_utils", "ray.util.placement_group"]
+
+
+def test_it_is_refused_when_it_is_too_late_and_other_jobs_keep_the_real_ray(run):
+    printed = run("""
+        def attempt():
+            try:
+                treadle.install_as_ray()
+            except RuntimeError as error:
+                print(error)
+
+        with treadle.init(ADDRESS):
+            attempt()
+            print(treadle.get(treadle.remote(lambda: __import__("ray").REAL).remote()))
+        import ray
+        attempt()
+    """)
+    assert "before init()" in printed[0]
+    assert printed[1] == "True"
+    assert "already been imported" in printed[2]
