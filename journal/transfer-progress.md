@@ -43,7 +43,8 @@ expired with nothing delivered, or if a sixth of the segments are retransmitted 
   Once a queueing delay of 25 ms was taken to explain the losses, it took 6.3 to 7.3 s with no suspicion.
 - **That was not enough: the same read still made its receiver suspect in 8 of 96 runs.** A connection that is opened into
   a full queue never sees a short round trip, so it measures no queueing. And a full queue can drop one connection's
-  retransmissions for 2 s on end. Samples with losses and a round trip of 25 ms or more now count for a third.
+  retransmissions for 2 s on end. Giving less weight to samples with a long TCP round trip left 5 of 192, because a starved
+  connection measures none. Now a sample with losses counts for a quarter if the peer's heartbeats take 25 ms or more.
 - **Test transfers added to the congestion that they measured.** Now only an idle link is sent padding (a4a8dc9). That
   went too far: the simulator found a chatty link that was never idle and so never cleared. A link also gets one full-size test
   when its score is back at zero.

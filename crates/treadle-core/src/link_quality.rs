@@ -13,7 +13,7 @@ const COLLAPSED_WINDOW_SEGMENTS: u32 = 4;
 /// Packets that wait this long in a queue show that the link is full, and that this is why others are dropped.
 const CONGESTED_FROM_QUEUEING: Duration = Duration::from_millis(25);
 /// It takes this many samples of a link that may be congested to say as much as one sample of another link.
-const CONGESTED_SAMPLES_PER_SAMPLE: u32 = 3;
+const CONGESTED_SAMPLES_PER_SAMPLE: u32 = 4;
 
 /// What became of the bytes that this node sent over one link during one period.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,11 +60,11 @@ impl LinkSample {
         self.delivered_bytes > 0 && !self.is_lossy()
     }
 
-    /// For how much time this sample counts as evidence. A long round trip often means a full queue, which can starve one
-    /// connection for seconds. `queueing` misses that on a connection that was opened while the queue was already full.
-    pub fn weight(&self) -> Duration {
+    /// For how much time this sample counts as evidence. A full queue can starve one connection for seconds. That
+    /// connection measures no round trips meanwhile, but the heartbeats to the same peer wait in the same queue.
+    pub fn weight(&self, heartbeat_round_trip: Duration) -> Duration {
         let has_lost_packets = self.retransmitted_segments > 0 || self.is_timing_out;
-        let may_be_congested = has_lost_packets && self.round_trip >= CONGESTED_FROM_QUEUEING;
+        let may_be_congested = has_lost_packets && heartbeat_round_trip >= CONGESTED_FROM_QUEUEING;
         if may_be_congested { self.period / CONGESTED_SAMPLES_PER_SAMPLE } else { self.period }
     }
 
@@ -114,10 +114,8 @@ mod tests {
 
     #[test]
     fn a_connection_that_is_starved_by_a_full_queue_is_weak_evidence() {
-        let opened_late = LinkSample { queueing: Duration::from_millis(12), ..measured(9, 4, 4, 202_000) };
-        let timing_out = LinkSample { is_timing_out: true, ..measured(0, 1, 1, 50_000) };
-        let lossy = measured(59, 15, 55, 400);
-        assert!([opened_late, timing_out].iter().all(|starved| starved.weight() < lossy.weight() / 2));
+        let starved = LinkSample { is_timing_out: true, ..measured(0, 1, 1, 15_000) };
+        assert!(starved.weight(Duration::from_millis(200)) < starved.weight(Duration::from_millis(1)) / 2);
     }
 
     #[test]

@@ -20,7 +20,7 @@ fn start(key: &ClusterKey, bits: u64) -> (Heartbeats, (NodeId, SocketAddr), Rece
     let (answers, answered) = channel();
     let report = move |event| {
         if let Event::Heartbeats(nodes) = event {
-            drop(answers.send(nodes));
+            drop(answers.send(nodes.into_iter().map(|(node, _)| node).collect()));
         }
     };
     let heartbeats = Heartbeats::start(socket, key.clone(), node, Metrics::default(), report).unwrap();

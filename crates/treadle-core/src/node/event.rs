@@ -28,8 +28,8 @@ pub enum Event {
     ProvedDead(NodeId),
     /// A node called our address, but wanted another node, and no link was made.
     WrongNumber { caller: Arc<Member>, wanted: NodeId },
-    /// These nodes answered a heartbeat, and their core loops are making progress.
-    Heartbeats(Vec<NodeId>),
+    /// These nodes answered a heartbeat after these round trips, and their core loops are making progress.
+    Heartbeats(Vec<(NodeId, Duration)>),
     /// A heartbeat from this node carried a notice.
     StallNotice(NodeId, StallNotice),
     /// How our link to a node has fared. Every bad sample is reported, and good ones while a test transfer is under way.

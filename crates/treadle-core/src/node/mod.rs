@@ -192,9 +192,9 @@ impl Node {
             Event::ProvedDead(node) => self.publish_death(node),
             Event::WrongNumber { caller, wanted } => self.on_wrong_number(caller, wanted),
             Event::Heartbeats(nodes) => {
-                for node in nodes {
+                for (node, round_trip) in nodes {
                     self.liveness.heartbeat(self.now, node);
-                    self.transfers.on_heartbeat(self.now, node);
+                    self.transfers.on_heartbeat(self.now, node, round_trip);
                 }
             }
             Event::StallNotice(node, notice) => self.on_stall_notice(node, notice),

@@ -23,7 +23,7 @@ pub(super) struct Ledger {
     next_round: Time,
     /// How many of the watched have not answered their latest ping.
     awaited: usize,
-    answered: Vec<NodeId>,
+    answered: Vec<(NodeId, Duration)>,
     report_by: Option<Time>,
     metrics: Metrics,
 }
@@ -93,12 +93,12 @@ impl Ledger {
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
         if now - stamp < STALE_AFTER {
-            self.answered.push(node);
+            self.answered.push((node, now - stamp));
             self.report_by.get_or_insert(now + GATHER_FOR);
         }
     }
 
-    pub fn take_answered(&mut self, now: Time) -> Option<Vec<NodeId>> {
+    pub fn take_answered(&mut self, now: Time) -> Option<Vec<(NodeId, Duration)>> {
         self.report_by.take_if(|by| self.awaited == 0 || *by <= now).map(|_| mem::take(&mut self.answered))
     }
 }
@@ -121,7 +121,7 @@ mod tests {
     fn an_answer_counts_once() {
         let (mut ledger, [node]) = watching();
         ledger.answered(node, START, START);
-        assert_eq!(ledger.take_answered(START), Some(vec![node]));
+        assert_eq!(ledger.take_answered(START), Some(vec![(node, Duration::ZERO)]));
         ledger.take_due(START + BEAT);
         ledger.answered(node, START, START + BEAT);
         assert_eq!(ledger.take_answered(START + BEAT * 2), None);
@@ -133,7 +133,7 @@ mod tests {
         ledger.answered(prompt, START, START);
         assert_eq!(ledger.take_answered(START), None);
         assert_eq!(ledger.next_turn(), Some(START + GATHER_FOR));
-        assert_eq!(ledger.take_answered(START + GATHER_FOR), Some(vec![prompt]));
+        assert_eq!(ledger.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
         assert_eq!(ledger.take_due(START + BEAT).len(), 2);
         assert_eq!(ledger.metrics.missed.get(), 1);
     }

@@ -121,7 +121,7 @@ impl Crowd {
             if (self.steps + nth).is_multiple_of(STEPS_A_BEAT) {
                 host.heartbeats += host.watched.len();
                 let answered = host.watched.iter().copied().filter(|&node| connects(nth, node));
-                host.inbox.push(Event::Heartbeats(answered.collect()));
+                host.inbox.push(Event::Heartbeats(answered.map(|node| (node, Duration::ZERO)).collect()));
             }
             host.turn(self.now, self.weigh_all || nth == 0);
         });

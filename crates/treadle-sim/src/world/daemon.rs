@@ -228,6 +228,7 @@ impl World {
         self.send_stall_notices(id);
         if !answered.is_empty() {
             let round_trip = self.chance.micros(20..2 * self.plan.slowest_hop_micros);
+            let answered = answered.into_iter().map(|node| (node, round_trip)).collect();
             self.agenda.after(round_trip, Happening::Tell(id, Event::Heartbeats(answered)));
         }
     }

@@ -63,6 +63,8 @@ struct Peer {
     health: Health,
     /// Our links to it that are in doubt.
     links: Map<Lane, DoubtedLink>,
+    /// The round trip of its latest heartbeat. It is zero until one is answered after a link came into doubt.
+    heartbeat_round_trip: Duration,
     /// What it has said about its links to us.
     notice: Option<Notice>,
     /// After a silence TCP takes a while to try again. Until this time, a lack of progress is put down to that.
@@ -94,15 +96,15 @@ impl DoubtedLink {
         Self { last_good, score, delivered_since_bad, is_failing, next_test_at, needs_padding: true }
     }
 
-    fn add(&mut self, now: Time, sample: &LinkSample) {
+    fn add(&mut self, now: Time, sample: &LinkSample, weight: Duration) {
         let score_before = self.score;
         if sample.is_bad() {
-            self.score = (self.score + sample.weight()).min(MOST_STALL_SCORE);
+            self.score = (self.score + weight).min(MOST_STALL_SCORE);
             self.delivered_since_bad = 0;
         } else if sample.is_good() {
             let is_flawless =
                 sample.retransmitted_segments == 0 && sample.delivered_bytes >= TEST_TRANSFER_BYTES as u64;
-            self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { sample.weight() });
+            self.score = self.score.saturating_sub(if is_flawless { 2 * sample.period } else { weight });
             self.delivered_since_bad += sample.delivered_bytes;
         }
         if self.score.is_zero() {
@@ -126,6 +128,7 @@ impl Peer {
         Self {
             health: Health::Healthy,
             links: Map::default(),
+            heartbeat_round_trip: Duration::ZERO,
             notice: None,
             excused_until: Time(0),
             notify_until: Time(0),
@@ -167,13 +170,20 @@ impl TransferMonitor {
             }
             peer.links.entry(lane).or_insert_with(|| DoubtedLink::new(now.earlier_by(sample.period)));
         }
-        self.update(now, node, |peer| peer.links.get_mut(&lane).into_iter().for_each(|link| link.add(now, sample)));
+        self.update(now, node, |peer| {
+            if let Some(link) = peer.links.get_mut(&lane) {
+                link.add(now, sample, sample.weight(peer.heartbeat_round_trip));
+            }
+        });
     }
 
     /// A link is found to be failing only here, when the peer has just shown that small packets do get through.
-    pub fn on_heartbeat(&mut self, now: Time, node: NodeId) {
+    pub fn on_heartbeat(&mut self, now: Time, node: NodeId, round_trip: Duration) {
         let judge = |link: &mut DoubtedLink| link.is_failing |= link.score >= STALLED_AFTER;
-        self.update(now, node, |peer| peer.links.values_mut().for_each(judge));
+        self.update(now, node, |peer| {
+            peer.heartbeat_round_trip = round_trip;
+            peer.links.values_mut().for_each(judge);
+        });
     }
 
     /// The peer says whether its transfers to this node are failing.
@@ -335,7 +345,7 @@ mod tests {
                 self.now = self.now + PERIOD;
                 for &peer in peers {
                     self.monitor.on_sample(self.now, peer, Lane::Bulk, &sample);
-                    self.monitor.on_heartbeat(self.now, peer);
+                    self.monitor.on_heartbeat(self.now, peer, Duration::ZERO);
                 }
                 self.monitor.tick(self.now, |_| true);
                 self.tests.extend(self.monitor.take_tests(self.now));
