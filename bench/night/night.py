@@ -10,6 +10,7 @@ once, and `down` ends them after the last run.
 
 import argparse
 import os
+import random
 import subprocess
 import sys
 import time
@@ -29,6 +30,8 @@ ANALYSTS = 40
 JOIN_PATIENCE_S = 150
 OUTAGE_S = 10
 HALVES_APART_S = 60
+MIXED_SIZES = [1.0, 0.7, 0.5, 0.35, 0.2]
+ARRIVALS_OVER_S = 12
 
 
 @dataclass
@@ -114,6 +117,13 @@ def many(run: Run) -> None:
     run.jobs(hosts=run.args.jobs)
 
 
+def mixed(run: Run) -> None:
+    """Twice as many jobs, of mixed sizes, arrive over a while. The plan is the same in every run."""
+    plan = random.Random(run.machine.me)
+    size = int(run.args.size * MIXED_SIZES[run.machine.me % len(MIXED_SIZES)])
+    run.jobs("--size", size, hosts=2 * run.args.jobs, after=plan.uniform(0, ARRIVALS_OVER_S))
+
+
 def troubled(run: Run) -> None:
     run.jobs(hosts=run.args.jobs)
     run.small_tasks(first_host=run.args.jobs)
@@ -156,6 +166,7 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "power": (power, 40),
     "ten": (ten, 45),
     "many": (many, 120),
+    "mixed": (mixed, 60),
     "troubled": (troubled, 140),
     "idle": (lambda _run: None, 30),
     "large": (lambda run: run.jobs("--size", run.args.size * 5 // 2), 60),
@@ -166,6 +177,7 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "halves": (halves, 115),
     # The direct exchange comes last, as it is the one that may harm the network.
     "floor": (lambda run: floor(run, ("grid_exchange", 7, 3.5), ("exchange", 36.5, 4.5)), 50),
+    "direct_floor": (lambda run: floor(run, ("exchange", 5, 8)), 29),
     "grid_floor": (lambda run: floor(run, ("grid_exchange", 13, 4)), 25),
 }
 
@@ -205,8 +217,14 @@ def main() -> None:
     options.add_argument("--jobs", type=int, default=ANALYSTS, help="how many are many")
     options.add_argument("--mid-job", type=float, default=1.5, help="seconds into one job at which harm comes")
     options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
+    options.add_argument("--groups-of", type=int, help="divides the hosts into separate clusters of this many")
     args = options.parse_args()
-    machine, start = Machine(args.hosts, args.me, args.nodes, args.key_file), args.start
+    group_size = args.groups_of or len(args.hosts)
+    first = args.me - args.me % group_size
+    machine, start = (
+        Machine(args.hosts[first : first + group_size], args.me - first, args.nodes, args.key_file),
+        args.start,
+    )
     if "up" in args.runs:
         up(machine)
     for name, _, seconds in (run.partition("=") for run in args.runs if run not in ("up", "down")):
