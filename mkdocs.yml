@@ -5,6 +5,7 @@ site_description: Runs Python tasks and actors on a cluster, and hands back futu
 nav:
   - Quick start: index.md
   - Working on a cluster: working.md
+  - Data frames: dataframes.md
   - Running a cluster: cluster.md
   - What Treadle promises: promises.md
   - Known bugs: known-bugs.md

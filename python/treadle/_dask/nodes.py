@@ -1,0 +1,91 @@
+"""The kinds of node that we add to Dask's graphs. Any Dask scheduler can run them, and ours recognises them.
+
+A shuffle of M partitions into R is M `Split` nodes, one `Exchange` and R `Gather` nodes, so it has M + R edges. Our
+scheduler never runs the `Exchange`. It makes each `Split` a task with R returns, and passes each `Gather` its M pieces.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Mapping, Sequence
+from typing import Any
+
+from dask._task_spec import GraphNode, Task
+
+import treadle
+from treadle._native import ObjectRef
+
+Key = Hashable
+
+
+class _Unfused(Task):  # type: ignore[misc]  # Dask's types are not checked.
+    """Dask's optimisers leave it as a node of its own, where our scheduler can find it."""
+
+    __slots__ = ()
+    block_fusion = True
+
+
+class Split(_Unfused):
+    """Returns a list with one piece for each `Gather` of its shuffle."""
+
+    __slots__ = ()
+
+
+class Exchange(_Unfused):
+    """Its function is `transpose`. Its arguments are the number of pieces in each `Split`, and then the splits."""
+
+    __slots__ = ()
+
+    @property
+    def width(self) -> int:
+        return int(self.args[0])
+
+    @property
+    def splits(self) -> list[Key]:
+        return [split.key for split in self.args[1:]]
+
+
+class Gather(_Unfused):
+    """Its first two arguments are an `Exchange` and an index. It reads only the item of the exchange at that index."""
+
+    __slots__ = ()
+
+    @property
+    def exchange(self) -> Key:
+        key: Key = self.args[0].key
+        return key
+
+    @property
+    def index(self) -> int:
+        return int(self.args[1])
+
+
+def transpose(width: int, *splits: Sequence[Any]) -> list[list[Any]]:
+    return [[pieces[index] for pieces in splits] for index in range(width)]
+
+
+class Persisted(GraphNode):  # type: ignore[misc]
+    """A chunk that `persist` left on the cluster. The chunk is freed when the last graph that has this node is."""
+
+    block_fusion = True
+
+    def __init__(self, key: Key, object_ref: ObjectRef[Any]) -> None:
+        self.key, self.object_ref, self._dependencies = key, object_ref, frozenset[Key]()
+
+    def __call__(self, _values: object = ()) -> Any:
+        return treadle.get(self.object_ref)
+
+    def copy(self) -> Persisted:
+        return Persisted(self.key, self.object_ref)
+
+    def substitute(self, subs: Mapping[Key, object], key: Key | None = None) -> Persisted:
+        return self if key is None else Persisted(key, self.object_ref)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Persisted, (self.key, self.object_ref)
+
+    def __dask_tokenize__(self) -> object:
+        # Dask would otherwise pickle the ref, and a ref in somebody else's pickle is never freed.
+        return type(self).__name__, self.object_ref.hex()
+
+    def __repr__(self) -> str:
+        return f"Persisted({self.key!r}, {self.object_ref!r})"

@@ -1,0 +1,190 @@
+"""Cuts a partition into the pieces of a shuffle, and concatenates the pieces that belong to one new partition.
+
+A shuffle may have millions of pieces of a few rows, and slicing or concatenating costs pandas many times what it costs
+Arrow. So a piece is a slice of an Arrow table if every column will come back from Arrow exactly, a slice of the frame
+if not, and `None` if it has no rows. Rows keep their order, so a task that runs again gives the same result.
+"""
+
+from __future__ import annotations
+
+import datetime
+import decimal
+import functools
+import itertools
+import pickle
+from collections.abc import Mapping, Sequence
+from types import NoneType
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+from dask.dataframe.core import _concat
+
+from treadle import _pickling
+
+# A field's name says how its column is restored.
+_NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE = "numpy", "objects", "meta", "dtype"
+_ARROW_TYPES = {str: pa.large_string(), bytes: pa.large_binary(), datetime.date: pa.date32()}
+_DECIMAL_DIGITS = 38
+_BACKED_BY_ARROW = (pd.arrays.ArrowExtensionArray, pd.arrays.ArrowStringArray)
+_MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
+
+
+class Layout:
+    """What all the tasks of one shuffle have in common. It is pickled once, and unpickled once in each worker."""
+
+    def __init__(self, meta: Any, column: str, ignore_index: bool) -> None:
+        self.meta = meta  # An empty frame with the labels and dtypes that Dask expects. A partition may have others.
+        self.column = column  # The column that holds the number of each row's new partition.
+        self.ignore_index = ignore_index
+        self.dtypes = [column.dtype for column in _columns_of(meta, ignore_index)]
+
+    @functools.cached_property
+    def _pickled(self) -> bytes:
+        return _pickling.dumps((self.meta, self.column, self.ignore_index))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _restore_layout, (self._pickled,)
+
+
+@functools.lru_cache(maxsize=16)
+def _restore_layout(pickled: bytes) -> Layout:
+    return Layout(*pickle.loads(pickled))
+
+
+class _InexactError(Exception):
+    """The frame might not come back from Arrow as it is."""
+
+
+def split(frame: Any, wanted: Sequence[int], layout: Layout) -> list[Any]:
+    """The rows of the frame that belong to each of the wanted partitions."""
+    if not len(frame):
+        return [None] * len(wanted)
+    targets = frame[layout.column].to_numpy()
+    counts = np.bincount(targets, minlength=max(wanted) + 1)
+    # A stable sort of integers of 16 bits or fewer is a radix sort.
+    order = np.argsort(targets.astype(np.min_scalar_type(len(counts))), kind="stable")
+    starts, lengths = (counts.cumsum() - counts).tolist(), counts.tolist()
+    try:
+        cut = _to_table(frame, layout).take(order).slice
+    except (_InexactError, pa.ArrowException, UnicodeError):
+        rows = (frame.take(order).reset_index(drop=True) if layout.ignore_index else frame.take(order)).iloc
+
+        def cut(start: int, length: int) -> Any:
+            return rows[start : start + length]
+
+    return [cut(starts[target], lengths[target]) if lengths[target] else None for target in wanted]
+
+
+def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) -> Any:
+    """One new partition."""
+    pieces = [piece for piece in exchange[index] if piece is not None]
+    frames: list[Any] = []
+    for kind, alike in itertools.groupby(pieces, type):
+        run = list(alike)
+        frames += _to_frames(run, layout) if kind is pa.Table else run
+    if not frames:
+        return layout.meta.copy()
+    frame = _concat(frames) if frames[1:] else frames[0]
+    return frame.reset_index(drop=True) if layout.ignore_index else frame
+
+
+def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
+    """A series for each column, and then an index for each level that is kept."""
+    levels = range(0 if ignore_index else frame.index.nlevels)
+    return [column for _, column in frame.items()] + [frame.index.get_level_values(level) for level in levels]
+
+
+def _to_table(frame: Any, layout: Layout) -> Any:
+    meta = layout.meta
+    has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index))
+    if (
+        type(frame) is not pd.DataFrame
+        or frame.attrs
+        or not frame.columns.identical(meta.columns)
+        or not has_same_index
+    ):
+        raise _InexactError
+    fields, arrays = zip(*map(_to_arrow, _columns_of(frame, layout.ignore_index), layout.dtypes), strict=True)
+    return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
+
+
+def _is_plain(index: Any) -> bool:
+    """Whether its levels are enough to make it again, which they are not for a `MultiIndex` of one level."""
+    return index.nlevels > 1 or not isinstance(index, pd.MultiIndex)
+
+
+def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
+    """The field and the array from which `_from_arrow` restores the column."""
+    dtype, metadata = column.dtype, None
+    if isinstance(dtype, np.dtype):
+        values = column.to_numpy()
+        name, array = (_OBJECTS, _objects_to_arrow(values)) if dtype.kind == "O" else (_NUMPY, _numpy_to_arrow(values))
+    elif isinstance(dtype, pd.CategoricalDtype):
+        # Equal dtypes may list their categories in different orders.
+        if dtype != expected_dtype or not dtype.categories.identical(expected_dtype.categories):
+            raise _InexactError
+        name, array = _AS_META, pa.array(column.array.codes)
+    elif type(column.array) in _BACKED_BY_ARROW + _MASKED or isinstance(dtype, pd.DatetimeTZDtype):
+        name, array = _AS_META, pa.array(column.array)
+        if type(dtype) is not type(expected_dtype) or dtype != expected_dtype:
+            name, metadata = _OWN_DTYPE, {_OWN_DTYPE: pickle.dumps(dtype)}
+    else:
+        raise _InexactError
+    return pa.field(name, array.type, metadata=metadata), array
+
+
+def _numpy_to_arrow(values: Any) -> Any:
+    if values.dtype.kind not in "biufmM" or not values.dtype.isnative:
+        raise _InexactError
+    return pa.array(values)
+
+
+def _objects_to_arrow(values: Any) -> Any:
+    """Takes the kinds of object that `read_parquet` makes, which cost far more to pickle."""
+    kind, *others = set(map(type, values)) - {NoneType} or {str}
+    if not others and kind in _ARROW_TYPES:
+        return pa.array(values, _ARROW_TYPES[kind], from_pandas=False)
+    if not others and kind is decimal.Decimal:
+        numbers = [number for number in values if number is not None]
+        if numbers[0].is_finite() and all(map(numbers[0].same_quantum, numbers)):
+            return pa.array(values, pa.decimal128(_DECIMAL_DIGITS, -numbers[0].as_tuple().exponent), from_pandas=False)
+    raise _InexactError
+
+
+def _to_frames(tables: list[Any], layout: Layout) -> list[Any]:
+    """One frame for each run of tables that have the same dtypes. There is nearly always only one run."""
+    frames, start, schema = [], 0, tables[0].schema
+    for end, table in enumerate([*tables[1:], None], 1):
+        following = None if table is None else table.schema
+        if following is None or not schema.equals(following, check_metadata=True):
+            frames.append(_to_frame(pa.concat_tables(tables[start:end]).combine_chunks(), layout))
+            start, schema = end, following
+    return frames
+
+
+def _to_frame(table: Any, layout: Layout) -> Any:
+    meta = layout.meta
+    arrays = list(map(_from_arrow, table.schema, table.columns, layout.dtypes))
+    # Without its dtype, an array of objects would have another inferred.
+    levels = [pd.Index(array, dtype=array.dtype, copy=False) for array in arrays[len(meta.columns) :]]
+    columns = [pd.Series(array, dtype=array.dtype, copy=False) for array in arrays[: len(meta.columns)]]
+    frame = pd.DataFrame(dict(enumerate(columns)), copy=False)
+    frame.columns = meta.columns.view()
+    if levels:
+        frame.index = (pd.MultiIndex.from_arrays(levels) if levels[1:] else levels[0]).set_names(meta.index.names)
+    return frame
+
+
+def _from_arrow(field: Any, column: Any, expected_dtype: Any) -> Any:
+    if field.name in (_NUMPY, _OBJECTS):
+        # What Arrow lends is read-only, and the functions that a partition is passed to may write to it.
+        values = column.combine_chunks()
+        if field.name == _OBJECTS and pa.types.is_date(field.type):
+            return values.to_numpy(zero_copy_only=False).astype(object)
+        return values.to_numpy(zero_copy_only=False, writable=True)
+    dtype = expected_dtype if field.name == _AS_META else pickle.loads(field.metadata[_OWN_DTYPE.encode()])
+    if isinstance(dtype, pd.CategoricalDtype):
+        return pd.Categorical.from_codes(column.to_numpy().copy(), dtype=dtype, validate=False)
+    return dtype.__from_arrow__(column)

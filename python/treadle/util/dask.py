@@ -1,0 +1,118 @@
+"""A scheduler for Dask: call `enable_dask_on_treadle()`, and Dask's collections are computed on the cluster."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
+from typing import Any
+
+import dask
+from dask._task_spec import convert_legacy_graph
+from dask.core import flatten
+from dask.local import nested_get
+from dask.utils import is_dataframe_like, is_series_like
+
+import treadle
+from treadle._dask.nodes import Key, Persisted
+from treadle._dask.plan import plan
+from treadle._dask.run import run
+from treadle._native import ObjectRef
+from treadle.exceptions import UnsupportedError
+
+__all__ = [
+    "disable_dask_on_ray",
+    "disable_dask_on_treadle",
+    "enable_dask_on_ray",
+    "enable_dask_on_treadle",
+    "get",
+    "ray_dask_get",
+]
+
+_SHUFFLE_METHOD = "dataframe.shuffle.method"
+_is_building_graph = ContextVar("is_building_graph", default=False)
+
+
+def enable_dask_on_treadle() -> contextlib.AbstractContextManager[object]:
+    """Makes Treadle Dask's scheduler from now on, or until the end of the block if it is used in a `with` statement."""
+    # Dask's default is a shuffle through the files of one machine.
+    settings: contextlib.AbstractContextManager[object] = dask.config.set({"scheduler": get, _SHUFFLE_METHOD: "tasks"})
+    return settings
+
+
+def disable_dask_on_treadle() -> None:
+    """Lets Dask choose its scheduler again."""
+    dask.config.set({"scheduler": None, _SHUFFLE_METHOD: None})
+
+
+def get(graph: Any, keys: Any, **_for_other_schedulers: object) -> Any:
+    """Computes the keys of a Dask graph on the cluster. Pass it to `compute` or `persist` as their `scheduler`.
+
+    Only the results come to this process, and every other chunk is freed once the tasks that read it have ended. The
+    first task that fails has its error raised here, and the rest are cancelled.
+    """
+    refs = _compute(graph, keys)
+    return nested_get(keys, dict(zip(refs, map(_writable, treadle.get(list(refs.values()))), strict=True)))
+
+
+def _persist(collections: Sequence[Any], **options: Any) -> Any:
+    """Dask calls this for `persist`. The new collections hold refs to their chunks, which are saved when it returns."""
+
+    def get_nodes(graph: Any, keys: list[Key], **_for_other_schedulers: object) -> list[Persisted]:
+        refs = _compute(graph, keys)
+        return [Persisted(key, refs[key]) for key in keys]
+
+    with _building_graph():
+        return dask.persist(*collections, traverse=False, scheduler=get_nodes, **options)
+
+
+get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks for it.
+
+
+def _compute(graph: Any, keys: Any) -> dict[Key, ObjectRef[Any]]:
+    with _building_graph():
+        nodes = convert_legacy_graph(dict(graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph))
+    _refuse_shuffles_on_disk(nodes)
+    outputs = dict.fromkeys(flatten([keys]))
+    return run(plan(nodes, outputs), outputs)
+
+
+def _refuse_shuffles_on_disk(nodes: dict[Key, Any]) -> None:
+    """Such a shuffle would silently lose the rows that other machines wrote, and repeat those of a task run twice."""
+    if any(type(key) is tuple and len(key) == 1 and str(key[0]).startswith(("partd-", "zpartd-")) for key in nodes):
+        raise UnsupportedError(
+            "This graph shuffles through the files of one machine, which is not safe on a cluster. Call "
+            "enable_dask_on_treadle() before you build it, and do not ask for the 'disk' shuffle."
+        )
+
+
+def _writable(result: Any) -> Any:
+    """A stored value is read in place, and Dask's users expect to be able to change what `compute` returns."""
+    is_read_only = getattr(getattr(result, "flags", None), "writeable", True) is False
+    return result.copy() if is_read_only or is_dataframe_like(result) or is_series_like(result) else result
+
+
+@contextlib.contextmanager
+def _building_graph() -> Iterator[None]:
+    token = _is_building_graph.set(True)
+    try:
+        yield
+    finally:
+        _is_building_graph.reset(token)
+
+
+def _wants_our_shuffle() -> bool:
+    """Some methods, such as `to_csv` and `to_delayed`, build their graphs before any scheduler is called."""
+    return _is_building_graph.get() or dask.config.get("scheduler", None) is get
+
+
+try:
+    import dask.dataframe
+except ImportError:
+    pass  # Without pandas and pyarrow there are still arrays, bags and delayed calls.
+else:
+    from treadle._dask import shuffle
+
+    shuffle.install(_wants_our_shuffle)
+
+ray_dask_get, enable_dask_on_ray, disable_dask_on_ray = get, enable_dask_on_treadle, disable_dask_on_treadle

@@ -1,0 +1,182 @@
+"""Dask's collections give on Treadle what NumPy and pandas give, and their chunks stay on the cluster."""
+
+import gc
+import operator
+import os
+
+import dask
+import dask.array as da
+import dask.bag
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from pandas.testing import assert_frame_equal
+
+import treadle
+from support import MIB, eventually, metrics
+from treadle.exceptions import UnsupportedError
+from treadle.util.dask import disable_dask_on_treadle, enable_dask_on_treadle, get
+
+pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
+
+
+@pytest.fixture
+def enabled(job):
+    with enable_dask_on_treadle():
+        yield
+
+
+def sales(rows=3000, seed=0):
+    """A few customers have most of the rows, so many pieces of a shuffle are empty."""
+    random = np.random.default_rng(seed)
+    notes = pd.array(random.choice(["red", "grå", "", None], rows), dtype="string[pyarrow]")
+    return pd.DataFrame({"row": random.permutation(rows), "customer": random.zipf(1.3, rows) % 200, "note": notes})
+
+
+def unordered(frame):
+    return frame.sort_values(list(frame.columns)).reset_index(drop=True)
+
+
+def tasks_run():
+    return sum(event["ph"] == "X" for event in treadle.timeline())
+
+
+def test_get_takes_a_plain_graph_and_nested_keys(job):
+    graph = {
+        "one": 1,
+        "same": "one",
+        "two": (operator.add, "one", "same"),
+        "sum": (sum, ["one", "two"]),
+        "unused": (1,),
+    }
+    assert get(graph, "sum") == 3
+    assert get(graph, [["same", "two"], "sum", "sum"]) == ((1, 2), 3, 3)
+    assert get(graph | {"one": treadle.put(10)}, "sum") == 30
+
+
+def test_enabling_lasts_until_it_is_undone(job):
+    pid = dask.delayed(os.getpid)()
+    with enable_dask_on_treadle():
+        assert pid.compute() != os.getpid()
+    assert pid.compute() == os.getpid()
+    enable_dask_on_treadle()
+    try:
+        assert pid.compute() != os.getpid()
+    finally:
+        disable_dask_on_treadle()
+    assert pid.compute() == os.getpid()
+
+
+def test_arrays_and_bags(enabled):
+    matrix = np.random.default_rng(0).random((600, 600))
+    chunked = da.from_array(matrix, chunks=150)
+    result = (chunked @ chunked.T - chunked.mean(axis=0)).compute()
+    np.testing.assert_allclose(result, matrix @ matrix.T - matrix.mean(axis=0))
+    result[0] = 0
+
+    groups = dask.bag.range(100, npartitions=5).groupby(lambda number: number % 3).compute()
+    assert {key: sorted(numbers) for key, numbers in groups} == {key: list(range(key, 100, 3)) for key in range(3)}
+
+
+def test_every_kind_of_shuffle_agrees_with_pandas(enabled):
+    left, right = sales(), sales(150, seed=1).rename(columns={"row": "other", "note": "label"})
+    ours, theirs = dd.from_pandas(left, npartitions=7), dd.from_pandas(right, npartitions=4)
+    for how in ("inner", "left", "outer"):
+        merged = ours.merge(theirs, on="customer", how=how).compute()
+        assert_frame_equal(unordered(merged), unordered(left.merge(right, on="customer", how=how)))
+
+    keys = ["customer", "note"]
+    assert_frame_equal(ours.groupby(keys).sum(split_out=3).compute().sort_index(), left.groupby(keys).sum())
+    # Without `persist`, Dask would put all the rows in one partition first, and then need no shuffle.
+    assert_frame_equal(ours.sort_values("row").persist().compute(), left.sort_values("row"))
+    assert_frame_equal(ours.set_index("row").persist().compute(), left.set_index("row").sort_index())
+    assert_frame_equal(ours.drop_duplicates("customer").compute().sort_index(), left.drop_duplicates("customer"))
+    assert_frame_equal(ours.shuffle("customer", npartitions=1).compute(), left)
+
+    shuffled = ours.shuffle("customer", npartitions=9)
+    expected = shuffled.partitions[[5, 2]].compute(scheduler="sync")
+    assert len(expected)
+    assert_frame_equal(shuffled.partitions[[5, 2]].compute(), expected)
+
+
+def test_a_join_is_three_tasks_for_each_partition_even_without_enabling(job):
+    left, right = dd.from_pandas(sales(), npartitions=40), dd.from_pandas(sales(seed=1), npartitions=40)
+    joined = left.merge(right, on="row")
+    joined = joined[joined.customer_x + joined.customer_y >= 0].compute(scheduler=get)
+    assert sorted(joined.row) == list(range(3000))
+    eventually(lambda: tasks_run() == 3 * 40 + 1)
+
+
+def test_a_graph_that_is_built_early_has_our_shuffle_too(enabled):
+    parts = dd.from_pandas(sales(), npartitions=30).shuffle("row").to_delayed()
+    graph = parts[0].__dask_graph__()
+    assert len(graph) < 10 * 30
+    assert sorted(pd.concat(dask.compute(*parts)).row) == list(range(3000))
+
+
+def test_shuffles_that_cannot_run_on_a_cluster_are_refused(job):
+    with pytest.raises(UnsupportedError, match="enable_dask_on_treadle"):
+        dask.bag.range(10, npartitions=2).groupby(bool).compute(scheduler=get)
+    with pytest.raises(UnsupportedError, match="p2p"):
+        dd.from_pandas(sales(), npartitions=2).sort_values("row", shuffle_method="p2p").persist(scheduler=get)
+
+
+def test_persisted_chunks_are_computed_once_and_freed_with_their_collection(enabled, log):
+    def noted(chunk):
+        log.add("computed")
+        return chunk
+
+    eventually(lambda: metrics.stored_bytes() == 0)
+    numbers = da.arange(MIB, chunks=MIB // 4)
+    array = numbers.map_blocks(noted, meta=np.empty(0, int)).persist()
+    frame = numbers.to_dask_dataframe(columns="number").to_frame().shuffle("number").persist()
+    assert metrics.stored_bytes() >= 2 * 8 * MIB
+    total = MIB * (MIB - 1) // 2
+    assert array.sum().compute() == (array + 0).persist().sum().compute(scheduler="sync") == total
+    assert frame.number.sum().compute() == frame.persist().number.sum().compute() == total
+    assert len(log.lines()) == 4
+    del array, frame
+    gc.collect()
+    eventually(lambda: metrics.stored_bytes() == 0)
+
+
+def test_chunks_are_freed_while_the_graph_runs(enabled):
+    """Each chunk has two readers, so it must be stored. Their copies together are 800 MiB."""
+    urls = metrics.metrics_urls()
+    chunks = [dask.delayed(np.full)(MIB // 4, number) for number in range(200)]
+    firsts = [chunk[0] for chunk in chunks]
+    stored = [dask.delayed(lambda _: metrics.stored_bytes(urls))(chunk) for chunk in chunks]
+    firsts, stored = dask.compute(firsts, stored)
+    assert firsts == list(range(200))
+    assert 0 < max(stored) < 300 * MIB
+    eventually(lambda: metrics.stored_bytes() == 0)
+
+
+def test_the_first_error_is_raised_and_the_other_tasks_are_cancelled(enabled, gate):
+    def fail():
+        gate.wait_for()
+        raise ZeroDivisionError("in a task")
+
+    with pytest.raises(ZeroDivisionError, match="in a task"):
+        dask.compute(dask.delayed(gate.hold)(), dask.delayed(fail)())
+    eventually(lambda: treadle.available_resources() == treadle.cluster_resources())
+
+
+def test_a_join_that_was_lost_with_two_nodes_is_made_again(cluster):
+    """Its pieces were freed, so the maps run again too. A rerun counts only if it gives the same bytes."""
+    doomed = [cluster.add_node(num_cpus=2) for _ in range(2)]
+    cluster.add_node(num_cpus=0)
+    cluster.wait_for_nodes()
+    treadle.init(address=cluster.list_all_nodes()[-1].address)
+
+    def make(seed):
+        return sales(50_000, seed).assign(row=lambda frame: frame.row + seed * 50_000)
+
+    with enable_dask_on_treadle():
+        table = dd.from_map(make, range(4), meta=make(0).iloc[:0])
+        joined = table.merge(table[["row"]], on="row").persist()
+        for node in doomed:
+            cluster.remove_node(node, allow_graceful=False)
+        cluster.add_node(num_cpus=2)
+        assert_frame_equal(unordered(joined.compute()), unordered(pd.concat(map(make, range(4)))))
