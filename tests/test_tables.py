@@ -187,6 +187,30 @@ def test_an_unusual_value_comes_back_equal(value):
     assert_same(treadle.get(echo.remote(value)), value)
 
 
+class Tagged(str):
+    pass
+
+
+def test_refs_and_cycles_inside_a_pandas_frame_are_kept():
+    text = Tagged("text")
+    text.ref = treadle.put(7)
+    ref = treadle.put(pd.DataFrame({"a": pd.Series([text], dtype=object)}))
+    del text
+    assert treadle.get(treadle.remote(lambda frame: treadle.get(frame["a"][0].ref)).remote(ref)) == 7
+
+    cyclic = pd.DataFrame({"a": [[]]})
+    cyclic["a"][0].append(cyclic)
+    copy = treadle.get(treadle.put(cyclic))
+    assert copy["a"][0][0] is copy
+
+
+def test_the_installed_libraries_take_the_fast_path():
+    """A release of pandas or Polars that is not yet known would be pickled, correctly but slowly."""
+    table = long_table(3).drop_columns("list")
+    assert b"assemble" in stored(table.to_pandas())
+    assert _native.table_buffers(table) and _native.table_buffers(pl.from_arrow(table))
+
+
 def long_table(rows=20_000):
     text = pa.array([f"a string too long to be inside its view, {row}" for row in range(rows)])
     numbers = pa.array(np.arange(rows), mask=np.arange(rows) % 7 == 0)
@@ -274,7 +298,7 @@ def test_a_frame_that_was_read_can_be_changed_without_changing_the_object(rows):
     pandas_ref, polars_ref = (treadle.put(kind({"a": numbers})) for kind in (pd.DataFrame, pl.DataFrame))
     frame, series = treadle.get(pandas_ref), treadle.get(polars_ref).drop_in_place("a")
     frame.loc[0, "a"], frame.columns.name, series[0] = -1, "renamed", -1
-    frame["b"] = frame["a"]
+    frame.insert(0, "b", frame["a"])
     assert frame["a"][0] == series[0] == -1
     assert_same(treadle.get(pandas_ref), pd.DataFrame({"a": numbers}))
     assert_same(treadle.get(polars_ref), pl.DataFrame({"a": numbers}))

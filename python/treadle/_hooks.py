@@ -9,7 +9,7 @@ from treadle._current import ambient_task
 from treadle._failures import failure_error, lost_error
 from treadle._pickling import dumps, pickle_parts
 from treadle._session import ensure_connected
-from treadle._tables import polars_survives_arrow
+from treadle._tables import polars_survives_arrow, polars_writes_to_foreign_memory
 from treadle._worker import encode_error
 
 if TYPE_CHECKING:
@@ -27,6 +27,7 @@ __all__ = [
     "lost_error",
     "pickle_parts",
     "polars_survives_arrow",
+    "polars_writes_to_foreign_memory",
     "problem_error",
     "ref_asyncio_future",
     "ref_future",

@@ -51,6 +51,9 @@ class Hooks(Protocol):
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
 
+    def polars_writes_to_foreign_memory(self) -> bool:
+        """Whether the installed Polars must be given its own copy of a stored frame."""
+
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """The exception for a problem that the extension found. The message says what to do."""
 

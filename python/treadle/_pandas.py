@@ -5,9 +5,9 @@ That is serialised once for consecutive frames that share it, and parsed once in
 rows of the index and of each block. An assembled frame reads them in place, and pandas copies a block before it first
 writes to it, so the frame can be changed like any other.
 
-Whatever is not known to come back equal is declined, and the caller pickles it: columns of objects, a `MultiIndex`,
-`attrs`, subclasses, other libraries' arrays. This module uses the internals of pandas 3, so it declines every frame of
-another major version. It is imported only once a frame has been met.
+Whatever is not known to come back equal is declined, and the caller pickles it: columns of arbitrary objects, a
+`MultiIndex`, `attrs`, subclasses, other libraries' arrays. This module uses the internals of pandas, so it declines every
+frame of a release that it was not tested with. It is imported only once an object of pandas has been met.
 """
 
 from __future__ import annotations
@@ -22,9 +22,11 @@ import pandas as pd
 
 from treadle import _pickling
 
-_IS_SUPPORTED = pd.__version__.startswith("3.")
+_IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
 # A larger schema, which only many categories make, is parsed each time and not kept.
 _LARGEST_CACHED_SCHEMA = 1 << 20
+# Objects of these kinds are pickled block by block. Others might refer to each other, or to the frame that holds them.
+_SCALAR_OBJECTS = ("string", "bytes", "boolean", "decimal", "date", "time", "empty")
 
 if _IS_SUPPORTED:
     from pandas._libs.internals import BlockPlacement
@@ -72,7 +74,7 @@ class Splitter:
         dtypes = [_add_values(block.values, items) for block in manager.blocks]
         places = [block.mgr_locs.as_array.tobytes() for block in manager.blocks]
         if frame.ndim == 1:
-            labels, name = None, frame._name
+            columns, labels, name = None, None, frame._name
         else:
             columns = manager.axes[0]
             if type(columns) not in (pd.Index, pd.RangeIndex):
@@ -82,12 +84,12 @@ class Splitter:
 
         # Labels and categories are compared by identity, because values that compare equal may differ in type or in
         # order. The slices of one frame share them. `_kept` holds them, so that no other object can take their ids.
-        key = [id(labels), names, type(index), places, *map(_dtype_key, (index_dtype, *dtypes))]
+        key = [type(columns), id(labels), names, type(index), places, *map(_dtype_key, (index_dtype, *dtypes))]
         if key != self._key:
             blocks = [
                 (np.frombuffer(place, np.intp).tolist(), dtype) for place, dtype in zip(places, dtypes, strict=True)
             ]
-            described = None if labels is None else _describe_labels(manager.axes[0])
+            described = None if columns is None else _describe_labels(columns)
             for dtype in (index_dtype, *dtypes):
                 if isinstance(dtype, pd.CategoricalDtype):
                     _check_labels(dtype.categories)
@@ -148,7 +150,7 @@ def _add_values(values: Any, items: list[Any]) -> Any:
     """Appends the arrays that hold these values, and returns the dtype that `_values_reader` needs for them."""
     kind, dtype = type(values), values.dtype
     if kind is np.ndarray:
-        if dtype.kind not in "biuf":
+        if dtype.kind not in "biufc" and pd.api.types.infer_dtype(values.ravel()) not in _SCALAR_OBJECTS:
             raise _DeclinedError
         items.append(np.ascontiguousarray(values))
         return None
@@ -226,7 +228,7 @@ def assemble(schema: bytes, *items: Any) -> Any:
     """The frame or series that `Splitter.split` took apart."""
     if not _IS_SUPPORTED:
         raise pickle.UnpicklingError(
-            f"This frame was made with pandas 3, and cannot be read with pandas {pd.__version__}. "
+            f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "
             "Install the same pandas for the driver and on every node."
         )
     assembler = _cached_assembler(schema) if len(schema) <= _LARGEST_CACHED_SCHEMA else _Assembler(schema)

@@ -59,17 +59,12 @@ def _reduce_pyarrow(value: Any) -> Any:
     if not isinstance(value, pa.Array):
         return NotImplemented
     try:
-        if _has_unused_bytes(value):
-            value = pa.concat_arrays([value])
-        if _has_unused_bytes(value):
+        value = pa.concat_arrays([value])
+        if value.nbytes < value.get_total_buffer_size():
             value = value.take(pa.array(range(len(value)), pa.int64()))  # Only this trims a dense union.
     except (pa.ArrowException, NotImplementedError):
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
     return value.__reduce__()
-
-
-def _has_unused_bytes(array: Any) -> bool:
-    return bool(array.nbytes < array.get_total_buffer_size())
 
 
 def _wrap_storage(extension_type: Any, storage: Any) -> Any:
@@ -83,6 +78,17 @@ def _reduce_polars(value: Any) -> Any:
     if type(value) is pl.DataFrame and value.width > 0:
         return pl.DataFrame, ({column.name: column.alias("") for column in value},)
     return NotImplemented
+
+
+def polars_writes_to_foreign_memory() -> bool:
+    """Whether Polars may change a column in place even if its memory is another library's, and read-only."""
+    return _polars_release() < (1, 38)
+
+
+def _polars_release() -> tuple[int, ...]:
+    import polars as pl
+
+    return tuple(map(int, pl.__version__.split(".")[:2]))
 
 
 def polars_survives_arrow(names: list[str], dtypes: list[Any]) -> bool:
@@ -100,6 +106,7 @@ def _dtype_survives_arrow(dtype: Any) -> bool:
             fields = dtype.fields
             return polars_survives_arrow([field.name for field in fields], [field.dtype for field in fields])
         case "Categorical":
-            return bool(dtype == type(dtype)())
+            # Some earlier releases export every category that the process has seen.
+            return _polars_release() >= (1, 36) and bool(dtype == type(dtype)())
         case name:
             return name in _SIMPLE_POLARS_TYPES

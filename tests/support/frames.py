@@ -103,6 +103,7 @@ _PANDAS_TYPES = [
     (pd.ArrowDtype(pa.list_(pa.int8())), st.none() | st.lists(SMALL, max_size=2)),
     (pd.ArrowDtype(pa.decimal128(5, 2)), st.none() | HUNDREDTHS),
     ("interval[int64, right]", SMALL.map(lambda start: pd.Interval(start, start + 1))),
+    *[("object", st.none() | values) for values in (TEXT, HUNDREDTHS, st.dates(), st.booleans())],
     ("object", st.none() | TEXT | SMALL | st.just(uuid.UUID(int=1))),
 ]
 _LABELS = st.sampled_from([None, "a", "b", 0, 1, 1.0, True, ("x", 1)])

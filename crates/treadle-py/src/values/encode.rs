@@ -41,6 +41,7 @@ pub(super) type Parts = SmallVec<[Part; 1]>;
 /// What has been learned about the schemas of a task's earlier returns. It costs nothing until a table is met.
 #[derive(Debug, Default)]
 pub struct Schemas {
+    /// For the values of pyarrow and Polars.
     last: LastSchema,
     /// The `split` method of a `treadle._pandas.Splitter`.
     pub(super) split_pandas: Option<Py<PyAny>>,
@@ -124,33 +125,22 @@ impl Encoded {
         if has_serializer(value)? {
             return Self::general(value, hints_from);
         }
-        if let Some(columnar) = Self::columnar(value, schemas)? {
-            return Ok(columnar);
-        }
-        if let Some(parts) = frame::encode(value, schemas)? {
-            return Ok(Self { tag: Tag::Frame, parts, nested: Nested::default() });
-        }
-        Self::general(value, hints_from)
+        let (tag, parts) = if let Some(parts) = array::encode(value) {
+            (Tag::Array, parts.into_iter().collect())
+        } else if let Some(parts) = table::encode(value, &mut schemas.last)? {
+            (Tag::Table, parts)
+        } else if let Some(parts) = frame::encode(value, schemas)? {
+            (Tag::Frame, parts)
+        } else {
+            return Self::general(value, hints_from);
+        };
+        Ok(Self { tag, parts, nested: Nested::default() })
     }
 
     /// The encoding that can take any value.
     fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
         let (parts, refs) = pickling::collecting(|| cloudpickle(value));
         Self::pickled(parts?, refs, hints_from)
-    }
-
-    /// For a NumPy array, or a table or column of pyarrow or Polars.
-    fn columnar(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Option<Self>> {
-        let encoded = match array::encode(value) {
-            Some(parts) => Some((Tag::Array, parts.into_iter().collect())),
-            None => table::encode(value, &mut schemas.last)?.map(|parts| (Tag::Table, parts)),
-        };
-        Ok(encoded.map(|(tag, parts)| Self { tag, parts, nested: Nested::default() }))
-    }
-
-    /// For an item of a pandas frame. `None` if it would have to be pickled.
-    pub(super) fn column_or_scalar(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Option<Self>> {
-        Self::scalar(value).map_or_else(|| Self::columnar(value, schemas), |scalar| Ok(Some(scalar)))
     }
 
     pub(super) fn into_parts(self) -> Parts {

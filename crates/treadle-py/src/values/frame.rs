@@ -1,7 +1,7 @@
 //! Encodes pandas frames and series as a row of simpler values. `treadle._pandas` takes them apart and makes them again.
 //!
 //! The body is the number of items and then each item's tag and length, as 64-bit words. The bodies of the items follow,
-//! each aligned. An item is a scalar, a NumPy array or an Arrow column, so none needs pickle.
+//! each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
 
 use bytes::Bytes;
 use pyo3::intern;
@@ -40,7 +40,10 @@ pub(super) fn encode(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResul
     let mut head = (items.len() as u64).to_le_bytes().to_vec();
     let mut parts: Parts = smallvec![Part::Owned(Vec::new())];
     for item in &items {
-        let Some(encoded) = Encoded::column_or_scalar(item, schemas)? else { return Ok(None) };
+        let encoded = Encoded::repeatable_among(item, schemas)?;
+        if !encoded.nested.refs.is_empty() {
+            return Ok(None); // Refs are listed in an envelope, which only a whole value has.
+        }
         head.extend(((encoded.body_bytes() as u64) << 8 | encoded.tag as u64).to_le_bytes());
         parts.extend(encoded.into_parts());
     }

@@ -40,13 +40,14 @@ impl View {
 
     /// The same bytes, copied if they do not start at a multiple of [`ALIGNMENT`].
     pub fn aligned(bytes: Bytes) -> Bytes {
-        if bytes.as_ptr().addr().is_multiple_of(ALIGNMENT) {
-            return bytes;
-        }
+        if bytes.as_ptr().addr().is_multiple_of(ALIGNMENT) { bytes } else { Self::aligned_copy(&bytes) }
+    }
+
+    pub fn aligned_copy(bytes: &[u8]) -> Bytes {
         let mut copy = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT);
         let start = copy.as_ptr().align_offset(ALIGNMENT);
         copy.resize(start, 0);
-        copy.extend_from_slice(&bytes);
+        copy.extend_from_slice(bytes);
         Bytes::from(copy).slice(start..)
     }
 

@@ -116,12 +116,14 @@ pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, 
 }
 
 fn assemble(py: Python<'_>, parts: Arc<[Bytes]>) -> PyResult<Bound<'_, PyAny>> {
-    let (schema, batches) = read::table(parts)?;
-    if schema.class.is_polars() {
-        polars::assemble(py, &schema, batches)
-    } else {
-        pyarrow::assemble(py, &schema, batches)
+    let (schema, mut batches) = read::table(&parts)?;
+    if !schema.class.is_polars() {
+        return pyarrow::assemble(py, &schema, batches);
     }
+    if polars::writes_to_foreign_memory(py)? {
+        (_, batches) = read::table(&parts.iter().map(|part| View::aligned_copy(part)).collect())?;
+    }
+    polars::assemble(py, &schema, batches)
 }
 
 /// For a table inside a value that is being pickled: the buffers from which [`restore_table`] makes it again.

@@ -32,6 +32,11 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
     Ok(ArrowArrayStream::of(value)?.arrays().map(|batches| (schema, batches)))
 }
 
+pub fn writes_to_foreign_memory(py: Python<'_>) -> PyResult<bool> {
+    static WRITES: PyOnceLock<bool> = PyOnceLock::new();
+    WRITES.get_or_try_init(py, || hooks::call(py, "polars_writes_to_foreign_memory", ())?.is_truthy()).copied()
+}
+
 pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
     static FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     static SERIES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();

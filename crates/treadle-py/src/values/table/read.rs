@@ -17,9 +17,9 @@ use crate::values::decode::malformed;
 static ZEROS: u128 = 0;
 
 /// The body may be whole, or in the parts that it was written in. Each part must be aligned to [`ALIGNMENT`].
-pub fn table(parts: Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
+pub fn table(parts: &Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
     let truncated = || malformed("its table is cut short");
-    let mut reader = Reader { rest: &[], later_parts: &parts, source: &parts };
+    let mut reader = Reader { rest: &[], later_parts: parts, source: parts };
     let (schema_bytes, batches) = reader.pair().ok_or_else(truncated)?;
     let schema = Schema::parse(reader.take(schema_bytes).ok_or_else(truncated)?)?;
     let batches = (0..batches).map(|_| reader.array(&schema.root)).collect::<Option<_>>().ok_or_else(truncated)?;

@@ -4,9 +4,9 @@
 //! fixed-width values under nulls are zero. So a slice stores only its rows, and memory that a library left
 //! uninitialised cannot change a digest. Large buffers that are already canonical are borrowed and not copied.
 
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use treadle_core::piece::ALIGNMENT;
@@ -77,6 +77,14 @@ fn bits_of(array: &ArrowArray, buffer: usize, rows: &Range<usize>) -> Option<Vec
 
 fn is_set(bits: &[u8], index: usize) -> bool {
     bits[index / 8] >> (index % 8) & 1 == 1
+}
+
+/// The positions of a bitmap's zeros, in order.
+fn null_rows(validity: &[u8]) -> impl Iterator<Item = usize> {
+    validity.iter().enumerate().flat_map(|(at, &valid)| {
+        let remaining = iter::successors(Some(!valid), |nulls| Some(nulls & nulls.wrapping_sub(1)));
+        remaining.take_while(|&nulls| nulls != 0).map(move |nulls| 8 * at + nulls.trailing_zeros() as usize)
+    })
 }
 
 /// The little-endian number in these four or eight bytes.
@@ -152,20 +160,15 @@ impl Writer {
     }
 
     fn fixed(&mut self, values: &[u8], width: usize, validity: Option<&[u8]>) {
-        let Some(validity) = validity.filter(|_| width > 0) else { return self.borrow_or_copy(values) };
-        let start = self.open.len();
-        self.open.extend_from_slice(values);
-        for (group, &valid) in self.open[start..].chunks_mut(8 * width).zip(validity) {
-            let mut nulls = !valid;
-            // The spare bits of the last byte have no value.
-            while nulls != 0
-                && let Some(value) = group.chunks_mut(width).nth(nulls.trailing_zeros() as usize)
-            {
-                value.fill(0);
-                nulls &= nulls - 1;
-            }
+        let nulls = || null_rows(validity.unwrap_or_default()).map(|row| row * width..(row + 1) * width);
+        // The spare bits of the bitmap's last byte look like nulls, but have no value.
+        let nulls = || nulls().take_while(|slot| slot.start < values.len());
+        if nulls().all(|slot| values[slot].iter().all(|&byte| byte == 0)) {
+            return self.borrow_or_copy(values);
         }
-        self.pad();
+        let start = self.open.len();
+        self.copy(values);
+        nulls().for_each(|slot| self.open[start..][slot].fill(0));
     }
 
     /// Writes the rows' offsets, counted from the first. Returns the range that they span in the source.
