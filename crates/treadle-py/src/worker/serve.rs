@@ -59,6 +59,7 @@ pub fn serve<'py>(dispatch: &Bound<'py, PyAny>, on_cancel: &Bound<'py, PyAny>) -
     let py = dispatch.py();
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
+    disable_malloc_fastbins();
     let mut routes = Routes::default();
     loop {
         match session.block_on(py, NEVER, |state, _| next(state))? {
@@ -112,4 +113,15 @@ impl<'py> Routes<'py> {
         }
         Ok(Some(function))
     }
+}
+
+/// A task with thousands of Arrow tables frees tens of thousands of small C++ objects at once. glibc would put them in
+/// its fastbins, and visit them all again at the next large allocation, which took a sixth of such a task's time. The
+/// cache that each thread has in front of those bins is not affected.
+fn disable_malloc_fastbins() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only changes a setting of the allocator, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MXFAST, 0)
+    };
 }
