@@ -50,6 +50,26 @@ def test_a_lost_result_is_computed_again_through_inputs_that_were_freed(fleet):
     assert treadle.get(ref, timeout=PROMISE_S) == b"warp" * MIB + b"weft" * 3
 
 
+def test_lost_tables_are_computed_again_by_a_worker_with_another_history(fleet, log):
+    def make_tables():
+        import pandas as pd
+        import polars as pl
+        import pyarrow as pa
+
+        _seen_only_by_this_run = pl.Series([f"run {log.add()}", "weft"], dtype=pl.Categorical)
+        table = pa.table({"number": [1, None] * 50 * KIB, "word": ["warp", "weft"] * 50 * KIB})[3:]
+        categories = pl.from_arrow(table).cast({"word": pl.Categorical})
+        return table, categories, table.to_pandas().astype({"number": pd.Int64Dtype()})
+
+    node = start_small(fleet)
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    refs = treadle.remote(make_tables).options(scheduling_strategy=there, copies=1, num_returns=3).remote()
+    treadle.wait(refs, num_returns=3)
+    fleet.kill(node)
+    assert [len(table) for table in treadle.get(refs, timeout=PROMISE_S)] == [100 * KIB - 3] * 3
+    assert len(log.lines()) == 2
+
+
 def test_a_rerun_that_is_too_slow_for_its_timeout_is_given_longer(fleet, log):
     def slower_after_the_first():
         log.add()

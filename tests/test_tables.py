@@ -261,6 +261,7 @@ def with_garbage(garbage):
         pa.Array.from_buffers(pa.int8(), 3, [valid, pa.py_buffer(b"\1" + junk + b"\3" + 13 * junk)]),
         pa.Array.from_buffers(pa.bool_(), 3, [valid, pa.py_buffer(bytes([garbage | 0b101]))]),
         pa.Array.from_buffers(pa.string_view(), 3, [valid, pa.py_buffer(view + 16 * junk + view)]),
+        pa.array(np.resize(np.uint8([1, garbage]), 100 * KIB), mask=np.resize([False, True], 100 * KIB)),
         pd.Series(pd.arrays.IntegerArray(np.array([1, garbage]), np.array([False, True]))),
     ]
 

@@ -6,8 +6,8 @@ rows of the index and of each block. An assembled frame reads them in place, and
 writes to it, so the frame can be changed like any other.
 
 Whatever is not known to come back equal is declined, and the caller pickles it: columns of arbitrary objects, a
-`MultiIndex`, `attrs`, subclasses, other libraries' arrays. This module uses the internals of pandas, so it declines every
-frame of a release that it was not tested with. It is imported only once an object of pandas has been met.
+`MultiIndex`, `attrs`, subclasses, other libraries' arrays. This module uses the internals of pandas, so it declines
+every frame of a release that it was not tested with. It is imported only once an object of pandas has been met.
 """
 
 from __future__ import annotations

@@ -166,9 +166,7 @@ impl Writer {
         if nulls().all(|slot| values[slot].iter().all(|&byte| byte == 0)) {
             return self.borrow_or_copy(values);
         }
-        let start = self.open.len();
-        self.copy(values);
-        nulls().for_each(|slot| self.open[start..][slot].fill(0));
+        self.copy_and_edit(values, |copy| nulls().for_each(|slot| copy[slot].fill(0)));
     }
 
     /// Writes the rows' offsets, counted from the first. Returns the range that they span in the source.
@@ -184,12 +182,12 @@ impl Writer {
     }
 
     fn subtract<const WIDTH: usize>(&mut self, offsets: &[u8], first: usize) {
-        let start = self.open.len();
-        self.copy(offsets);
-        for offset in self.open[start..start + offsets.len()].as_chunks_mut::<WIDTH>().0 {
-            let moved = number(offset).wrapping_sub(first) as u64;
-            offset.copy_from_slice(&moved.to_le_bytes()[..WIDTH]);
-        }
+        self.copy_and_edit(offsets, |copy| {
+            for offset in copy.as_chunks_mut::<WIDTH>().0 {
+                let moved = number(offset).wrapping_sub(first) as u64;
+                offset.copy_from_slice(&moved.to_le_bytes()[..WIDTH]);
+            }
+        });
     }
 
     /// Writes the views, the number of data buffers, their sizes, and the data buffers.
@@ -242,6 +240,20 @@ impl Writer {
     fn copy(&mut self, bytes: &[u8]) {
         self.open.extend_from_slice(bytes);
         self.pad();
+    }
+
+    /// A large buffer becomes a part of its own, just as if it had needed no edit. Inside a pickle each part is listed,
+    /// so the division into parts must not depend on bytes that are edited away.
+    fn copy_and_edit(&mut self, bytes: &[u8], edit: impl FnOnce(&mut [u8])) {
+        if bytes.len() < BORROW_FROM_BYTES {
+            let start = self.open.len();
+            self.copy(bytes);
+            return edit(&mut self.open[start..start + bytes.len()]);
+        }
+        let mut copy = bytes.to_vec();
+        edit(&mut copy);
+        self.close_part();
+        self.parts.push(Part::Owned(copy));
     }
 
     /// `bytes` must come from [`bytes_of`].
