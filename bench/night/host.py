@@ -18,12 +18,25 @@ from machine import FIRST_HTTP_PORT, FIRST_PORT
 from timetable import BENCH, parser, record, sleep_until
 
 sys.path.append(str(BENCH / "storms"))
-from heartbeats import GIVEN_UP, LIMIT_MS, MISSED, SCRAPE_EVERY_S, Rounds, growth, p99s_by_window, scrape
+from heartbeats import (
+    ANSWERED_ROUND_TRIP,
+    DROPPED,
+    GIVEN_UP,
+    HANDLING,
+    LIMIT_MS,
+    MISSED,
+    ROUND_TRIP,
+    SCRAPE_EVERY_S,
+    Latency,
+    Rounds,
+    growth,
+    p99s_by_window,
+    scrape,
+)
 
 EVERY_S = 0.25
 ESTABLISHED = "01"
 ANSWERED = "treadle_heartbeat_rtt_seconds_count"
-IN_TIME = f'treadle_heartbeat_rtt_seconds_bucket{{le="{LIMIT_MS / 1000}"}}'
 MOST_MOMENTS = 20
 
 
@@ -50,8 +63,9 @@ def scrape_until(stop: threading.Event, urls: list[str], rounds: Rounds) -> None
         stop.wait(SCRAPE_EVERY_S)
 
 
-def slow_heartbeats(rounds: Rounds) -> int:
-    return round(growth(rounds, ANSWERED) - growth(rounds, IN_TIME))
+def slow_heartbeats(rounds: Rounds, latency: Latency = ROUND_TRIP) -> int:
+    in_time = f'{latency.histogram}_bucket{{le="{LIMIT_MS / 1000}"}}'
+    return round(growth(rounds, f"{latency.histogram}_count") - growth(rounds, in_time))
 
 
 def troubled_seconds(rounds: Rounds) -> list[int]:
@@ -61,18 +75,27 @@ def troubled_seconds(rounds: Rounds) -> list[int]:
 
 
 def of_nodes(rounds: Rounds) -> dict:
-    def worst(count_missed: bool) -> float | None:
-        p99 = max(map(max, p99s_by_window(rounds, count_missed)))
+    def worst(latency: Latency) -> float | None:
+        p99 = max(map(max, p99s_by_window(rounds, latency)))
         return p99 if math.isfinite(p99) else None
 
-    windows = list(map(max, p99s_by_window(rounds, count_missed=True)))
+    def worst_at_s(latency: Latency) -> int:
+        windows = list(map(max, p99s_by_window(rounds, latency)))
+        return round(rounds[windows.index(max(windows))][0] - rounds[0][0])
+
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
     links = [(near, far) for _, near, far, state, *_ in sockets if state == ESTABLISHED]
     far_ends = [far.split(":")[0] for near, far in links if is_a_nodes(near) or is_a_nodes(far)]
     return {
-        "heartbeat_p99_ms": worst(count_missed=True),
-        "answered_heartbeat_p99_ms": worst(count_missed=False),
-        "worst_window_at_s": round(rounds[windows.index(max(windows))][0] - rounds[0][0]),
+        "heartbeat_handling_p99_ms": worst(HANDLING),
+        "worst_handling_window_at_s": worst_at_s(HANDLING),
+        "heartbeats_handled": growth(rounds, f"{HANDLING.histogram}_count"),
+        "heartbeats_handled_late": slow_heartbeats(rounds, HANDLING),
+        "heartbeats_dropped": growth(rounds, DROPPED),
+        "failed_scrapes": sum(not sample for _, samples in rounds for sample in samples),
+        "heartbeat_p99_ms": worst(ROUND_TRIP),
+        "answered_heartbeat_p99_ms": worst(ANSWERED_ROUND_TRIP),
+        "worst_window_at_s": worst_at_s(ROUND_TRIP),
         "heartbeats_answered": growth(rounds, ANSWERED),
         "heartbeats_slow": slow_heartbeats(rounds),
         "heartbeats_missed": growth(rounds, MISSED),

@@ -92,11 +92,14 @@ def of_nodes(lines: list[dict]) -> dict:
     if not lines:
         return {}
     counts = ["peers_suspected", "peers_given_up", "heartbeats_answered", "heartbeats_slow", "heartbeats_missed"]
+    counts += ["heartbeats_handled", "heartbeats_handled_late", "heartbeats_dropped", "failed_scrapes"]
     summary = {name: sum(it[name] for it in lines) for name in counts if name in lines[0]}
     summary["stood_still"] = sum(it["stood_still"]["ms"] > HEARTBEAT_LIMIT_MS for it in lines if "stood_still" in it)
     for name in ("connections", "peers"):
         summary[name] = {"median": median(it[name] for it in lines), "most": max(it[name] for it in lines)}
-    for name in ("heartbeat_p99_ms", "answered_heartbeat_p99_ms"):
+    for name in ("heartbeat_handling_p99_ms", "heartbeat_p99_ms", "answered_heartbeat_p99_ms"):
+        if name not in lines[0]:
+            continue
         figures = {it["host"]: math.inf if it[name] is None else it[name] for it in lines}
         worst = max(figures, key=figures.get)
         over = sum(figure > HEARTBEAT_LIMIT_MS for figure in figures.values())

@@ -1,12 +1,16 @@
-"""Reading the nodes' metrics, and judging their heartbeats in every ten-second window, node by node."""
+"""Reading the nodes' metrics, and judging their heartbeats in every ten-second window, node by node.
+
+Handling is a node's own delay, from the kernel's receipt of a heartbeat until the answer is sent. A round trip also
+includes the network and the other node.
+"""
 
 import math
 import multiprocessing
-import re
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
+from typing import NamedTuple
 
 from harness import WINDOW_S, Report
 
@@ -14,7 +18,19 @@ LIMIT_MS = 100
 SCRAPE_EVERY_S = 1
 MISSED = "treadle_heartbeats_missed_total"
 GIVEN_UP = "treadle_peers_given_up_total"
-BUCKET = re.compile(r'treadle_heartbeat_rtt_seconds_bucket\{le="(.*)"\}')
+DROPPED = "treadle_heartbeats_dropped_total"
+
+
+class Latency(NamedTuple):
+    """A histogram, and the counter of the heartbeats that it leaves out because they were never answered."""
+
+    histogram: str
+    unanswered: str | None
+
+
+HANDLING = Latency("treadle_heartbeat_handling_seconds", DROPPED)
+ROUND_TRIP = Latency("treadle_heartbeat_rtt_seconds", MISSED)
+ANSWERED_ROUND_TRIP = Latency(ROUND_TRIP.histogram, None)
 
 Sample = dict[str, float]
 # When each round of scrapes began, and a sample of each node.
@@ -42,28 +58,31 @@ def total(nodes: list[dict], name: str) -> float:
     return sum(sample[name] for sample in scrape_all(nodes))
 
 
-def p99_ms(before: Sample, after: Sample, count_missed: bool) -> float:
+def p99_ms(before: Sample, after: Sample, latency: Latency) -> float:
     """The upper edge of the bucket that holds it. An unanswered heartbeat is beyond them all, as is a silent node."""
     if not before or not after:
         return math.inf
-    buckets = sorted((float(edge[1]), after[name] - before[name]) for name in after if (edge := BUCKET.match(name)))
-    sent = buckets[-1][1] + (after[MISSED] - before[MISSED] if count_missed else 0)
+    names = [name for name in after if name.startswith(f"{latency.histogram}_bucket")]
+    if not names:  # An older version of the node does not record handling.
+        return math.inf
+    buckets = sorted((float(name.split('"')[1]), after[name] - before[name]) for name in names)
+    sent = buckets[-1][1] + (after[latency.unanswered] - before[latency.unanswered] if latency.unanswered else 0)
     return next((edge * 1000 for edge, count in buckets if count >= 0.99 * sent), math.inf)
 
 
-def p99s_by_window(rounds: Rounds, count_missed: bool) -> list[list[float]]:
+def p99s_by_window(rounds: Rounds, latency: Latency) -> list[list[float]]:
     """Each node's, for the window that begins at each round."""
     windows = []
     for started, before in rounds[:-1]:
         ended, after = next((later for later in rounds if later[0] >= started + WINDOW_S), rounds[-1])
         if ended >= started + WINDOW_S or not windows:
-            windows.append([p99_ms(*pair, count_missed) for pair in zip(before, after, strict=True)])
+            windows.append([p99_ms(*pair, latency) for pair in zip(before, after, strict=True)])
     return windows
 
 
 def growth(rounds: Rounds, name: str) -> float:
     pairs = zip(rounds[0][1], rounds[-1][1], strict=True)
-    return sum(after[name] - before[name] for before, after in pairs if before and after)
+    return sum(after[name] - before[name] for before, after in pairs if name in before and name in after)
 
 
 def _record(nodes: list[dict], pipe: Connection) -> None:
@@ -91,13 +110,19 @@ class Heartbeats:
         self._pipe.send("stop")
         rounds = self._pipe.recv()
         self._process.join()
-        windows = p99s_by_window(rounds, count_missed=not node_is_down)
+        windows = p99s_by_window(rounds, ANSWERED_ROUND_TRIP if node_is_down else ROUND_TRIP)
         worst = [max(of_node) for of_node in zip(*windows, strict=True)]
         report.figure(f"{prefix}heartbeat_windows", len(windows))
         report.figure(f"{prefix}heartbeat_worst_p99_ms", max(worst), LIMIT_MS)
         report[f"{prefix}heartbeat_nodes_over"] = [
             node["Address"] for node, p99 in zip(self._nodes, worst, strict=True) if p99 > LIMIT_MS
         ]
+        handling = [max(of_node) for of_node in zip(*p99s_by_window(rounds, HANDLING), strict=True)]
+        report.figure(f"{prefix}heartbeat_handling_worst_p99_ms", max(handling), LIMIT_MS)
+        report[f"{prefix}heartbeat_handling_nodes_over"] = [
+            node["Address"] for node, p99 in zip(self._nodes, handling, strict=True) if p99 > LIMIT_MS
+        ]
+        report.figure(f"{prefix}heartbeats_dropped", growth(rounds, DROPPED))
         report.figure(f"{prefix}heartbeats_answered", growth(rounds, "treadle_heartbeat_rtt_seconds_count"))
         report.figure(f"{prefix}heartbeats_missed", growth(rounds, MISSED))
         report.figure(f"{prefix}peers_suspected", growth(rounds, "treadle_peers_suspected_total"))

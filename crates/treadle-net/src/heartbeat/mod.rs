@@ -5,6 +5,7 @@
 mod beat;
 mod ledger;
 mod slowest;
+mod socket;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -26,10 +27,10 @@ use treadle_core::timing::SUSPECT_AFTER;
 use self::beat::{Beat, Kind};
 use self::ledger::Ledger;
 pub use self::slowest::Slowest;
+use self::socket::TimestampedSocket;
 use crate::{ClusterKey, now};
 
 const NICENESS: i32 = -10;
-const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 /// So that a flood of datagrams does not stop us from sending our own.
 const MOST_READS_A_TURN: usize = 256;
 
@@ -40,12 +41,23 @@ pub struct Metrics {
     /// Heartbeats that had no answer when the next was due.
     pub missed: Counter,
     pub slowest: Slowest,
+    /// Seconds from when the kernel received another node's heartbeat until this node had sent the answer.
+    pub handling: Histogram,
+    /// Datagrams that the socket dropped because it was full, and heartbeats that were not answered because the core loop
+    /// was stuck. They belong with `handling`, as later than any limit.
+    pub dropped: Counter,
 }
 
 impl Default for Metrics {
     fn default() -> Self {
         let buckets = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
-        Self { round_trips: Histogram::new(buckets), missed: Counter::default(), slowest: Slowest::default() }
+        Self {
+            round_trips: Histogram::new(buckets),
+            missed: Counter::default(),
+            slowest: Slowest::default(),
+            handling: Histogram::new(buckets),
+            dropped: Counter::default(),
+        }
     }
 }
 
@@ -71,8 +83,7 @@ impl Heartbeats {
         metrics: Metrics,
         report: impl FnMut(Event) + Send + 'static,
     ) -> io::Result<Self> {
-        socket.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+        let socket = TimestampedSocket::new(socket)?;
         let shared = Arc::new(Shared {
             new_watch: Mutex::default(),
             notices: Mutex::default(),
@@ -80,7 +91,7 @@ impl Heartbeats {
             stopped: false.into(),
             bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         });
-        let heart = Heart { socket, key, node, ledger: Ledger::new(metrics), shared: shared.clone() };
+        let heart = Heart { socket, key, node, ledger: Ledger::new(metrics.clone()), metrics, shared: shared.clone() };
         thread::Builder::new().name("heartbeat".into()).spawn(move || heart.run(report))?;
         Ok(Self(shared))
     }
@@ -114,10 +125,11 @@ impl Drop for Heartbeats {
 }
 
 struct Heart {
-    socket: UdpSocket,
+    socket: TimestampedSocket,
     key: ClusterKey,
     node: NodeId,
     ledger: Ledger,
+    metrics: Metrics,
     shared: Arc<Shared>,
 }
 
@@ -151,14 +163,19 @@ impl Heart {
     fn receive(&mut self, report: &mut impl FnMut(Event)) {
         let mut datagram = [0; beat::BYTES + 1];
         for _ in 0..MOST_READS_A_TURN {
-            let Ok((len, address)) = self.socket.recv_from(&mut datagram) else { return };
-            let Some(beat) = Beat::open(&datagram[..len], &self.key).filter(|beat| beat.to == self.node) else {
+            let Some(received) = self.socket.receive(&mut datagram) else { return };
+            self.metrics.dropped.inc_by(received.dropped_before.into());
+            let Some(beat) = Beat::open(&datagram[..received.len], &self.key).filter(|beat| beat.to == self.node)
+            else {
                 continue;
             };
             beat.notice.into_iter().for_each(|notice| report(Event::StallNotice(beat.from, notice)));
             match beat.kind {
-                Kind::Ping if self.core_is_wedged() => {}
-                Kind::Ping => self.send(Kind::Answer, beat.from, beat.stamp, address),
+                Kind::Ping if self.core_is_wedged() => _ = self.metrics.dropped.inc(),
+                Kind::Ping => {
+                    self.send(Kind::Answer, beat.from, beat.stamp, received.from);
+                    self.metrics.handling.observe(received.at.elapsed().unwrap_or_default().as_secs_f64());
+                }
                 Kind::Answer => self.ledger.answered(beat.from, beat.stamp, now()),
             }
         }
@@ -171,7 +188,6 @@ impl Heart {
     fn send(&self, kind: Kind, to: NodeId, stamp: Time, address: SocketAddr) {
         let notice = self.shared.notices.lock().expect("nothing panics with it locked").get(&to).copied();
         let beat = Beat { kind, from: self.node, to, stamp, notice };
-        // One that cannot be sent is one more that was lost.
-        let _ = self.socket.send_to(&beat.seal(&self.key), address);
+        self.socket.send(&beat.seal(&self.key), address);
     }
 }

@@ -31,6 +31,16 @@ fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
         heartbeats.round_trips,
     );
     registry.register("heartbeats_missed", "Heartbeats unanswered when the next was due", heartbeats.missed);
+    registry.register(
+        "heartbeat_handling_seconds",
+        "From the kernel's receipt of another node's heartbeat to the sending of its answer",
+        heartbeats.handling,
+    );
+    registry.register(
+        "heartbeats_dropped",
+        "Datagrams that a full heartbeat socket dropped, and heartbeats that a stuck node did not answer",
+        heartbeats.dropped,
+    );
     let cpus = report.listing.member.resources.cpu;
     for (name, help, cpu) in
         [("cpus", "CPUs on offer", cpus), ("cpus_busy", "CPUs in use", cpus - report.available.cpu)]
