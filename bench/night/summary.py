@@ -20,6 +20,7 @@ from neighbours import percentile_ms
 from shuffle import Job, digest, oracle
 
 HEARTBEAT_LIMIT_MS = 100
+MOST_HOSTS_NAMED = 5
 
 
 @cache
@@ -88,7 +89,7 @@ def of_hosts(lines: list[dict]) -> dict:
 
 
 def of_nodes(lines: list[dict]) -> dict:
-    """A heartbeat's p99 is the upper edge of its bucket, or null if it is beyond them all."""
+    """A heartbeat's p99 is the upper edge of its bucket, or null if it is beyond them all or a node was down."""
     if not lines:
         return {}
     counts = ["peers_suspected", "peers_given_up", "heartbeats_answered", "heartbeats_slow", "heartbeats_missed"]
@@ -102,8 +103,9 @@ def of_nodes(lines: list[dict]) -> dict:
             continue
         figures = {it["host"]: math.inf if it[name] is None else it[name] for it in lines}
         worst = max(figures, key=figures.get)
-        over = sum(figure > HEARTBEAT_LIMIT_MS for figure in figures.values())
-        summary[name] = {"worst": figures[worst] if math.isfinite(figures[worst]) else None, "on": worst, "over": over}
+        over = [host for host, figure in figures.items() if figure > HEARTBEAT_LIMIT_MS]
+        summary[name] = {"worst": figures[worst] if math.isfinite(figures[worst]) else None, "on": worst}
+        summary[name] |= {"over": len(over), "first_over": over[:MOST_HOSTS_NAMED]}
     return summary
 
 
