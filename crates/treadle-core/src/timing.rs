@@ -249,3 +249,17 @@ pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
 pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
 /// The longest that a new job waits for that.
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
+
+// Sharing a node's CPUs between jobs.
+
+/// The longest that a function which is known to be short may take to get past other jobs' long tasks.
+const SHORT_TASK_LIMIT: Duration = Duration::from_millis(250);
+/// How long a task waits for a regular slot before it may take an extra one, which may cost starting a worker.
+pub const EXTRA_SLOT_DELAY: Duration = Duration::from_millis(10);
+/// A task that takes this long counts as long: it is kept out of the extra slots that are reserved for short tasks.
+pub const LONG_TASK: Duration = Duration::from_millis(100);
+// A task that is not long waits for a regular slot for at most that long, and then it runs in an extra one.
+const _: () = assert!(fit_within(&[LONG_TASK, LONG_TASK], SHORT_TASK_LIMIT));
+/// How long an idle worker is kept if the node has room for it, and how long it is kept otherwise.
+pub const KEEP_IDLE_WORKER: Duration = Duration::from_secs(60);
+pub const KEEP_SURPLUS_WORKER: Duration = Duration::from_secs(2);

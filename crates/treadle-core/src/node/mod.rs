@@ -43,6 +43,7 @@ use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::link_quality::StallNotice;
 use crate::member::{Listing, Member, Standing};
 use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
+use crate::resources::UNIT;
 use crate::serial_map::SerialMap;
 use crate::time::{RunningClock, Time};
 use crate::timing::TICK;
@@ -114,6 +115,7 @@ pub struct Node {
     crowding: scheduling::crowding::Crowding,
     convoys: running::convoys::Convoys,
     slots: scheduling::slots::Slots,
+    extra_slots: scheduling::extra_slots::ExtraSlots,
     workers: running::workers::Workers,
     actors: running::actors::Actors,
 }
@@ -175,6 +177,7 @@ impl Node {
             crowding: Default::default(),
             convoys: Default::default(),
             slots: scheduling::slots::Slots::new(me.resources.clone()),
+            extra_slots: scheduling::extra_slots::ExtraSlots::new((me.resources.cpu / UNIT) as usize),
             workers: Default::default(),
             actors: Default::default(),
             me,

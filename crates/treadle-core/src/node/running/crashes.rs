@@ -10,7 +10,7 @@ impl Node {
     pub(crate) fn on_worker_exited(&mut self, id: OwnerId, reason: &str) {
         self.stop_using(id);
         let Some(mut worker) = self.workers.remove(id) else { return };
-        self.give_back(worker.job, worker.grant.take());
+        self.give_back(id, worker.job, worker.grant.take());
         let crash = Fate::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
         let lost_result = if worker.actor.is_some() { Fate::ActorGone { may_have_run: true } } else { crash.clone() };
         self.void_results_awaiting(id, &lost_result);

@@ -105,6 +105,9 @@ impl Node {
         self.count_call(id, template);
         self.counters.tasks_finished += 1;
         self.note_fate(version, &ended.fate);
+        if let (Some(job), Some(took)) = (self.jobs.get_mut(&job), ended.took) {
+            job.note_run(&batch, took);
+        }
         self.remember_run(job, id, &template.name, &mut ended);
         self.remove_task(version);
         self.report_in_convoy(job, &batch, ended, storage);

@@ -48,7 +48,7 @@ impl Node {
         let may_run_twice = sent.iter().all(|version| self.tasks[version].batch.template.retries > 0);
         if let Some(grant) = worker.grant.take_if(|grant| is_given_up || (may_run_twice && grant.gpus.is_empty())) {
             let job = worker.job;
-            self.give_back(job, Some(grant));
+            self.give_back(id, job, Some(grant));
         }
         // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
         for version in sent.into_iter().chain(self.commits.tasks_awaiting(id)).collect::<Set<_>>() {

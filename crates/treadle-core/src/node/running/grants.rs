@@ -40,12 +40,21 @@ impl Node {
             job.idle_workers.push(id);
         }
         self.workers.set_deadline(id, None);
-        self.give_back(job, grant);
+        self.give_back(id, job, grant);
     }
 
-    pub(crate) fn give_back(&mut self, job: JobId, grant: Option<Grant>) {
+    pub(crate) fn give_back(&mut self, id: OwnerId, job: JobId, grant: Option<Grant>) {
+        self.extra_slots.release(id);
         let change = grant.map_or(0, |grant| self.slots.give_back(grant));
         self.count_cpus(job, change);
+    }
+
+    /// If the worker holds an extra slot, its task counts against the node's CPUs from now on.
+    pub(crate) fn leave_extra_slot(&mut self, id: OwnerId) {
+        self.extra_slots.release(id);
+        if let Some(grant) = self.workers.all.get_mut(&id).and_then(|worker| worker.grant.as_mut()) {
+            self.slots.make_regular(grant);
+        }
     }
 
     pub(crate) fn on_blocked(&mut self, id: OwnerId, blocked: bool) {
@@ -61,6 +70,9 @@ impl Node {
     pub(super) fn update_lent_cpus(&mut self, id: OwnerId) {
         if let Some(Worker { job, grant: Some(grant), blocked, frozen, .. }) = self.workers.all.get_mut(&id) {
             let (job, change) = (*job, self.slots.lend(grant, *blocked || *frozen));
+            if grant.lent {
+                self.leave_extra_slot(id);
+            }
             self.count_cpus(job, change);
         }
     }
@@ -70,9 +82,14 @@ impl Node {
     pub(crate) fn set_driver_silent(&mut self, job: JobId, is_silent: bool) {
         if self.jobs.get_mut(&job).is_some_and(|it| std::mem::replace(&mut it.driver_is_silent, is_silent) != is_silent)
         {
-            let workers = self.workers.all.values_mut().filter(|worker| worker.job == job);
-            let grants = workers.filter_map(|worker| worker.grant.as_mut());
-            let change = grants.map(|grant| self.slots.surrender(grant, is_silent)).sum();
+            let mut change = 0;
+            for (&id, worker) in self.workers.all.iter_mut().filter(|(_, worker)| worker.job == job) {
+                if let Some(grant) = &mut worker.grant {
+                    self.extra_slots.release(id);
+                    self.slots.make_regular(grant);
+                    change += self.slots.surrender(grant, is_silent);
+                }
+            }
             self.count_cpus(job, change);
         }
     }

@@ -1,16 +1,16 @@
 //! Ending workers: asking those that are idle to retire, and killing those that must stop now.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use crate::failure::Failure;
 use crate::ids::{JobId, OwnerId, Version};
 use crate::message::{NodeToOwner, Retire};
 use crate::node::{Effect, Node};
-use crate::timing::{SUSPECT_AFTER, TICK};
+use crate::timing::{KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK};
 
-/// An idle worker is kept this long if the job could use it at once, and briefly if the job has one for every CPU.
-const KEEP_IDLE: Duration = Duration::from_secs(60);
-const KEEP_SURPLUS: Duration = Duration::from_secs(2);
+/// This many jobs may each keep an idle worker here, or one job for each CPU if that is more.
+const JOBS_WITH_IDLE_WORKER: usize = 64;
 
 impl Node {
     /// Gives the worker no more tasks.
@@ -27,18 +27,41 @@ impl Node {
         self.tell_owner(id, NodeToOwner::Retire(when));
     }
 
+    /// The idle workers that the node has no room for. It has room for one for each of the jobs that ran last, so that
+    /// their next task starts at once, and for one more for each CPU, which all the jobs share.
+    fn surplus_workers(&self) -> Vec<OwnerId> {
+        let (mut latest, mut spare) = (Vec::new(), Vec::new());
+        for (last, others) in self.jobs.values().filter_map(|job| job.idle_workers.split_last()) {
+            latest.push(*last);
+            spare.extend(others);
+        }
+        let beyond = |mut workers: Vec<OwnerId>, room: usize| {
+            workers.sort_by_key(|id| Reverse(self.workers.all[id].idle_since));
+            workers.split_off(room.min(workers.len()))
+        };
+        [beyond(latest, JOBS_WITH_IDLE_WORKER.max(self.cpus())), beyond(spare, self.cpus())].concat()
+    }
+
     pub(super) fn retire_long_idle_workers(&mut self) {
-        let mut unneeded = Vec::new();
-        for job in self.jobs.values() {
-            for (recency, id) in job.idle_workers.iter().rev().enumerate() {
-                let keep = if recency < self.cpus() { KEEP_IDLE } else { KEEP_SURPLUS };
-                let worker = &self.workers.all[id];
-                if worker.attached && self.now - worker.idle_since > keep {
-                    unneeded.push(*id);
-                }
+        let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied()).collect();
+        self.retire_if_idle_for(idle, KEEP_IDLE_WORKER);
+        self.retire_if_idle_for(self.surplus_workers(), KEEP_SURPLUS_WORKER);
+    }
+
+    /// A surplus worker is kept for a moment in case its job needs it again, but not while other workers must be started.
+    pub(super) fn retire_surplus_workers_of_other_jobs(&mut self, job: JobId) {
+        let mut surplus = self.surplus_workers();
+        surplus.retain(|id| self.workers.all[id].job != job);
+        self.retire_if_idle_for(surplus, Duration::ZERO);
+    }
+
+    fn retire_if_idle_for(&mut self, idle: Vec<OwnerId>, least: Duration) {
+        for id in idle {
+            let worker = &self.workers.all[&id];
+            if worker.attached && self.now - worker.idle_since >= least {
+                self.retire(id, Retire::WhenUnneeded);
             }
         }
-        unneeded.into_iter().for_each(|id| self.retire(id, Retire::WhenUnneeded));
     }
 
     pub(crate) fn retire_idle_workers(&mut self) {

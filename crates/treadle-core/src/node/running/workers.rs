@@ -124,6 +124,7 @@ impl Node {
     }
 
     pub(crate) fn start_worker(&mut self, job: JobId) -> OwnerId {
+        self.retire_surplus_workers_of_other_jobs(job);
         if self.workers.starting == 0 {
             self.disk.note_worker_progress(self.now);
         }

@@ -13,7 +13,8 @@ use crate::resources::Resources;
 #[derive(Debug)]
 pub(crate) struct Claim<'n> {
     job: JobId,
-    cpu_used: u64,
+    /// Its job's place in the order in which jobs take turns.
+    turn: (u64, u64),
     rank: Rank,
     demand: &'n Resources,
     available: Resources,
@@ -22,7 +23,7 @@ pub(crate) struct Claim<'n> {
 impl Claim<'_> {
     /// Whether the task comes later in turn, and would take something that the claimant needs.
     pub fn holds_back(&self, job: &JobQueues, task: &Task) -> bool {
-        let later = if task.job == self.job { task.rank > self.rank } else { job.cpu_used > self.cpu_used };
+        let later = if task.job == self.job { task.rank > self.rank } else { job.turn() > self.turn };
         let spare = |name| self.available.get(name).saturating_sub(self.demand.get(name));
         later && task.batch.template.demand.iter().any(|(name, amount)| amount > spare(name))
     }
@@ -38,9 +39,9 @@ impl Node {
         let fits = |task: &Task| self.slots.fits(&task.batch.template.demand);
         heads().find(|(_, task)| fits(task))?;
         let hopeful = heads().filter(|(_, task)| !fits(task) && self.would_fit_soon(task));
-        let (job, task) = hopeful.min_by_key(|(job, task)| (job.cpu_used, task.rank))?;
+        let (job, task) = hopeful.min_by_key(|(job, task)| (job.turn(), task.rank))?;
         let (demand, available) = (&task.batch.template.demand, self.slots.available());
-        Some(Claim { job: task.job, cpu_used: job.cpu_used, rank: task.rank, demand, available })
+        Some(Claim { job: task.job, turn: job.turn(), rank: task.rank, demand, available })
     }
 
     fn would_fit_soon(&self, task: &Task) -> bool {

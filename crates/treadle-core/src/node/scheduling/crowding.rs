@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::dispatch::OVERDRAW_AFTER;
 use super::tasks::Stage;
 use crate::Map;
 use crate::ids::{OwnerId, Version};
@@ -11,7 +10,7 @@ use crate::message::{Fate, NodeToOwner};
 use crate::node::Node;
 use crate::resources::Resources;
 use crate::time::Time;
-use crate::timing::TICK;
+use crate::timing::{EXTRA_SLOT_DELAY, TICK};
 
 const REPORT_FULL_AFTER: Duration = Duration::from_millis(5);
 
@@ -42,8 +41,8 @@ impl Node {
             self.crowding.waits.pop_front();
             let Some(task) = waiting else { continue };
             // A task that is about to get a worker of its own is better off here, where its job may have a warm one.
-            if self.is_about_to_overdraw(task) {
-                self.crowding.waits.push_back((self.now + OVERDRAW_AFTER, version));
+            if self.is_about_to_get_extra_slot(task) {
+                self.crowding.waits.push_back((self.now + EXTRA_SLOT_DELAY, version));
             } else {
                 self.tell_full(version, TICK);
             }

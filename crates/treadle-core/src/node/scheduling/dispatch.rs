@@ -1,13 +1,13 @@
 //! Who gets the next slot.
 //!
-//! Jobs take turns, the one using least first. CPUs are a hard limit within a job and a soft one between jobs: a job
-//! with nothing running here waits only a moment before it is given a worker anyway. On a crowded node only
-//! short tasks are let in so, as long as the others are taking turns.
+//! Jobs take turns: the one that uses the fewest CPUs goes first, and among equals the one that has waited longest.
+//! When no CPU is free, a job may be given one of a few extra slots (`extra_slots`), but never more CPUs than the node has.
 
 use std::mem;
 use std::time::Duration;
 
 use super::claims::Claim;
+use super::extra_slots::Request;
 use super::queues::{JobQueues, Rank};
 use super::tasks::Task;
 use crate::BUDGET;
@@ -17,10 +17,8 @@ use crate::node::Node;
 use crate::resources::{Resources, UNIT};
 use crate::task::Kind;
 use crate::time::Time;
+use crate::timing::EXTRA_SLOT_DELAY;
 
-pub(super) const OVERDRAW_AFTER: Duration = Duration::from_millis(10);
-/// Forty jobs that all ran at once would end no sooner, and a short task would wait for the core behind each of them.
-const OVERDRAW_WHEN_CROWDED_EVERY: Duration = Duration::from_millis(250);
 const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
 const UNCOMMITTED_BYTES: u64 = 64 << 20;
@@ -28,10 +26,8 @@ const UNCOMMITTED_BYTES: u64 = 64 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Dispatch {
     stirred: bool,
-    /// When a waiting task may next be let in though no CPU is free.
-    overdraw_at: Option<Time>,
-    /// When a task that is not short was last given a slot.
-    turn_taken_at: Time,
+    /// When a waiting task may next take an extra slot.
+    extra_slot_at: Option<Time>,
     review_claim_at: Option<Time>,
     pub prefetched_bytes: u64,
 }
@@ -43,7 +39,7 @@ impl Dispatch {
     }
 
     fn next_due(&self) -> Option<Time> {
-        self.overdraw_at.into_iter().chain(self.review_claim_at).min()
+        self.extra_slot_at.into_iter().chain(self.review_claim_at).min()
     }
 }
 
@@ -67,18 +63,19 @@ impl Node {
     }
 
     fn grant_slots(&mut self) {
+        self.move_long_tasks_to_regular_slots();
         for _ in 0..BUDGET {
             let inputs_claimant = self.review_admissions();
             let claim = self.claim();
-            let mut overdraw_at = None;
+            let mut extra_slot_at = None;
             let candidates = self.jobs.iter().filter_map(|(&id, job)| {
-                let (_, version) = self.next_of(job, claim.as_ref(), inputs_claimant, &mut overdraw_at)?;
-                Some((job.driver_is_silent, job.cpu_used, job.last_turn, id, version))
+                let (_, version) = self.next_of(job, claim.as_ref(), inputs_claimant, &mut extra_slot_at)?;
+                Some((job.driver_is_silent, job.turn(), id, version))
             });
             let next = candidates.min();
             self.dispatch.review_claim_at =
                 (claim.is_some() || inputs_claimant.is_some()).then(|| self.now + REVIEW_CLAIM_AFTER);
-            self.dispatch.overdraw_at = overdraw_at;
+            self.dispatch.extra_slot_at = extra_slot_at;
             let Some((.., job, version)) = next else { return };
             let task = &self.tasks[&version];
             if task.may_bounce && !self.slots.fits(&task.batch.template.demand) {
@@ -95,52 +92,63 @@ impl Node {
         job.uncommitted_bytes > (UNCOMMITTED_BYTES * (self.me.resources.cpu / UNIT).max(1)).min(self.me.store_bytes / 2)
     }
 
-    /// The job's best task that could start now. Brings `overdraw_at` forward for any that could later.
+    /// The job's best task that could start now. Brings `extra_slot_at` forward for any that could later.
     fn next_of(
         &self,
         job: &JobQueues,
         claim: Option<&Claim>,
         inputs_claimant: Option<u64>,
-        overdraw_at: &mut Option<Time>,
+        extra_slot_at: &mut Option<Time>,
     ) -> Option<(Rank, Version)> {
         if self.is_held_back(job) {
             return None;
         }
         let mut can_start = |demand: &Resources, task: &Task| {
-            let has_idle_worker = task.batch.template.kind == Kind::Function && !job.idle_workers.is_empty();
-            if (!has_idle_worker && !self.may_start_worker()) || !self.admits(task, inputs_claimant) {
+            let has_worker = job.has_idle_worker_for(&task.batch.template) || self.may_start_worker();
+            if !has_worker || !self.admits(task, inputs_claimant) {
                 return false;
             }
             if self.slots.fits(demand) {
                 return claim.is_none_or(|claim| !claim.holds_back(job, task));
             }
-            let due = self.may_overdraw_from(task, has_idle_worker);
-            let may_overdraw = job.cpu_used == 0 && self.slots.fits_but_for_cpus(demand);
-            if may_overdraw && due > self.now {
-                *overdraw_at = Some(overdraw_at.map_or(due, |at| at.min(due)));
+            let Some(due) = self.extra_slot_due(job, task) else { return false };
+            if due > self.now {
+                *extra_slot_at = Some(extra_slot_at.map_or(due, |at| at.min(due)));
             }
-            may_overdraw && due <= self.now
+            due <= self.now
         };
         let heads = job.queues.iter().filter_map(|(demand, queue)| Some((demand, queue.first_key_value()?)));
         let able = heads.filter(|(demand, (_, version))| can_start(demand, &self.tasks[version]));
         able.map(|(_, (rank, version))| (*rank, *version)).min()
     }
 
-    fn may_overdraw_from(&self, task: &Task, has_idle_worker: bool) -> Time {
-        match task.batch.short {
-            // It would be over before the wait is, and so has nothing to gain by it.
-            true if has_idle_worker => task.arrived_at,
-            false if self.slots.is_crowded() => {
-                (task.arrived_at + OVERDRAW_AFTER).max(self.dispatch.turn_taken_at + OVERDRAW_WHEN_CROWDED_EVERY)
-            }
-            _ => task.arrived_at + OVERDRAW_AFTER,
+    /// When the task, which does not fit in the regular slots, may take an extra one.
+    fn extra_slot_due(&self, job: &JobQueues, task: &Task) -> Option<Time> {
+        let (template, demand) = (&task.batch.template, &task.batch.template.demand);
+        if job.cpu_used + demand.cpu > self.me.resources.cpu || !self.slots.fits_but_for_cpus(demand) {
+            return None;
         }
+        let request = Request {
+            job: task.job,
+            template,
+            length: job.length_of(&task.batch),
+            arrived_at: task.arrived_at,
+            has_idle_worker: job.has_idle_worker_for(template),
+            job_is_running: job.cpu_used > 0,
+        };
+        self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())
     }
 
-    pub(super) fn is_about_to_overdraw(&self, task: &Task) -> bool {
-        self.dispatch.overdraw_at.is_some()
-            && self.jobs[&task.job].cpu_used == 0
-            && (task.batch.short || !self.slots.is_crowded())
+    pub(super) fn is_about_to_get_extra_slot(&self, task: &Task) -> bool {
+        let is_imminent = |due| self.now < due && due <= self.now + EXTRA_SLOT_DELAY;
+        self.extra_slot_due(&self.jobs[&task.job], task).is_some_and(is_imminent)
+    }
+
+    /// Long tasks do not keep extra slots: they move to the regular slots that come free, ahead of any waiting task.
+    fn move_long_tasks_to_regular_slots(&mut self) {
+        while let Some(worker) = self.extra_slots.overdue_holder(self.now).filter(|_| self.slots.has_idle_cpu()) {
+            self.leave_extra_slot(worker);
+        }
     }
 
     fn grant(&mut self, job_id: JobId, first: Version) {
@@ -150,15 +158,18 @@ impl Node {
         let handful = self.take_handful(job_id, first);
         let job = self.jobs.get_mut(&job_id).expect("it was just chosen");
         job.last_turn = turn;
-        if !batch.short && demand.cpu > 0 {
-            self.dispatch.turn_taken_at = self.now;
-        }
         job.cpu_used += demand.cpu;
+        let extra = (!self.slots.fits(demand)).then(|| job.length_of(&batch));
 
         // An actor gets a new process: one that has run tasks may own objects, which would die with the actor.
         let idle = if batch.template.kind == Kind::Function { job.idle_workers.pop() } else { None };
         let worker = idle.unwrap_or_else(|| self.start_worker(job_id));
-        let grant = self.slots.take(self.now, demand);
+        match extra {
+            Some(length) => self.extra_slots.take(self.now, worker, job_id, batch.template.clone(), length),
+            None if demand.cpu > 0 => self.extra_slots.note_regular_grant(self.now),
+            None => {}
+        }
+        let grant = self.slots.take(self.now, demand, extra.is_some());
         self.assign(worker, grant, handful);
         self.note_admission(first);
         self.fetch_inputs(first);

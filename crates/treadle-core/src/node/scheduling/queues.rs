@@ -3,12 +3,18 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::ids::{OwnerId, Version};
+use super::extra_slots::Length;
+use crate::Map;
+use crate::ids::{FunctionId, OwnerId, Version};
+use crate::message::Batch;
 use crate::node::insight::history::History;
 use crate::node::insight::shares::Scores;
 use crate::resources::Resources;
-use crate::task::Job;
+use crate::task::{Job, Kind, Template};
+
+const MOST_FIRST_RUNS: usize = 256;
 
 /// Deepest first, and then oldest. A blocked task keeps its process, so a tree must be walked depth first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +37,8 @@ pub(crate) struct JobQueues {
     pub uncommitted_bytes: u64,
     /// Orders jobs by when they last got a slot.
     pub last_turn: u64,
+    /// How long functions took here that their owners had no estimate for. Tasks that were sent meanwhile carry none.
+    first_runs: Map<FunctionId, Duration>,
     pub history: History,
     pub scores: Scores,
 }
@@ -46,8 +54,36 @@ impl JobQueues {
             driver_is_silent: false,
             uncommitted_bytes: 0,
             last_turn: 0,
+            first_runs: Map::default(),
             history: History::default(),
             scores: Scores::default(),
+        }
+    }
+
+    /// The job with the lowest value gets the next slot.
+    pub fn turn(&self) -> (u64, u64) {
+        (self.cpu_used, self.last_turn)
+    }
+
+    pub fn has_idle_worker_for(&self, template: &Template) -> bool {
+        template.kind == Kind::Function && !self.idle_workers.is_empty()
+    }
+
+    pub fn note_run(&mut self, batch: &Batch, took: Duration) {
+        if batch.estimate.is_none() {
+            if self.first_runs.len() >= MOST_FIRST_RUNS {
+                self.first_runs.clear();
+            }
+            self.first_runs.insert(batch.template.function, took);
+        }
+    }
+
+    pub fn length_of(&self, batch: &Batch) -> Length {
+        let first_run = || self.first_runs.get(&batch.template.function).copied();
+        match batch.template.kind {
+            Kind::Actor => Length::Unlimited,
+            _ if batch.short => Length::VeryShort,
+            _ => batch.estimate.or_else(first_run).map_or(Length::Unknown, Length::Estimated),
         }
     }
 

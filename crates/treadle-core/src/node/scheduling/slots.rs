@@ -1,4 +1,6 @@
-//! The node's resources, and which of them are in use. Only CPUs can be overdrawn.
+//! The node's resources, and which of them are in use. A worker in an extra slot takes no CPUs from them.
+
+use std::mem;
 
 use crate::resources::{GPU, Resources, UNIT};
 use crate::time::Time;
@@ -20,18 +22,24 @@ pub(crate) struct Grant {
     pub lent: bool,
     /// The job's driver has fallen silent, so other jobs may use these CPUs until it is back.
     surrendered: bool,
+    /// It is one of the extra slots, which are counted apart from the node's CPUs.
+    is_extra: bool,
     pub since: Time,
 }
 
 impl Grant {
     pub fn in_use(&self) -> Resources {
         let mut in_use = self.demand.clone();
-        in_use.cpu = self.cpu_in_use();
+        in_use.cpu = self.regular_cpu_in_use();
         in_use
     }
 
     fn cpu_in_use(&self) -> u64 {
         if self.lent || self.surrendered { 0 } else { self.demand.cpu }
+    }
+
+    fn regular_cpu_in_use(&self) -> u64 {
+        if self.is_extra { 0 } else { self.cpu_in_use() }
     }
 }
 
@@ -51,9 +59,13 @@ impl Slots {
         self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
     }
 
-    /// Whether there are two tasks for every CPU, and one more.
-    pub fn is_crowded(&self) -> bool {
-        self.used.cpu > 2 * self.total.cpu
+    pub fn has_idle_cpu(&self) -> bool {
+        self.used.cpu < self.total.cpu
+    }
+
+    /// How many CPUs are in use beyond the total, not counting the extra slots.
+    pub fn overcommitted_cpus(&self) -> usize {
+        self.used.cpu.saturating_sub(self.total.cpu).div_ceil(UNIT) as usize
     }
 
     pub fn fits(&self, demand: &Resources) -> bool {
@@ -77,11 +89,19 @@ impl Slots {
         able.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
-    pub fn take(&mut self, now: Time, demand: &Resources) -> Grant {
+    pub fn take(&mut self, now: Time, demand: &Resources, is_extra: bool) -> Grant {
         let gpus = self.choose_gpus(demand).expect("the caller checked that it fits");
         gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
-        self.used.add(demand);
-        Grant { demand: demand.clone(), gpus, lent: false, surrendered: false, since: now }
+        let grant = Grant { demand: demand.clone(), gpus, lent: false, surrendered: false, is_extra, since: now };
+        self.used.add(&grant.in_use());
+        grant
+    }
+
+    /// From now on the grant counts against the node's CPUs, even if that overcommits them.
+    pub fn make_regular(&mut self, grant: &mut Grant) {
+        if mem::take(&mut grant.is_extra) {
+            self.used.cpu += grant.cpu_in_use();
+        }
     }
 
     /// Returns the change in the CPUs that the grant is using. A task that wakes does not wait for its CPUs.
@@ -100,7 +120,9 @@ impl Slots {
 
     fn count_change(&mut self, before: u64, grant: &Grant) -> i64 {
         let change = grant.cpu_in_use() as i64 - before as i64;
-        self.used.cpu = self.used.cpu.strict_add_signed(change);
+        if !grant.is_extra {
+            self.used.cpu = self.used.cpu.strict_add_signed(change);
+        }
         change
     }
 

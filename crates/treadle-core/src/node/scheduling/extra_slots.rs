@@ -1,0 +1,231 @@
+//! Extra slots: the few workers that a node may run beyond its CPUs, so that one job's long tasks do not block another
+//! job's short ones.
+//!
+//! This component guarantees three things, however many jobs there are:
+//!
+//! - There is at most one extra slot for every two CPUs, or four on a small node.
+//! - Tasks that are not expected to end soon hold at most half of them, so the rest stay open to short functions.
+//! - The last one goes only to a very short function that holds no other. Run times are estimates and a running task is
+//!   never preempted, so this keeps one wrong estimate, repeated by many jobs, from taking every slot.
+//!
+//! A job gets one extra slot at a time for its short tasks, and one for another task only if it has nothing running here.
+//! This component leaves to `dispatch` which job is next, and the rule that no job alone may exceed the node's CPUs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::ids::{JobId, OwnerId};
+use crate::task::Template;
+use crate::time::Time;
+use crate::timing::{EXTRA_SLOT_DELAY, LONG_TASK};
+
+const FEWEST_EXTRA_SLOTS: usize = 4;
+
+/// How long a task is expected to hold its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Length {
+    /// It takes less time than starting a worker for it.
+    VeryShort,
+    Estimated(Duration),
+    /// Its function has never run.
+    Unknown,
+    /// It is an actor, which holds its slot for life.
+    Unlimited,
+}
+
+impl Length {
+    fn may_be_long(self) -> bool {
+        match self {
+            Self::VeryShort => false,
+            Self::Estimated(estimate) => estimate >= LONG_TASK,
+            Self::Unknown | Self::Unlimited => true,
+        }
+    }
+}
+
+/// A task that asks for an extra slot.
+#[derive(Debug)]
+pub(crate) struct Request<'t> {
+    pub job: JobId,
+    pub template: &'t Arc<Template>,
+    pub length: Length,
+    pub arrived_at: Time,
+    /// It could start without the cost of starting a worker.
+    pub has_idle_worker: bool,
+    /// Its job is using some of the node's CPUs.
+    pub job_is_running: bool,
+}
+
+#[derive(Debug)]
+struct Holder {
+    worker: OwnerId,
+    job: JobId,
+    template: Arc<Template>,
+    length: Length,
+    since: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct ExtraSlots {
+    limit: usize,
+    /// Oldest first.
+    holders: Vec<Holder>,
+    regular_slot_granted_at: Time,
+}
+
+impl ExtraSlots {
+    pub fn new(cpus: usize) -> Self {
+        Self { limit: (cpus / 2).max(FEWEST_EXTRA_SLOTS), holders: Vec::new(), regular_slot_granted_at: Time(0) }
+    }
+
+    /// When the task may take an extra slot, or `None` if there is none for it until a holder leaves.
+    /// `overcommitted_cpus` are in use beyond the node's total, by tasks that have woken from a `get` or a `wait`.
+    pub fn available_from(&self, request: &Request, overcommitted_cpus: usize) -> Option<Time> {
+        let after_delay = request.arrived_at + EXTRA_SLOT_DELAY;
+        // While regular slots change hands more often than the task would take, it waits for its turn at those.
+        let after_lull = |estimate| after_delay.max(self.regular_slot_granted_at + estimate);
+        (self.is_fair(request) && self.has_room_for(request, overcommitted_cpus)).then(|| match request.length {
+            // It would be over before the delay is, and so has nothing to gain by it.
+            Length::VeryShort if request.has_idle_worker => request.arrived_at,
+            Length::Estimated(estimate) if request.length.may_be_long() => after_lull(estimate),
+            Length::Estimated(estimate) => after_lull(estimate).min(request.arrived_at + LONG_TASK),
+            Length::VeryShort | Length::Unknown | Length::Unlimited => after_delay,
+        })
+    }
+
+    fn is_fair(&self, request: &Request) -> bool {
+        match request.length.may_be_long() {
+            true => !request.job_is_running,
+            false => !self.holders.iter().any(|it| it.job == request.job && !it.length.may_be_long()),
+        }
+    }
+
+    fn has_room_for(&self, request: &Request, overcommitted_cpus: usize) -> bool {
+        let count = |is_counted: fn(Length) -> bool| self.holders.iter().filter(|it| is_counted(it.length)).count();
+        match (self.limit - self.holders.len(), request.length) {
+            (0, _) => false,
+            // Jobs that run the same script give the same function different ids, so names are compared.
+            (1, Length::VeryShort) => self.holders.iter().all(|it| it.template.name != request.template.name),
+            (1, _) => false,
+            // An actor's slot never comes free, so actors leave room for tasks.
+            (_, Length::Unlimited) if count(|length| length == Length::Unlimited) >= self.limit / 4 => false,
+            (_, length) => !length.may_be_long() || count(Length::may_be_long) + overcommitted_cpus < self.limit / 2,
+        }
+    }
+
+    pub fn take(&mut self, now: Time, worker: OwnerId, job: JobId, template: Arc<Template>, length: Length) {
+        assert!(self.holders.len() < self.limit, "the caller checked that an extra slot is available");
+        self.holders.push(Holder { worker, job, template, length, since: now });
+    }
+
+    pub fn release(&mut self, worker: OwnerId) {
+        self.holders.retain(|holder| holder.worker != worker);
+    }
+
+    /// The oldest holder, if it has turned out to be long. It is to have the next regular slot that comes free. A younger
+    /// holder is not moved, or a stream of short tasks would take every regular slot out of turn.
+    pub fn overdue_holder(&self, now: Time) -> Option<OwnerId> {
+        self.holders.first().filter(|holder| now - holder.since >= LONG_TASK).map(|holder| holder.worker)
+    }
+
+    pub fn note_regular_grant(&mut self, now: Time) {
+        self.regular_slot_granted_at = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{FunctionId, NodeId};
+    use crate::task::{Kind, Returns, Strategy};
+
+    const START: Time = Time(1_000_000_000);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn template(name: &str) -> Arc<Template> {
+        Arc::new(Template {
+            kind: Kind::Function,
+            function: FunctionId([0; 16]),
+            name: name.to_owned(),
+            returns: Returns::Fixed(1),
+            demand: Default::default(),
+            strategy: Strategy::Default,
+            retries: 0,
+            max_calls: 0,
+            timeout: None,
+            second_copy: true,
+            may_be_passed: false,
+            details: Default::default(),
+        })
+    }
+
+    fn worker(number: usize) -> OwnerId {
+        OwnerId::worker(NodeId::from_bits(1), number as u32 + 1)
+    }
+
+    fn job(number: usize) -> JobId {
+        JobId { driver: OwnerId::driver(NodeId::from_bits(1), number as u32) }
+    }
+
+    fn request(job: JobId, template: &Arc<Template>, length: Length) -> Request<'_> {
+        Request { job, template, length, arrived_at: START, has_idle_worker: true, job_is_running: false }
+    }
+
+    /// A job that holds no slot asks for one.
+    fn available_from(slots: &ExtraSlots, name: &str, length: Length) -> Option<Time> {
+        slots.available_from(&request(job(slots.holders.len()), &template(name), length), 0)
+    }
+
+    /// Forty jobs each ask for a slot. Returns how many get one.
+    fn fill(slots: &mut ExtraSlots, name: &str, length: Length) -> usize {
+        let before = slots.holders.len();
+        for _ in 0..40 {
+            if available_from(slots, name, length).is_some() {
+                slots.take(START, worker(slots.holders.len()), job(slots.holders.len()), template(name), length);
+            }
+        }
+        slots.holders.len() - before
+    }
+
+    #[test]
+    fn eight_cpus_have_four_extra_slots_and_neither_long_tasks_nor_one_function_can_take_them_all() {
+        let mut slots = ExtraSlots::new(8);
+        assert_eq!(fill(&mut slots, "actor", Length::Unlimited), 1);
+        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 1);
+        assert_eq!(fill(&mut slots, "long", Length::Estimated(SECOND)), 0);
+        assert_eq!(fill(&mut slots, "misjudged", Length::VeryShort), 1);
+        assert_eq!(fill(&mut slots, "middling", Length::Estimated(LONG_TASK / 2)), 0);
+        assert_eq!(fill(&mut slots, "short", Length::VeryShort), 1);
+        assert_eq!(fill(&mut slots, "another", Length::VeryShort), 0);
+    }
+
+    #[test]
+    fn a_long_task_gets_an_extra_slot_only_when_no_regular_one_has_changed_hands_for_as_long_as_it_takes() {
+        let mut slots = ExtraSlots::new(8);
+        slots.note_regular_grant(START + SECOND);
+        assert_eq!(available_from(&slots, "long", Length::Estimated(3 * SECOND)), Some(START + 4 * SECOND));
+        assert_eq!(available_from(&slots, "middling", Length::Estimated(LONG_TASK / 2)), Some(START + LONG_TASK));
+        assert_eq!(available_from(&slots, "untried", Length::Unknown), Some(START + EXTRA_SLOT_DELAY));
+        assert_eq!(available_from(&slots, "short", Length::VeryShort), Some(START));
+    }
+
+    #[test]
+    fn a_job_that_is_running_here_gets_one_extra_slot_and_only_for_a_short_task() {
+        let (mut slots, template) = (ExtraSlots::new(8), template("any"));
+        let asks = |length| Request { job_is_running: true, ..request(job(0), &template, length) };
+        assert_eq!(slots.available_from(&asks(Length::Unknown), 0), None);
+        assert_eq!(slots.available_from(&asks(Length::VeryShort), 0), Some(START));
+        slots.take(START, worker(0), job(0), template.clone(), Length::VeryShort);
+        assert_eq!(slots.available_from(&asks(Length::VeryShort), 0), None);
+    }
+
+    #[test]
+    fn a_holder_that_turns_out_long_is_due_a_regular_slot() {
+        let mut slots = ExtraSlots::new(1);
+        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 2);
+        assert_eq!(slots.overdue_holder(START + LONG_TASK / 2), None);
+        assert_eq!(slots.overdue_holder(START + LONG_TASK), Some(worker(0)));
+        slots.release(worker(0));
+        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 1);
+    }
+}

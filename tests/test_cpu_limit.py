@@ -1,0 +1,55 @@
+"""However many jobs share a node, it runs only a few more tasks than it has CPUs, and short functions get past."""
+
+import contextlib
+
+import pytest
+
+import treadle
+from support.processes import driver
+from support.tasks import echo, stays_pending
+
+pytestmark = pytest.mark.treadle_only("Ray has no extra slots")
+
+CPUS, JOBS = 2, 8
+LONG_JOB = """
+    import pathlib
+    from support.signals import Gate
+
+    @treadle.remote
+    def work(gate):
+        return gate and gate.hold()
+
+    treadle.init(address={address!r})
+    for _ in range({short_runs}):
+        treadle.get(work.remote(None))
+    say("ready")
+    input()
+    refs = [work.remote(Gate(pathlib.Path({gate!r}))) for _ in range(2)]
+    say("submitted")
+    say(treadle.get(refs))
+"""
+
+
+@pytest.mark.parametrize(("short_runs", "most_extra"), [(0, 2), (20, 3)], ids=["untried", "thought_to_be_short"])
+def test_long_tasks_of_many_jobs_are_bounded_and_a_short_function_gets_past_them(cluster, gate, short_runs, most_extra):
+    cluster.add_node(num_cpus=CPUS)
+    cluster.connect()
+    for number in range(20):
+        treadle.get(echo.remote(number))
+    program = LONG_JOB.format(address=cluster.address, gate=str(gate.path), short_runs=short_runs)
+    with contextlib.ExitStack() as stack:
+        jobs = [stack.enter_context(driver(program)) for _ in range(JOBS)]
+        assert [job.hear() for job in jobs] == ["ready"] * JOBS
+        for job in jobs:
+            job.resume()
+        assert [job.hear() for job in jobs] == ["submitted"] * JOBS
+        gate.wait_for(CPUS + 2)
+
+        assert treadle.get(echo.remote("past"), timeout=30) == "past"
+        untried = treadle.remote(lambda: "turn").remote()
+        assert stays_pending(untried)
+        assert len(gate.arrivals()) <= CPUS + most_extra
+
+        gate.open()
+        assert [job.hear() for job in jobs] == ["[None, None]"] * JOBS
+        assert treadle.get(untried) == "turn"
