@@ -178,7 +178,14 @@ impl Session {
         let lead = self.link.take_lead();
         sleeper.set_leading(lead.is_some());
         self.flush();
-        while !sleeper.is_woken() && clock::now() < until {
+        let is_waiting = || !sleeper.is_woken() && clock::now() < until;
+        // The background thread does not read while there is a leader, so a leader reads even if it need not wait. In an
+        // error cascade every flush wakes its own thread, and other processes' questions would lie unread until the end.
+        if lead.is_some() && !is_waiting() {
+            self.receive();
+            self.flush();
+        }
+        while is_waiting() {
             let Some(lead) = &lead else {
                 thread::park_timeout(until - clock::now());
                 continue;
