@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::time::Time;
+use treadle_core::timing::TICK;
 
 use super::Ledger;
 use crate::world::{Site, Sites};
@@ -139,6 +140,7 @@ impl Ledger {
                 return Vec::from_iter(Some(worker.home).filter(|&it| running(it)));
             }
             Party::Owner(driver) if self.was_offline(driver, time) => return Vec::new(),
+            Party::Owner(driver) if self.could_reach_only_strangers(driver, time) => return Vec::new(),
             Party::Owner(driver) => driver,
         };
         let site = |node: NodeId| self.site_of(node.into());
@@ -149,6 +151,17 @@ impl Ledger {
         let choices = if connected.is_empty() { near } else { connected };
         let attached = self.node_of(driver, time);
         if choices.contains(&attached) { vec![attached] } else { choices }
+    }
+
+    /// Whether every node that a driver could reach was started too late for the driver to have heard of it. A driver
+    /// learns addresses only from its node, and is expected to have learnt one within a tick.
+    fn could_reach_only_strangers(&self, driver: OwnerId, time: Time) -> bool {
+        let site = self.site_of(driver.into());
+        let had_its_node = |moment| self.first_hops_from(site, moment).any(|it| it == self.node_of(driver, moment));
+        self.first_hops_from(site, time).all(|node| {
+            let born = self.lives[&node.into()].born;
+            born > Time(0) && !self.moments(Period { from: time.min(born + TICK), until: time }).any(had_its_node)
+        })
     }
 
     /// The node to which a process was last attached.
