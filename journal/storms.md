@@ -105,3 +105,23 @@ that heartbeats queue behind it in the tunnel, and they do behind the bare excha
 machines the fan-out itself stayed within it, and send buffers of 400 KB changed little: the worst machine's p99 was under 50 ms, not 100.
 On 100 machines, with crossings, no machine was over the limit in any of the three storms ([scale.md](scale.md#100-machines)). We changed nothing that
 was aimed at the fan-out, and it has not been run on 400 again.
+
+## Small gets while an owner dies
+
+On 400 machines, small gets took 733 ms while 200,000 tasks failed with their inputs' owner. We expected a loop with no budget, or
+the driver's machine being short of CPU. It was neither. With the driver and its node pinned to one core, gets stood still from the first
+error to the last, while a profile showed both of the driver's threads doing budgeted work.
+
+Nobody was reading the socket. A thread that blocks takes the lead, which stops the background thread from reading. It then polls
+the owner once before it sleeps. In a cascade that poll always finished more of the tasks that the thread was waiting for, so it returned
+without having read, and took the lead again at once. A leader now reads even if it need not wait (`py/session/waiting.rs`).
+
+| Eight one-core hosts on a quiet machine, three runs in turn | Before | After |
+|---|---|---|
+| Small gets' p99 in the worst window, ms | 432, 429, 804 | 55, 32, 49 |
+| The slowest get, ms | 531, 529, 905 | 115, 89, 135 |
+| Until every waiter was told, s | 15.9, 15.6, 15.5 | 15.7, 15.3, 15.1 |
+
+```sh
+python bench/night/one_machine.py --hosts 8 --out results/death -- death=55
+```
