@@ -108,7 +108,7 @@ def with_a_node_killed(answer: Answer, cluster: Any, add_node: Callable[[], obje
     result = answer(number)
     if victim.is_running():
         sys.exit(f"Query {number} ended before a node was killed.")
-    print(f"Query {number}: {undisturbed:.1f} s, and {time.perf_counter() - started - undisturbed:.1f} s with a kill")
+    print(f"Q{number}: {undisturbed:.1f} s, or {time.perf_counter() - started - undisturbed:.1f} with a kill")
     killer.join()
     add_node()
     return result
@@ -142,6 +142,7 @@ def measure(args: argparse.Namespace) -> None:
         "seconds": seconds,
         "geometric_mean_s": round(statistics.geometric_mean(seconds.values()), 2),
         "driver_peak_mib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024,
+        "written_to_disk_mib": resource.getrusage(resource.RUSAGE_CHILDREN).ru_oublock // 2048,
     }
     print(json.dumps(figures))
 

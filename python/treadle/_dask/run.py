@@ -39,9 +39,10 @@ def run(steps: Sequence[Stage | Transposition], outputs: Collection[Key]) -> dic
 
 
 def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], tasks: _Unfinished) -> dict[Key, Any]:
-    # A key's value is a ref, the refs that a split returned, or an exchange's columns of refs by their index.
+    # A key's value is a ref, the refs that a split returned, or for an exchange a list of such lists.
     held: dict[Key, Any] = {}
     uses_left = Counter(itertools.chain(outputs, *(step.inputs for step in steps)))
+    uses_left.update(exchange for step in steps if isinstance(step, Stage) for exchange, _ in step.columns)
     ready_from_start: set[Key] = set()
 
     def use(key: Key) -> Any:
@@ -50,7 +51,7 @@ def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], ta
 
     for step in steps:
         if isinstance(step, Transposition):
-            held[step.key] = dict(enumerate(zip(*map(use, step.inputs), strict=True)))
+            held[step.key] = list(map(use, step.inputs))
         elif isinstance(step.nodes[-1], DataNode | Persisted):
             held[step.key] = _store(step.nodes[-1])
             ready_from_start.add(step.key)
@@ -61,7 +62,8 @@ def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], ta
         else:
             is_root = not step.columns and ready_from_start.issuperset(step.inputs)
             tasks.wait_for_room() if is_root else tasks.forget_finished()
-            columns = [held[exchange].pop(index) for exchange, index in step.columns]
+            # A split's refs are dropped together, after the last of its readers. One at a time would cost far more.
+            columns = [[pieces[index] for pieces in use(exchange)] for exchange, index in step.columns]
             held[step.key] = _start(step, list(map(use, step.inputs)), columns)
             tasks.add(held[step.key] if step.pieces is None else held[step.key][0], is_root)
             del columns
@@ -73,11 +75,14 @@ def _store(node: Any) -> ObjectRef[Any]:
     return value if isinstance(value, ObjectRef) else treadle.put(value)
 
 
-def _start(stage: Stage, inputs: list[ObjectRef[Any]], columns: list[Sequence[ObjectRef[Any]]]) -> Any:
+def _start(stage: Stage, inputs: list[ObjectRef[Any]], columns: list[list[ObjectRef[Any]]]) -> Any:
     named = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2]
     function = _function_for(key_split(named.key), stage.pieces or 1)
     returned = function.remote(stage, list(map(len, columns)), *itertools.chain(*columns, inputs))
-    return [returned] if stage.pieces == 1 else returned
+    if stage.pieces is None:
+        return returned
+    # The garbage collector soon ignores a tuple of refs, where it would walk a list again and again.
+    return (returned,) if stage.pieces == 1 else tuple(returned)
 
 
 @functools.lru_cache(maxsize=1024)
