@@ -34,7 +34,8 @@ second on a link, however many far nodes it watches. That replaced the thinning 
 
 A busy worker is pinged after 0.5 s without a frame, and is suspect 2 s later. Its native thread answers, so a task that holds the GIL for
 17 s runs once. The node frees the worker's slot and tells each task's owner, which starts a backup attempt if the task may be retried.
-After 15 s the attempt is written off, so a task with no retry fails then. A frozen actor is left alone, and its calls wait.
+After 15 s the attempt is written off, so a task with no retry fails then. A frozen actor is left alone, and its calls stay queued.
+After 15 s its node tells its owner, and the callers' waiters get an error that is not final until it answers again.
 
 The main job (2,000 x 2,000) on 12 local nodes, with one busy worker stopped at a random moment and never resumed. Other work shared the
 machine, so undisturbed runs took from 2.4 to 7.9 s, and each trial is compared with the run just before it.

@@ -13,7 +13,6 @@ import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
 from support.signals import Gate, Log
-from support.tasks import Keeper
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray does not notice a frozen worker", allow_module_level=True)
@@ -120,17 +119,6 @@ def test_a_task_with_no_retry_survives_a_short_freeze_and_fails_after_a_long_one
     with pytest.raises(WorkerCrashedError, match="stopped answering"):
         treadle.get(ref, timeout=PROMISE_S)
     assert len(gates[1].arrivals()) == 1
-
-
-def test_a_frozen_actor_keeps_its_state(node):
-    actor = Keeper.remote()
-    treadle.get(actor.add.remote(1))
-    node.freeze_worker(treadle.get(actor.pid.remote()))
-    call = actor.add.remote(2)
-    time.sleep(LONG_S)
-    node.thaw()
-    treadle.get(call)
-    assert treadle.get(actor.all.remote()) == [1, 2]
 
 
 def test_the_main_job_gives_the_right_answer_though_a_worker_stays_frozen():

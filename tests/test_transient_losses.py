@@ -246,6 +246,45 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
     assert "Actor Keeper" in warning and there.node_id in warning and "state is reset" in warning
 
 
+@treadle.remote(num_cpus=0)
+class SlowStarter:
+    def __init__(self, gate):
+        gate.hold()
+
+    def greet(self):
+        return "started"
+
+
+def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_state_when_it_thaws(tmp_path):
+    in_call, in_constructor = Gate(tmp_path / "call"), Gate(tmp_path / "constructor")
+    with driving(2) as fleet:
+        here, there = fleet.members
+        actor, starter = pinned(Keeper, there, max_restarts=1).remote("kept"), SlowStarter.remote(in_constructor)
+        in_flight = actor.hold.remote(in_call)
+        frozen = in_call.wait_for() + in_constructor.wait_for()
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        frozen_at = time.monotonic()
+        queued = actor.add.remote("queued")
+        refs = {
+            "in flight": in_flight,
+            "queued": queued,
+            "dependent": echo.remote(queued),
+            "caller": pinned(treadle.remote(lambda: treadle.get(actor.call.remote(lambda it: it[0]))), here).remote(),
+            "to a constructor": starter.greet.remote(),
+        }
+        for name, error in errors_of(refs).items():
+            assert isinstance(error, ActorUnavailableError) and not error.is_final, f"{name} got {error!r:.300}"
+        assert time.monotonic() - frozen_at <= PROMISE_S
+        in_call.open()
+        in_constructor.open()
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+        assert once_back(list(refs.values())) == [None, 2, 2, "kept", "started"]
+        assert treadle.get(actor.all.remote()) == ["kept", "queued"]
+        assert in_call.arrivals() + in_constructor.arrivals() == frozen
+
+
 def test_only_the_pieces_that_have_no_copy_left_are_lost():
     """One task's results are copied to several nodes, a stripe to each. Its own node and one of those are killed."""
     make = treadle.remote(lambda: [bytes([nth]) * 50_000 for nth in range(60)]).options(num_returns=60)

@@ -37,7 +37,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
         exceptions.ObjectFetchTimedOutError,
         "no copy can be reached from here. Check the network, and the nodes that hold it and their disks",
     ),
-    "actor_silent": (exceptions.ActorUnreachableError, "its node is not answering"),
+    "actor_silent": (exceptions.ActorUnreachableError, "its process or its node is not answering"),
     "actor_owner_silent": (exceptions.ActorUnreachableError, "the process that created it is not answering"),
     "freed": (
         exceptions.ObjectFreedError,

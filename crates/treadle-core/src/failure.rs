@@ -74,7 +74,7 @@ pub enum Loss {
     Unreachable,
     /// Its owner knew of no holder, and let it go.
     Freed,
-    /// The object is an actor whose node does not answer.
+    /// The object is an actor whose process or node does not answer.
     ActorSilent,
     /// The object is an actor whose owner does not answer, so that its lease cannot be renewed.
     ActorOwnerSilent,

@@ -39,6 +39,12 @@ pub enum NodeToOwner {
         reason: String,
         may_restart: bool,
     },
+    /// This instance's process has been given up on while its node runs on, or has answered again since.
+    ActorFrozen {
+        actor: RecordId,
+        epoch: Attempt,
+        is_frozen: bool,
+    },
     RenewLease {
         asked: Time,
     },

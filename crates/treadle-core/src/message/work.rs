@@ -181,7 +181,7 @@ pub enum Whereabouts {
         node: NodeId,
         epoch: Attempt,
     },
-    /// Calls are blocked by this transient loss: the actor's node is silent, or its constructor is blocked.
+    /// Calls are blocked by this transient loss: the actor or its node is silent, or its constructor is blocked.
     Unavailable(Arc<Failure>),
     Dead(Arc<Failure>),
 }

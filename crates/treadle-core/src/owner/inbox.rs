@@ -80,6 +80,7 @@ impl Owner {
             Free(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
             Recalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),
             ActorEnded { actor, epoch, reason, may_restart } => self.on_actor_ended(actor, epoch, reason, may_restart),
+            ActorFrozen { actor, epoch, is_frozen } => self.on_actor_frozen(actor, epoch, is_frozen),
             RenewLease { asked } => self.on_renew_lease(node, asked),
 
             Subscribe(records) => self.on_subscribe(node, records.unfold()),

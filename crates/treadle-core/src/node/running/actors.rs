@@ -26,6 +26,8 @@ pub(crate) struct Actors {
 struct Actor {
     epoch: Attempt,
     worker: OwnerId,
+    /// Whether its owner was last told that its worker is frozen.
+    is_frozen: bool,
     callers: Map<OwnerId, Caller>,
 }
 
@@ -64,6 +66,12 @@ impl Actors {
         self.hosted.get(&call.actor).filter(|actor| actor.epoch == call.epoch).map(|actor| actor.worker)
     }
 
+    /// Returns the instance's epoch if `worker` still hosts it, and its owner has yet to be told this.
+    pub(super) fn set_frozen(&mut self, id: RecordId, worker: OwnerId, is_frozen: bool) -> Option<Attempt> {
+        let actor = self.hosted.get_mut(&id).filter(|actor| actor.worker == worker)?;
+        (mem::replace(&mut actor.is_frozen, is_frozen) != is_frozen).then_some(actor.epoch)
+    }
+
     pub fn stir(&mut self, actor: RecordId, caller: OwnerId) {
         if self.stirred.last() != Some(&(actor, caller)) {
             self.stirred.push((actor, caller));
@@ -78,7 +86,7 @@ impl Node {
             self.stop_actor(actor, earlier.epoch, true);
         }
         self.workers.all.get_mut(&worker).expect("it is being fed").actor = Some(actor);
-        self.actors.hosted.insert(actor, Actor { epoch, worker, callers: Map::default() });
+        self.actors.hosted.insert(actor, Actor { epoch, worker, is_frozen: false, callers: Map::default() });
         let until = self.actors.leases.entry(actor.owner).or_default().until;
         self.tell_owner(worker, NodeToOwner::LeaseUntil(until));
         self.renew_leases();

@@ -3,6 +3,9 @@
 //! A frozen worker is not killed, because it may own objects or be an actor, and may thaw. It gets no more tasks and
 //! gives up its slot. The tasks that it has not been sent go back to the queue. It may have started the others, so they
 //! stay with it, and their owners are told: only an owner knows whether a task may run twice.
+//!
+//! A frozen actor keeps its slot and its calls. Its owner is told when it is given up on and when it answers again, and
+//! in between its callers' waiters are given an error that is not final.
 
 use crate::Set;
 use crate::ids::{OwnerId, Version};
@@ -19,9 +22,16 @@ impl Node {
         }
     }
 
-    /// Does nothing unless `id` is one of this node's workers. An actor keeps its slot, and its calls wait for it.
+    /// Does nothing unless `id` is one of this node's workers.
     pub(crate) fn on_worker_health(&mut self, id: OwnerId, health: Health) {
-        let Some(worker) = self.workers.all.get_mut(&id).filter(|worker| worker.actor.is_none()) else { return };
+        let Some(worker) = self.workers.all.get_mut(&id) else { return };
+        if let Some(actor) = worker.actor {
+            let is_frozen = health == Health::GivenUp;
+            if let Some(epoch) = self.actors.set_frozen(actor, id, is_frozen) {
+                self.tell_owner(actor.owner, NodeToOwner::ActorFrozen { actor, epoch, is_frozen });
+            }
+            return;
+        }
         worker.frozen = health != Health::Healthy;
         if let Some(job) = self.jobs.get_mut(&worker.job) {
             job.idle_workers.retain(|&idle| idle != id);

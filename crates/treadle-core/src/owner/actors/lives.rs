@@ -29,6 +29,8 @@ pub(crate) struct Actors {
 struct Actor {
     whereabouts: Whereabouts,
     host: Option<(NodeId, Attempt)>,
+    /// The latest instance that its node has called frozen, until it answers again. It may be in its constructor.
+    frozen: Option<Attempt>,
     followers: Set<OwnerId>,
     named: bool,
     has_run: bool,
@@ -58,7 +60,7 @@ pub(super) fn died(actor: RecordId, reason: &str) -> Arc<Failure> {
     Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
 }
 
-fn on_silent_node(actor: RecordId) -> Whereabouts {
+fn silent(actor: RecordId) -> Whereabouts {
     Whereabouts::Unavailable(lost(actor.object(0), Loss::ActorSilent))
 }
 
@@ -82,8 +84,8 @@ impl Owner {
     /// Makes the record, so that those who find the actor's name can hold it and follow it.
     pub(super) fn conceive(&mut self, id: RecordId, named: bool) {
         self.create(id, 1);
-        let actor =
-            Actor { whereabouts: Whereabouts::Starting, host: None, followers: Set::default(), named, has_run: false };
+        let (whereabouts, followers) = (Whereabouts::Starting, Set::default());
+        let actor = Actor { whereabouts, host: None, frozen: None, followers, named, has_run: false };
         self.actors.all.insert(id, actor);
     }
 
@@ -148,7 +150,21 @@ impl Owner {
         }
         let actor = self.actors.all.get_mut(&id).expect("a constructor is out only while its actor lives");
         (actor.host, actor.has_run) = (Some((node, version.attempt)), true);
-        self.publish(id, Whereabouts::At { node, epoch: version.attempt });
+        self.publish_host(id, node, version.attempt);
+    }
+
+    fn publish_host(&mut self, id: RecordId, node: NodeId, epoch: Attempt) {
+        let is_frozen = self.actors.all[&id].frozen == Some(epoch);
+        self.publish(id, if is_frozen { silent(id) } else { Whereabouts::At { node, epoch } });
+    }
+
+    /// A frozen instance is never restarted, since it keeps its state and its resources, and may go on at any moment.
+    pub(crate) fn on_actor_frozen(&mut self, id: RecordId, epoch: Attempt, is_frozen: bool) {
+        let is_alive = |actor: &&mut Actor| !matches!(actor.whereabouts, Whereabouts::Dead(_));
+        if let Some(actor) = self.actors.all.get_mut(&id).filter(is_alive).filter(|it| it.frozen <= Some(epoch)) {
+            actor.frozen = is_frozen.then_some(epoch);
+            self.tend_actor(id);
+        }
     }
 
     pub(crate) fn on_constructor_failed(&mut self, id: RecordId, failure: &Arc<Failure>) {
@@ -230,14 +246,18 @@ impl Owner {
             Whereabouts::Dead(_) => true,
         };
         let unsettled = self.actors.all.iter().filter(|(_, actor)| !is_settled(actor));
-        for (id, host) in unsettled.map(|(id, actor)| (*id, actor.host)).collect::<Vec<_>>() {
-            match host {
-                Some((node, epoch)) => self.tend_instance(id, node, epoch),
-                None => self.tend_constructor(id),
-            }
+        for id in unsettled.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.tend_actor(id);
         }
         for (node, asked) in std::mem::take(&mut self.actors.ungranted) {
             self.on_renew_lease(node, asked);
+        }
+    }
+
+    fn tend_actor(&mut self, id: RecordId) {
+        match self.actors.all[&id].host {
+            Some((node, epoch)) => self.tend_instance(id, node, epoch),
+            None => self.tend_constructor(id),
         }
     }
 
@@ -245,12 +265,12 @@ impl Owner {
         let lease_over =
             self.actors.granted_at.get(&node).is_none_or(|&at| self.clock.real() - at > LEASE + LEASE_SLACK);
         match self.health(node) {
-            Health::Healthy | Health::Suspect => self.publish(id, Whereabouts::At { node, epoch }),
+            Health::Healthy | Health::Suspect => self.publish_host(id, node, epoch),
             // No other node could take it if it is tied to this one, or if this process has no node to send it through.
             Health::GivenUp
                 if self.task_mut(id).retries_left == 0 || self.tied_to(id).is_some() || self.has_no_node() =>
             {
-                self.publish(id, on_silent_node(id));
+                self.publish(id, silent(id));
             }
             // Callers that heard nothing would give up on it before it could be restarted.
             Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
@@ -283,9 +303,10 @@ impl Owner {
     fn tend_constructor(&mut self, id: RecordId) {
         let mut nodes = self.flights.of(id.serial).iter().map(|flight| flight.node).chain(self.tied_to(id));
         let is_cut_off = !self.has_no_node() && nodes.any(|node| self.is_given_up(node));
+        let is_frozen = self.flights.of(id.serial).iter().any(|it| Some(it.attempt) == self.actors.all[&id].frozen);
         let whereabouts = match self.blocked.loss(id) {
             Some(loss) => Whereabouts::Unavailable(loss.clone()),
-            None if is_cut_off => on_silent_node(id),
+            None if is_cut_off || is_frozen => silent(id),
             None => Whereabouts::Starting,
         };
         self.publish(id, whereabouts);
