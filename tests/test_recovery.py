@@ -3,11 +3,13 @@
 import os
 import time
 
+import psutil
 import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
-from treadle.exceptions import ObjectLostError
+from support.tasks import after
+from treadle.exceptions import NodeDiedError, ObjectLostError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
@@ -67,6 +69,37 @@ def test_lost_tables_are_computed_again_by_a_worker_with_another_history(fleet, 
     treadle.wait(refs, num_returns=3)
     fleet.kill(node)
     assert [len(table) for table in treadle.get(refs, timeout=PROMISE_S)] == [100 * KIB - 3] * 3
+    assert len(log.lines()) == 2
+
+
+def test_a_retry_that_is_sent_to_a_node_that_the_same_fault_has_killed_costs_nothing(fleet, gate):
+    first, second = fleet.start(2, resources='{"rack": 1}')
+    eventually(lambda: len(treadle.nodes()) == 3)
+    there = NodeAffinitySchedulingStrategy(first.node_id, soft=True)
+    ref = after.options(scheduling_strategy=there, resources={"rack": 1}, max_retries=1).remote(gate, 7)
+    gate.wait_for()
+    # This stands for a death that has yet to be noticed when the retry is placed.
+    second.freeze()
+    fleet.kill(first)
+    eventually(lambda: second.address in treadle.why(ref))
+    fleet.kill(second)
+    gate.open()
+    fleet.start(resources='{"rack": 1}')
+    assert treadle.get(ref) == 7
+
+
+def test_a_task_that_kills_its_node_at_once_pays_for_each(fleet, log):
+    fleet.start(3, resources='{"rack": 1}')
+    eventually(lambda: len(treadle.nodes()) == 4)
+
+    @treadle.remote(resources={"rack": 1}, max_retries=1)
+    def kill_own_node():
+        log.add()
+        psutil.Process().parent().parent().kill()
+        time.sleep(PROMISE_S)
+
+    with pytest.raises(NodeDiedError):
+        treadle.get(kill_own_node.remote(), timeout=PROMISE_S)
     assert len(log.lines()) == 2
 
 

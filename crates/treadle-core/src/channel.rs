@@ -33,7 +33,6 @@ pub(crate) struct Channel {
     in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
     in_flight_bytes: usize,
     acknowledged: u64,
-    pub acknowledged_at: Option<Time>,
     /// When the peer last acknowledged anything, or we last wanted to probe.
     quiet_since: Time,
     /// A peer that does not answer is most likely behind, so unanswered probes are sent with exponential backoff.
@@ -137,7 +136,7 @@ impl Channel {
             let done = self.in_flight.drain(..newly_acknowledged as usize);
             self.in_flight_bytes -= done.map(|(_, weight)| weight).sum::<usize>();
             self.acknowledged += newly_acknowledged;
-            (self.acknowledged_at, self.quiet_since) = (Some(now), now);
+            self.quiet_since = now;
         }
         // Probes that were already on their way when we resent will report the same gap again.
         if packet.signals.resend && self.resent_at.is_none_or(|at| now - at >= BEAT) {

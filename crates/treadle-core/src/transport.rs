@@ -132,8 +132,9 @@ impl Transport {
         [Lane::Main, Lane::Bulk].iter().any(|&lane| self.channels.get(&(to, lane)).is_some_and(Channel::has_unsent))
     }
 
-    pub fn has_acknowledged_since(&self, peer: Party, then: Time) -> bool {
-        self.channels.get(&(peer, Lane::Main)).is_some_and(|channel| channel.acknowledged_at > Some(then))
+    /// The messages on the main lane that this peer has not acknowledged.
+    pub fn undelivered_to(&self, peer: Party) -> impl Iterator<Item = &Message> {
+        self.channels.get(&(peer, Lane::Main)).into_iter().flat_map(Channel::undelivered_messages)
     }
 
     /// The peers that have not acknowledged everything.

@@ -211,6 +211,9 @@ impl Owner {
         if party == self.node().id.into() {
             return self.link_broke();
         }
+        if let Party::Node(node) = party {
+            self.mark_unacknowledged_attempts(node);
+        }
         if party != self.id.into() && self.transport.mark_dead(self.now, party) {
             self.note_change_in(party);
             self.view.owners_changed |= matches!(party, Party::Node(_));

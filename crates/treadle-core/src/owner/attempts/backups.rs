@@ -3,7 +3,7 @@
 use crate::failure::Failure;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Listing, Standing};
-use crate::message::{Body, Fate, Product};
+use crate::message::{Body, Fate, Message, OwnerToNode, Product};
 use crate::owner::{Owner, Target};
 use crate::task::Kind;
 use crate::timing::GIVE_UP_AFTER;
@@ -14,13 +14,16 @@ impl Owner {
         if self.has_no_node() || !self.flights.busy_nodes().any(|node| self.needs_backups(node)) {
             return;
         }
+        for node in self.flights.busy_nodes().filter(|&node| self.is_given_up(node)).collect::<Vec<_>>() {
+            self.mark_unacknowledged_attempts(node);
+        }
         let mut unwell: Vec<_> = self.flights.iter().filter(|(_, flight)| self.needs_backups(flight.node)).collect();
         // Each goes to the front of its queue, so the latest go first.
         unwell.sort_unstable_by_key(|(serial, _)| std::cmp::Reverse(*serial));
         for (serial, flight) in unwell {
             let version = flight.version(self.own_record(serial));
             let Some(task) = self.task(version.record).filter(|_| self.flights.is_out(version)) else { continue };
-            let may_not_have_arrived = !self.transport.has_acknowledged_since(flight.node.into(), flight.sent_at);
+            let is_free = flight.is_unacknowledged && (flight.backed_up || task.has_spent_a_retry());
             let was_drained = self.view.listings.get(&flight.node).is_some_and(Listing::has_begun_to_drain);
             let may_run_twice = task.template.retries > 0;
             match (self.health(flight.node), task.template.kind) {
@@ -28,8 +31,9 @@ impl Owner {
                 (_, Kind::Method) => {}
                 // It may not run again, and unlike a task it can wait: its callers are told that it is unavailable.
                 (Health::GivenUp, Kind::Actor) if task.retries_left == 0 => {}
-                // An owner that is itself cut off would spend every retry that way. A task that hangs its machine still pays.
-                (Health::GivenUp, Kind::Function) if flight.backed_up && !task.cancelled && may_not_have_arrived => {
+                // Or one fault could spend every retry: a cut of the owner itself, or the loss of a machine with several
+                // nodes. A task that hangs or kills its node still pays, since that node has acknowledged it.
+                (Health::GivenUp | Health::Dead, Kind::Function) if is_free && !task.cancelled => {
                     self.abandon(version);
                     self.try_again(version.record);
                 }
@@ -46,6 +50,18 @@ impl Owner {
                     self.back_up(version);
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Call this for a node that is given up on, and for one that has died before its channel is dropped.
+    pub(crate) fn mark_unacknowledged_attempts(&mut self, node: NodeId) {
+        self.send_runs();
+        for message in self.transport.undelivered_to(node.into()) {
+            let Message::OwnerToNode(OwnerToNode::Run { orders, .. }) = message else { continue };
+            for order in orders {
+                let version = Version { record: self.own_record(order.serial), attempt: order.attempt };
+                self.flights.get_mut(version).into_iter().for_each(|flight| flight.is_unacknowledged = true);
             }
         }
     }

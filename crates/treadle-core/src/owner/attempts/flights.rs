@@ -10,7 +10,6 @@ use crate::message::{Children, OwnerToNode};
 use crate::owner::Owner;
 use crate::serial_map::SerialMap;
 use crate::task::Kind;
-use crate::time::Time;
 
 #[derive(Debug, Default)]
 pub(crate) struct Flights {
@@ -24,7 +23,8 @@ pub(crate) struct Flights {
 pub(crate) struct Flight {
     pub node: NodeId,
     pub attempt: Attempt,
-    pub sent_at: Time,
+    /// Whether its node had not acknowledged it by the time that it died or was given up on. False until then.
+    pub is_unacknowledged: bool,
     /// What it counts for in its seat, while it does.
     pub work: Option<Duration>,
     pub backed_up: bool,

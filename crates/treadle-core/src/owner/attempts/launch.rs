@@ -34,6 +34,9 @@ type Run = (Arc<Batch>, Vec<Order>);
 #[derive(Debug, Default)]
 pub(crate) struct Launches {
     unsent: Map<NodeId, Vec<Run>>,
+    /// The nodes whose unsent runs include a retry. Each is asked to acknowledge at once, because a retry that is never
+    /// acknowledged is free, and a task that kills its node must not go on to kill every other.
+    with_retries: Set<NodeId>,
     pub knows_job: Set<NodeId>,
     /// Each with the nodes that have been sent it. Its count is how we know when it is no longer in use.
     functions: Map<FunctionId, (Arc<Function>, Set<NodeId>)>,
@@ -78,7 +81,11 @@ impl Owner {
         let inline_bytes = if is_rerun { 0 } else { inline_limit(held_bytes) };
         let task = record.task.as_mut().expect("it is queued");
         let order = task.next_order(id.serial, may_bounce);
-        self.flights.add(id.serial, Flight { node, attempt: order.attempt, sent_at: self.now, work, backed_up: false });
+        let flight = Flight { node, attempt: order.attempt, is_unacknowledged: false, work, backed_up: false };
+        self.flights.add(id.serial, flight);
+        if task.has_spent_a_retry() {
+            self.launches.with_retries.insert(node);
+        }
 
         let template = &task.template;
         let restarted = template.kind == Kind::Actor && self.actors.has_run(id);
@@ -122,6 +129,9 @@ impl Owner {
         }
         for (node, runs) in mem::take(&mut self.launches.unsent) {
             runs.into_iter().for_each(|(batch, orders)| self.tell_node(node, OwnerToNode::Run { batch, orders }));
+        }
+        for node in mem::take(&mut self.launches.with_retries) {
+            self.transport.request_receipt(node.into());
         }
     }
 

@@ -86,6 +86,10 @@ impl Task {
     }
 
     /// Uses up one retry, if there is one.
+    pub fn has_spent_a_retry(&self) -> bool {
+        self.retries_left < self.template.retries
+    }
+
     pub fn take_retry(&mut self) -> bool {
         let may = self.retries_left > 0 && !self.cancelled;
         self.retries_left -= u32::from(may && self.retries_left != u32::MAX);
