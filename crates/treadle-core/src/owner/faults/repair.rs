@@ -38,8 +38,8 @@ pub(crate) struct Repairs {
     awaiting_flush: Set<RecordId>,
     /// Records that had no known holder throughout a flush.
     flushed: Map<RecordId, Reports>,
-    /// Whether some node did not answer a flush, so that another is due as soon as every node can answer.
-    has_unanswered_flush: bool,
+    /// The nodes that did not answer a flush. Another is due as soon as one of them can answer, or is known to be gone.
+    unanswered: Set<NodeId>,
 }
 
 /// How sure the owner is that it knows every holder of a record.
@@ -209,11 +209,11 @@ impl Owner {
                 self.repairs.early_reports.insert((node, version, indices));
             }
         }
-        let is_retry_due = self.repairs.has_unanswered_flush && self.repairs.flush.is_none();
-        if is_retry_due && self.possible_holders().all(|node| self.may_answer(node)) {
-            let Repairs { awaiting_flush, flushed, has_unanswered_flush, .. } = &mut self.repairs;
+        let has_news = |&node: &NodeId| self.may_answer(node) || !self.may_be_holder(node);
+        if self.repairs.flush.is_none() && self.repairs.unanswered.iter().any(has_news) {
+            let Repairs { awaiting_flush, flushed, unanswered, .. } = &mut self.repairs;
             awaiting_flush.extend(flushed.iter().filter(|(_, it)| **it == Reports::Incomplete).map(|(id, _)| id));
-            *has_unanswered_flush = false;
+            unanswered.clear();
         }
         if self.repairs.flush.is_none() && !self.repairs.awaiting_flush.is_empty() {
             self.follow_roster();
@@ -224,10 +224,14 @@ impl Owner {
         self.advance_flush();
     }
 
-    /// Every node that is not known to be dead, and has not been silent for so long that it has left the cluster.
     fn possible_holders(&self) -> impl Iterator<Item = NodeId> {
-        let members = self.view.listings.iter().filter(|(_, listing)| listing.standing < Standing::Expired);
-        members.map(|(&node, _)| node).filter(|&node| self.health(node) != Health::Dead)
+        self.view.listings.keys().copied().filter(|&node| self.may_be_holder(node))
+    }
+
+    /// Whether a node is not known to be dead, and has not been silent for so long that it has left the cluster.
+    fn may_be_holder(&self, node: NodeId) -> bool {
+        self.view.listings.get(&node).is_some_and(|it| it.standing < Standing::Expired)
+            && self.health(node) != Health::Dead
     }
 
     fn may_answer(&self, node: NodeId) -> bool {
@@ -241,7 +245,7 @@ impl Owner {
         let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| self.may_answer(node)).collect();
         if awaited.is_empty() || self.now >= flush.ends_at {
             let reports = if unanswered.is_empty() { Reports::Complete } else { Reports::Incomplete };
-            self.repairs.has_unanswered_flush |= reports == Reports::Incomplete;
+            self.repairs.unanswered.extend(unanswered);
             for id in flush.records {
                 if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
                     self.repairs.flushed.insert(id, reports);
