@@ -16,7 +16,9 @@ use std::time::Duration;
 use crate::Map;
 use crate::ids::{NodeId, Party, RecordId, Version};
 use crate::time::Time;
-use crate::timing::{CUT_BELIEVED_FOR, GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_MISSES, LOSS_DEADLINE, TIME_TO_LOCATE};
+use crate::timing::{
+    CUT_BELIEVED_FOR, GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_MISSES, LONGEST_STALLED_READ, LOSS_DEADLINE, TIME_TO_LOCATE,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct Availability {
@@ -81,6 +83,13 @@ impl Outage {
             Some(_) => self.last_good.max(last_good),
         };
         self.latest = Some((now, record));
+    }
+
+    /// Counts a read that began at `since` and was dropped unanswered. A long one may have made progress until lately.
+    /// This says nothing about the record's holders. Returns whether it is time to tell the reader.
+    pub(crate) fn read_was_abandoned(&mut self, now: Time, record: RecordId, since: Time) -> bool {
+        self.add_miss(now, record, (now - since).min(LONGEST_STALLED_READ));
+        self.is_overdue(now)
     }
 
     fn was_met_within(&self, now: Time, duration: Duration) -> bool {

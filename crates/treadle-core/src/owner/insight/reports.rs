@@ -12,7 +12,7 @@ impl Owner {
     /// Every node, with our own verdict on it where that is worse than the roster's. Hearsay must first have stood a while.
     pub fn roster(&mut self) -> Step {
         self.follow_roster();
-        if !self.view.has_roster {
+        if self.awaits_roster() {
             return Step::Pending(self.tickets.issue(Question::Roster));
         }
         let judged = |listing: &Listing| {
@@ -30,10 +30,15 @@ impl Owner {
         ))
     }
 
+    /// A process that has given up on its node answers from what it knows, since the roster may never come.
+    fn awaits_roster(&self) -> bool {
+        !self.view.has_roster && !self.has_no_node()
+    }
+
     pub fn reports(&mut self) -> Step {
         self.follow_roster();
         let ticket = self.tickets.issue(Question::Reports { awaited: Set::default(), reports: Vec::new() });
-        if self.view.has_roster {
+        if !self.awaits_roster() {
             self.ask_for_reports(ticket);
         }
         Step::Pending(ticket)

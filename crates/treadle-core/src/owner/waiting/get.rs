@@ -179,13 +179,18 @@ impl Owner {
         }
     }
 
-    /// After a move: the old node may never answer.
+    /// After a move: the old node may never answer. The read counts as a miss, or a driver whose own machine loses
+    /// packets could move from node to node for ever, and begin its wait again each time.
     pub(crate) fn read_again(&mut self) {
         self.streamed.drop_reads();
+        let now = self.now;
         for ticket in std::mem::take(&mut self.tickets.reads).into_values() {
-            if let Some(get) = self.open_get(ticket) {
-                get.stage = Stage::Resting;
-                self.advance_get(ticket);
+            let Some(get) = self.open_get(ticket) else { continue };
+            let abandoned = get.first_being_read().zip(get.reading_since());
+            get.stage = Stage::Resting;
+            match abandoned.filter(|&(object, since)| get.outage.read_was_abandoned(now, object.record, since)) {
+                Some((object, _)) => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable))),
+                None => self.advance_get(ticket),
             }
         }
     }

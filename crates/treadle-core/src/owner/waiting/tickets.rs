@@ -136,6 +136,7 @@ impl Owner {
         self.answer_reports_without_the_silent();
         self.fail_names_if_driver_is_lost();
         if self.has_no_node() {
+            self.answer_roster_questions();
             self.fail_reads();
             self.keep_unstored_puts();
         }
