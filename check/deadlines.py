@@ -45,26 +45,20 @@ def _due_after(history: History, request: Request, fault: Fault, due: float, ane
     needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
     overlap = fault.end - max(fault.start, request.start)
     is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
-    if is_pending and _holds_up_work(history, request, fault):
+    if is_pending and _leaves_job_no_slots(history, request, fault):
         return max(due + overlap, due if fault.harmless else anew)
     if is_pending and fault.kind != "clock" and _may_slow_work(history, request, fault):
         return min(anew, due + overlap) if fault.harmless else anew
     return anew if not fault.harmless and any(_may_lose(history, request, fault, *pair) for pair in needed) else due
 
 
-def _holds_up_work(history: History, request: Request, fault: Fault) -> bool:
-    """Whether work is slow for as long as the fault lasts: a frozen actor, a lossy link, or a job with no slots."""
-    names, reader = request.ask["names"], process_of(request.ask)
-    actors = {history.objects[name].get(key) for name in names for key in ("actor", "calls")}
-    called = {process_of(birth) for actor in actors if actor for birth in history.births[actor]}
-    if fault.kind == "freeze" and called & fault.processes:
-        return True
-    parties = {reader, *called, *(process_of(history.objects[name]) for name in names)}
-    if fault.kind == "loss" and any(history.isolates(fault, party) for party in parties):
-        return True
-    # A silent driver's job gives up its slots.
+def _leaves_job_no_slots(history: History, request: Request, fault: Fault) -> bool:
+    """A silent driver's job gives up its slots, so no node can run the tasks of its workers until the fault ends."""
+    names = request.ask["names"]
+    parties = {process_of(request.ask), *(process_of(history.objects[name]) for name in names)}
     driver = history.driver_of(names[0])
-    return driver not in parties and not fault.destroys and history.isolates(fault, driver)
+    needs_slots = any("actor" not in history.objects[name] for name in names)
+    return needs_slots and driver not in parties and not fault.destroys and history.isolates(fault, driver)
 
 
 def _may_slow_work(history: History, request: Request, fault: Fault) -> bool:
@@ -93,6 +87,8 @@ def _surely_loses(history: History, request: Request, fault: Fault) -> bool:
 def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
     declared, reader = history.objects[name], process_of(request.ask)
     owner = process_of(declared)
+    if _takes_actor(history, request, fault, name):
+        return True
     if (fault.strikes < declared["time"]) if fault.destroys else (fault.end < request.start):
         return False
     if fault.sides:
@@ -103,6 +99,20 @@ def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
         return True
     is_fragile = declared.get("copies") == 1 and not can_be_recomputed(history, name, fault.start)
     return is_fragile and fault.kind not in ("drain", "damage") and bool(fault.nodes & history.makers(name))
+
+
+def _takes_actor(history: History, request: Request, fault: Fault, name: str) -> bool:
+    """Whether it hit the live instance of the actor that had yet to answer this call, and no restart could follow.
+
+    Only a fault of its node or its death restarts an actor. One whose process alone is frozen stays where it is.
+    """
+    actor = history.objects[name].get("actor")
+    if not actor or history.made_at(name) < fault.strikes or (not fault.destroys and fault.end < request.start):
+        return False
+    if history.actors[actor]["restarts"] and not (fault.kind == "freeze" and fault.processes):
+        return False
+    births = [birth for birth in history.births[actor] if birth["time"] < fault.strikes]
+    return any(history.hits(fault, process_of(birth)) for birth in births[-1:])
 
 
 def _time_queued(history: History, request: Request) -> float:

@@ -61,14 +61,14 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
         errors = ("ActorDiedError", "ActorUnavailableError")
         return ways | {error: ACTOR for error in errors if call_may_fail(history, name, error, until)}
     retries = 0 if declared.get("once") else declared.get("retries", _RETRIES)
-    if sum(_victims(history, fault) for fault in faults if _may_cost_a_retry(history, fault, name)) > retries:
+    if sum(_retries_taken(history, fault) for fault in faults if _may_cost_a_retry(history, fault, name)) > retries:
         ways |= dict.fromkeys(["NodeDiedError", "WorkerCrashedError"], NO_RETRY)
     return ways
 
 
-def _victims(history: History, fault: Fault) -> int:
-    """A retry may be sent to another node or worker that the same fault has just hit, and be lost there too."""
-    return max(1, len(fault.processes), sum(history.node_counts[host] for host in fault.nodes))
+def _retries_taken(history: History, fault: Fault) -> int:
+    """A machine fails as one, with all its nodes and workers. Only a fault of several machines may take several."""
+    return max(1, len(fault.nodes & history.nodes)) if not fault.sides else 1
 
 
 def _may_cost_a_retry(history: History, fault: Fault, name: str) -> bool:

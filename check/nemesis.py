@@ -29,7 +29,7 @@ from faultkit.processes import out_of_descriptors
 # Long enough that a waiter who is freed only by the fault's end is late.
 _LONG_S = BOUND_S + 8
 # For each so many seconds of the deck, there is an ambush after it.
-_AMBUSH_EVERY_S = 400
+_AMBUSH_EVERY_S = 200
 _CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
 _WAYS = ("both", "in", "out")
 # An operator's rolling restart goes on this long after `treadle status` lists every node as alive.
@@ -63,16 +63,11 @@ class Nemesis:
             time.sleep(3)
             self._kill_nodes(2, True, 1)
             self._onlooker.await_waiters()
-
-        def chosen(cards: list[_Card]) -> list[_Card]:
-            """One long fault must not take up most of a short run, unless it was asked for."""
-            return [card for card in cards if (card.name in only if only else card.seconds < seconds / 4)]
-
-        deck = chosen(self._first_deck)
+        deck = [card for card in self._first_deck if not only or card.name in only]
         while time.time() < until:
             time.sleep(self._chance.uniform(1, 3))
             deck = [card for card in deck if time.time() + card.seconds < until]
-            deck = deck or chosen(self._deck())
+            deck = deck or [card for card in self._deck() if not only or card.name in only]
             is_repaired = time.time() > self._repaired_at
             playable = (card for card in deck if is_repaired or not card.destroys_copies)
             if (card := next(playable, None)) and time.time() + card.seconds < until:

@@ -12,8 +12,6 @@ COPIES = "not final: every copy may have been out of reach"
 LATE_HEAL = "not final: the probe found the network still cut"
 # The owner's node fetches an object for a reader that has heard from no holder for so long.
 ROUND_S = 10
-# A task tries for so long to reach the owner of an input before its waiters are told.
-_MISSED_S = 18
 
 
 def out_of_reach(history: History, request: Request, name: str, source: str) -> str | None:
@@ -36,9 +34,8 @@ def kept_out_of_reach(history: History, request: Request, name: str, source: str
     if any(history.isolates(fault, owner) for owner in (owners - {reader} if is_direct else owners)):
         return OWNER
     # A paused reader's clock stands still, so only a broken link puts things out of its reach.
-    if any(
-        history.isolates(fault, each) and not history.pauses(fault, each) for each in _seekers(history, request, name)
-    ):
+    seekers = _seekers(history, request, name, with_worker=fault.kind == "loss")
+    if any(history.isolates(fault, each) and not history.pauses(fault, each) for each in seekers):
         if owners != {reader}:
             return OWNER
         is_in_hand = history.is_in_owners_memory(source, request.end) and history.saved_at(source) < request.start
@@ -71,27 +68,21 @@ def went_round(history: History, request: Request) -> bool:
 def _beyond_a_partial_cut(history: History, request: Request, name: str, source: str, cut: Fault) -> str | None:
     """A reader that is parted only from the copies has no excuse, since the owner's node can fetch one for it."""
     declared, until = history.objects[source], min(request.end, cut.end + HEAL_S)
-    submitter = process_of(history.objects[name])
-    if are_parted(history, cut, _seekers(history, request, name) | _owners(history, request, source), until):
+    parties = _seekers(history, request, name, with_worker=True) | _owners(history, request, source)
+    if are_parted(history, cut, parties, until):
         return OWNER
     # A task may have missed its input before anyone asked for its result.
     since = max(cut.start, min(request.start, until) - HEAL_S) if source == name else cut.start
     keepers = {process_of(declared), *history.heirs(source)}
     beyond_owner = [cut.beyond(place) for each in keepers for place in history.nodes_of(each, since, until)]
     is_beyond = any(may_all_be_on(history, source, far, until) for far in beyond_owner)
-    if is_beyond and not can_be_recomputed(history, source, until):
-        return COPIES
-    # The history does not say where a task waited for a borrowed input: on any node that its own owner could reach.
-    places = history.nodes_of(submitter, cut.start, until)
-    stranded = any(far & history.nodes - cut.beyond(place) for far in beyond_owner for place in places)
-    is_borrowed = process_of(declared) != submitter
-    return OWNER if stranded and is_borrowed and until - cut.start > _MISSED_S - SKEW_S else None
+    return COPIES if is_beyond and not can_be_recomputed(history, source, until) else None
 
 
 def _healed_late(history: History, request: Request, name: str, source: str) -> bool:
     """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
     pairs = [late.hosts for late in history.late_heals if late.start <= request.end <= late.end + HEAL_S]
-    parties = _seekers(history, request, name) | _owners(history, request, source)
+    parties = _seekers(history, request, name, with_worker=True) | _owners(history, request, source)
     if not pairs or any(pair <= {host for host, _ in parties} for pair in pairs):
         return bool(pairs)
     seekers = {request.ask["host"], *history.nodes_of(process_of(history.objects[source]), request.start, request.end)}
@@ -100,11 +91,15 @@ def _healed_late(history: History, request: Request, name: str, source: str) -> 
     return is_beyond and not can_be_recomputed(history, source, request.end)
 
 
-def _seekers(history: History, request: Request, name: str) -> set[Process]:
-    """The reader, the object's owner and, for a task that passes on the errors that it meets, its workers."""
+def _seekers(history: History, request: Request, name: str, *, with_worker: bool) -> set[Process]:
+    """The reader, the object's owner and, for a task that passes on the errors that it meets, its latest worker.
+
+    That worker counts only under a partial cut or packet loss. One that is wholly cut off can pass nothing on.
+    """
     declared = history.objects[name]
-    attempts = history.attempts(name) if declared.get("needs") and history.saved_at(name) > request.start else []
-    return set(map(process_of, [request.ask, declared, *(each for each in attempts if each["time"] < request.end)]))
+    passes_on = with_worker and declared.get("needs") and history.saved_at(name) > request.start
+    attempts = [each for each in history.attempts(name) if passes_on and each["time"] < request.end]
+    return set(map(process_of, [request.ask, declared, *attempts[-1:]]))
 
 
 def _owners(history: History, request: Request, name: str) -> set[Process]:

@@ -5,10 +5,12 @@ from collections.abc import Callable
 
 from check.actors import may_have_died
 from check.excuses import excuse
-from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Findings, History, Process, Request, process_of
+from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Event, Findings, History, Process, Request, process_of
 
 # The probe tries twice a second, and needs two failures in a row.
 _VISIBLE_CUT_S = 2.9
+# A worker that is silent for so long gives up its slot.
+_SUSPECT_S = 2
 
 
 def held_values_stay(history: History) -> Findings:
@@ -63,18 +65,27 @@ def tasks_run_once(history: History) -> Findings:
 
 
 def cpus_are_a_limit(history: History) -> Findings:
-    """Counts only tasks that never wait, since one that does gives up its CPUs."""
+    """Counts only tasks that never wait, since one that does gives up its CPUs. So does one whose worker is frozen."""
     cpus = {host: count for hello in history.events["hello"] for host, count in hello.get("cpus", {}).items()}
     steps: dict[tuple[str, str, str], list[tuple[float, float]]] = defaultdict(list)
     for run in history.events["ran"]:
         place = run["name"].partition("/")[0], run["host"], run["node"]
-        steps[place] += [(run["start"], run["cpus"]), (run["time"], -run["cpus"])]
+        steps[place] += [(run["start"], run["cpus"]), (_holds_cpus_until(history, run), -run["cpus"])]
     for (job, host, _), changes in steps.items():
         used = 0.0
         for time, change in sorted(changes):
             used += change
             if change > 0 and used > cpus.get(host, used):
                 yield f"{job} used {used:g} CPUs of the {cpus[host]:g} on {host} at {time:.2f}"
+
+
+def _holds_cpus_until(history: History, run: Event) -> float:
+    """Its end, or the time when its worker froze, if that lasted long enough for its node to notice."""
+    noticed = (each for each in history.faults if each.kind == "freeze" and each.end - each.start > _SUSPECT_S)
+    freezes = (
+        each for each in noticed if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
+    )
+    return min([float(run["time"]), *(max(each.start, run["start"]) for each in freezes)])
 
 
 def submissions_return(history: History) -> Findings:

@@ -117,7 +117,15 @@ QUEUES: Cases = {
 }
 
 SAVED_ONCE = [declare(X, copies=1), made(X, "n1"), *get(3, 4, digests={X: ""})]
-CALLS_ACTOR = [event("actor", 0, actor="job/a"), event("born", 1, "n1", 7, actor="job/a"), declare(X, calls="job/a")]
+FROZEN_ACTOR, OTHER_KILL = fault("freeze", 6, 44, processes=[("n1", 7)]), fault("kill", 30, 31, "n2")
+
+
+def call_of(seconds: float, *events: Event, how: str = "actor", restarts: bool = False) -> list[Event]:
+    """A wait for a call or, if `how` is "calls", for a task that makes one."""
+    actor = [event("actor", 0, actor="job/a", restarts=restarts), event("born", 1, "n1", 7, actor="job/a")]
+    return [*actor, declare(X) | {how: "job/a"}, *events, *get(5, 5 + seconds)]
+
+
 FURTHER_FAULTS: Cases = {
     "a pause adds only its length": (
         wait_of(35, fault("freeze", 20, 26, "n1")),
@@ -164,9 +172,23 @@ FURTHER_FAULTS: Cases = {
         [*SAVED_ONCE, fault("kill", 20, 21, "n1"), *get(5, 45, error=LOST)],
         [*SAVED_ONCE, fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
     ),
-    "a task is slow while the actor that it calls is frozen": (
-        [*CALLS_ACTOR, fault("freeze", 6, 44, processes=[("n1", 7)]), *get(5, 45)],
-        [*CALLS_ACTOR, fault("freeze", 6, 44, processes=[("n1", 8)]), *get(5, 45)],
+    "a call does not wait for a frozen actor to thaw": (call_of(30, FROZEN_ACTOR), call_of(40, FROZEN_ACTOR)),
+    "nor does a task that calls it": (call_of(30, FROZEN_ACTOR, how="calls"), call_of(40, FROZEN_ACTOR, how="calls")),
+    "an unrelated node is killed while an actor is frozen": (
+        call_of(30, FROZEN_ACTOR, OTHER_KILL, restarts=True),
+        call_of(40, FROZEN_ACTOR, OTHER_KILL, restarts=True),
+    ),
+    "or while one that cannot restart is cut off": (
+        call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL, restarts=True),
+        call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL),
+    ),
+    "or after it was killed, before the call was made": (
+        call_of(50, fault("kill", 2, 3, "n3"), OTHER_KILL),
+        call_of(50, fault("kill", 2, 3, "n1"), OTHER_KILL),
+    ),
+    "lost packets on the waiter's own machine do not stop the clock": (
+        wait_of(40, fault("freeze", 6, 44, processes=[DRIVER])),
+        wait_of(40, fault("loss", 6, 44, "n0")),
     ),
     "a task does not wait for a frozen worker to thaw": (
         wait_of(30, started(X, 5), fault("freeze", 6, 44, processes=[("n1", 7)])),
@@ -228,6 +250,7 @@ BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, in
 OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
 NEW_ACTOR = [event("actor", 20, actor="job/a", restarts=False, retries=False), declare(X, 22, actor="job/a")]
 OWNER_PARTED = loss("n4", *DRAWN, GROUPS)
+INPUTS_OWNER_PARTED = loss("n0", *BORROWED, parting(["n0"], ["n1"]))
 UNSEEN_CUTS: Cases = {
     "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
     "a driver has left the node that is parted": (
@@ -241,8 +264,8 @@ UNSEEN_CUTS: Cases = {
     "the owner reaches one copy": (OWNER_PARTED, loss("n4", *DRAWN, PAIR)),
     "it has two copies": (loss("n4", declare(X, 1, "n4", copies=1), DRAWN[1], PAIR), loss("n4", *DRAWN, PAIR)),
     "the owner can compute it again": (OWNER_PARTED, loss("n4", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS)),
-    "the owner can pass a copy round": (loss("n0", *BORROWED, PAIR), loss("n0", *OWN, PAIR)),
-    "a task gives up before 18 s": (loss("n0", *BORROWED, PAIR), loss("n0", *BORROWED, PAIR, at=20)),
+    "the owner can pass a copy round": (INPUTS_OWNER_PARTED, loss("n0", *OWN, PAIR)),
+    "a task could run where it reaches its input's owner": (INPUTS_OWNER_PARTED, loss("n0", *BORROWED, PAIR)),
     "copies beyond the cut cancel nothing": (OWNER_PARTED, [*DRAWN, GROUPS, *get(30, 31, "n4", error=CANCELLED)]),
     "what was saved during the cut is lost long after": (
         [*OWNER_PARTED, *get(12, 13, digests={X: ""})],
@@ -277,13 +300,13 @@ WAYS_ROUND: Cases = {
     ),
     "the owner had left the reader's side": (after_a_move(21), after_a_move(12)),
     "it had left, and could compute it again too": (after_a_move(21), after_a_move(12, pure=True)),
-    "the owner of a borrowed input reaches both sides": (missed_input("n1"), missed_input("n2", copies=1)),
-    "so does that of a task's own input, with one copy": (missed_input("n1"), missed_input("n0", copies=1)),
+    "the owner of a borrowed input reaches both sides": (INPUTS_OWNER_PARTED, missed_input("n2", copies=1)),
+    "so does that of a task's own input, with one copy": (INPUTS_OWNER_PARTED, missed_input("n0", copies=1)),
     "no task is sent where its own owner cannot reach": (
-        missed_input("n1"),
+        INPUTS_OWNER_PARTED,
         missed_input("n1", parting(["n4"], ["n0", "n1"])),
     ),
-    "or to a host with no node": (missed_input("n1"), missed_input("n1", parting(["far"], ["n1"]))),
+    "or to a host with no node": (INPUTS_OWNER_PARTED, missed_input("n1", parting(["far"], ["n1"]))),
 }
 
 
@@ -535,6 +558,14 @@ PASSING_ERRORS: Cases = {
         loss("n0", *CALLER, started(X, 12, "n4"), PAIR),
         loss("n0", *CALLER, started(X, 12, "n3"), PAIR),
     ),
+    "but only if its latest attempt is": (
+        loss("n0", *CALLER, started(X, 11, "n3"), started(X, 12, "n4"), PAIR),
+        loss("n0", *CALLER, started(X, 11, "n4"), started(X, 12, "n3"), PAIR),
+    ),
+    "and not if it is wholly cut off, since it can then start elsewhere": (
+        loss("n0", *CALLER, started(X, 9, "n4"), fault("loss", 10, 48, "n4")),
+        loss("n0", *CALLER, started(X, 9, "n4"), fault("cut", 10, 48, "n4")),
+    ),
     "a cut gives another kind of error": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
         [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=["ClusterUnreachableError", "RayError"])],
@@ -552,6 +583,14 @@ RETRIES: Cases = {
     "a drain costs a retry": (
         [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],
         [*ONE_RETRY, fault("drain", 10, 19, "n1"), kill(30, "n2"), *CRASHED],
+    ),
+    "a machine of several nodes costs two": (
+        [*ONE_RETRY, kill(10, "n1", "n2"), *CRASHED],
+        [*ONE_RETRY, kill(10, "n1"), event("cluster", 0, nodes=["n1", "n1"]), *CRASHED],
+    ),
+    "so does one kill of several workers": (
+        [*ONE_RETRY, kill(10, processes=[("n1", 7)]), kill(30, processes=[("n2", 7)]), *CRASHED],
+        [*ONE_RETRY, kill(10, processes=[("n1", 7), ("n1", 8)]), *CRASHED],
     ),
     "so does a kill elsewhere": (
         [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],

@@ -129,6 +129,11 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [ran(3, 4, 2), ran(4, 5, 1), ran(4, 5, 1), ran(3, 5, 2, name="other/x"), ran(3, 5, 2, node="restarted")],
         [ran(3.5, 3.6, 0.5)],
     ),
+    "or takes them beside a worker that was frozen only for a moment": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
+        [ran(29, 32, 2) | {"pid": 7}, fault("freeze", 30, 31, processes=[("n0", 7)]), ran(30.5, 30.6, 1)],
+    ),
     "a submission blocks for too long": (
         work_rules.submissions_return,
         [FREEZE, event("blocked", 20, start=1)],
