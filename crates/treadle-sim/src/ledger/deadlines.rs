@@ -13,6 +13,7 @@ use treadle_core::timing::PROMISED_LIMIT;
 
 use super::Ledger;
 use super::reach::{Outage, Period};
+use super::tasks::{Run, Task};
 
 /// A thread that is blocked on its owner.
 #[derive(Clone, Debug)]
@@ -39,7 +40,9 @@ impl Ledger {
         assert!(blocked.is_none(), "a waiter was not told of a loss in 30 s: {reader:?} {blocked:?} {waiter:?}");
 
         // With several objects, a second fault may have struck one that was still being read.
-        let is_ready = |&object: &ObjectId| self.ready_since(object).is_some_and(|since| since < period.from);
+        let is_ready = |&object: &ObjectId| {
+            self.was_saved(object.record, period.from) || self.ready_since(object).is_some_and(|at| at < period.from)
+        };
         let is_newly_struck = |&object: &ObjectId| {
             let mut states = awake().map(|time| self.is_unreadable(reader, object, time));
             states.any(|unreadable| !unreadable) && states.any(|unreadable| unreadable)
@@ -49,7 +52,22 @@ impl Ledger {
         assert!(!overdue, "a reader of ready objects had no answer in 30 s: {reader:?} {waiter:?}");
 
         let has_stalled = self.last_activity.max(self.last_fault) < period.from;
-        assert!(!has_stalled || self.some_task_cannot_run_yet(period), "no progress: {reader:?} {waiter:?}");
+        let has_lost_nothing = || self.awaited_tasks(waiter, period).iter().any(|&id| self.cannot_run_yet(id, period));
+        assert!(!has_stalled || has_lost_nothing(), "no progress: {reader:?} {waiter:?}");
+    }
+
+    /// A waiter has just been told that this one of its objects is lost.
+    pub(super) fn check_was_told_in_time(&self, reader: OwnerId, waiter: &Waiter, object: ObjectId) {
+        // While it waited for other objects, a fault may have struck the owner of this one, which had been readable.
+        let is_in_reach = |&time: &Time| {
+            !self.obstructed(reader.into(), object.record.owner.into(), time)
+                && !self.is_unreadable(reader, object, time)
+        };
+        let has_others = waiter.objects.iter().any(|other| *other != object) && self.was_saved(object.record, self.now);
+        let moments: Vec<Time> = self.moments(Period { from: waiter.since, until: self.now }).collect();
+        let last_good = moments.windows(2).rfind(|pair| has_others && is_in_reach(&pair[0])).map(|pair| pair[1]);
+        let since = last_good.filter(|&at| at < self.now).unwrap_or(waiter.since);
+        self.check_not_overdue(reader, &Waiter { since, objects: vec![object], needs_all: true });
     }
 
     /// The shortest period up to now in which this process has run for 30 s.
@@ -69,26 +87,43 @@ impl Ledger {
         }
     }
 
-    /// Whether an object was not yet ready, and its owner, or an input that its task had yet to read, was cut off.
+    /// Whether an object was not yet ready, and its owner, its actor or something that its task needed was cut off.
     fn cannot_be_made(&self, waiter: OwnerId, object: ObjectId, time: Time, visited: &mut Set<RecordId>) -> bool {
         let record = object.record;
         let is_ready = self.was_saved(record, self.now) || self.ready_since(object).is_some();
         if is_ready || !visited.insert(record) {
             return false;
         }
-        let unstarted = self.tasks.get(&record.task()).filter(|task| !task.was_taken_up);
         self.disconnected(waiter.into(), record.owner.into(), time)
-            || unstarted.is_some_and(|task| {
-                let actor_is_cut_off = |actor: RecordId| {
-                    self.was_alive(actor.owner.into(), time)
-                        && self.disconnected(record.owner.into(), actor.owner.into(), time)
-                };
-                let is_missing = |&input: &ObjectId| {
+            || self.tasks.get(&record.task()).is_some_and(|task| {
+                let is_missing = |input: ObjectId| {
                     self.cannot_be_made(record.owner, input, time, visited)
                         || self.has_no_replica_in_reach(record.owner, input, time)
                 };
-                task.actor.is_some_and(actor_is_cut_off) || task.inputs.iter().any(is_missing)
+                task.actor.is_some_and(|actor| self.actor_is_cut_off(record.owner, actor, time))
+                    || self.needed_to_go_on(task, time).into_iter().any(is_missing)
             })
+    }
+
+    /// Nothing while a worker may be running the task. Otherwise its inputs and, if it is parked, what interrupted it.
+    fn needed_to_go_on(&self, task: &Task, time: Time) -> Vec<ObjectId> {
+        let runs = || task.runs.iter().filter(|run| run.since <= time);
+        let interruption = |run: &Run| run.interruption.filter(|&(asked, _)| asked <= time).map(|(_, object)| object);
+        if runs().any(|run| interruption(run).is_none() && self.was_alive(run.worker.into(), time)) {
+            return Vec::new();
+        }
+        task.inputs.iter().copied().chain(runs().next_back().and_then(interruption)).collect()
+    }
+
+    /// Whether the actor's process was frozen, or its owner or its node was cut off from the caller or from each other.
+    fn actor_is_cut_off(&self, caller: OwnerId, actor: RecordId, time: Time) -> bool {
+        let (caller, owner) = (Party::from(caller), Party::from(actor.owner));
+        let host = self.tasks.get(&actor).and_then(|task| task.attempts.iter().rfind(|it| it.sent_at <= time));
+        let is_cut_off = |host: Party| self.disconnected(caller, host, time) || self.disconnected(owner, host, time);
+        self.was_alive(owner, time)
+            && (self.disconnected(caller, owner, time)
+                || self.actor_was_frozen(actor, time)
+                || host.is_some_and(|host| is_cut_off(host.node.into())))
     }
 
     /// Damage is found only by a read, so this counts only replicas that went with their nodes or are cut off.
@@ -105,32 +140,35 @@ impl Ledger {
         }
     }
 
-    /// A task that no node can run yet has lost nothing, and may keep any number of others waiting.
-    fn some_task_cannot_run_yet(&self, period: Period) -> bool {
+    /// The unfinished tasks that a waiter waits for, directly or through other tasks, with the actors that they call.
+    fn awaited_tasks(&self, waiter: &Waiter, period: Period) -> Set<RecordId> {
         let is_open =
             |id: RecordId| !self.was_saved(id, period.from) && self.failed_at(id).is_none_or(|at| at > period.from);
-        let cannot_run = |id: RecordId, time| {
-            let (task, owner) = (&self.tasks[&id], Party::from(id.owner));
-            let host = match task.template.strategy {
-                Strategy::OnNode { node, soft: false } => Some(node),
-                _ if task.template.kind == Kind::Method => {
-                    task.actor.and_then(|actor| self.tasks.get(&actor)?.attempts.last()).map(|attempt| attempt.node)
-                }
-                _ => None,
-            };
-            let is_tied_down = host.is_some_and(|node| {
-                let is_silent = self.was_alive(node.into(), time) || task.template.kind != Kind::Method;
-                is_silent && self.obstructed(owner, node.into(), time) && !self.death_is_known(node)
-            });
+        let (mut found, mut to_visit) = (Set::default(), waiter.objects.clone());
+        while let Some(id) = to_visit.pop().map(|object| object.record.task()) {
+            let Some(task) = self.tasks.get(&id) else { continue };
+            if (is_open(id) || task.template.kind == Kind::Actor) && found.insert(id) {
+                // A call also waits for the calls that its actor is running.
+                let is_ahead = |other| other == id || task.actor.is_some() && self.tasks[&other].actor == task.actor;
+                to_visit.extend(self.awaited_by_tasks.iter().filter(|(by, _)| is_ahead(*by)).map(|(_, it)| *it));
+                to_visit.extend(self.needed_to_go_on(task, self.now));
+                to_visit.extend(self.earlier_calls(id).chain(task.actor).map(|record| record.object(0)));
+            }
+        }
+        found
+    }
+
+    /// A task that no node can run yet has lost nothing. A call is never such a task, though its constructor may be.
+    pub(super) fn cannot_run_yet(&self, id: RecordId, period: Period) -> bool {
+        let (task, owner) = (&self.tasks[&id], Party::from(id.owner));
+        let cannot_run = |time| {
+            let is_tied_down = matches!(task.template.strategy, Strategy::OnNode { node, soft: false }
+                if self.obstructed(owner, node.into(), time) && !self.death_is_known(node));
             let has_a_bad_disk = self.outages_at(time).any(|it| matches!(it, Outage::DiskFailing(_)));
             let nodes = self.nodes_with_room(owner, time).count();
-            self.was_alive(owner, time)
-                && (is_tied_down
-                    || self.actor_was_frozen(task.actor.unwrap_or(id), time)
-                    || nodes < if has_a_bad_disk { 2 } else { 1 })
+            self.was_alive(owner, time) && (is_tied_down || nodes < if has_a_bad_disk { 2 } else { 1 })
         };
-        let open: Vec<RecordId> = self.tasks.keys().copied().filter(|&id| is_open(id)).collect();
-        self.moments(period).any(|time| open.iter().any(|&id| cannot_run(id, time)))
+        task.template.kind != Kind::Method && self.moments(period).any(cannot_run)
     }
 
     /// Whether another node has long had the address of this one, which proves that it is dead.

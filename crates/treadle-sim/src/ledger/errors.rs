@@ -121,7 +121,9 @@ impl Ledger {
                     (cause == Loss::Freed || cause == Loss::OwnerDied && was_retired)
                         .then(|| self.justify_freeing(reader, named))?
                 };
+                // An error that calls itself final needs an exception that is final.
                 self.excuse_loss(Reader::Process(reader), object, Period::leading_to(self.now))
+                    .filter(|exception| exception.is_final() || !cause.is_final())
                     .map(Allowed)
                     .or_else(freed)
             }

@@ -24,7 +24,7 @@ pub enum Exception {
     CopiesOutOfReach,
     /// Not final: the object is being computed again, and that is slow.
     SlowRerun,
-    /// A task with no retry left failed, because its process died or was given up on, or an input was out of reach.
+    /// A task with no retry left failed, because its process died or was given up on, or its code met a lost error.
     NoRetryLeft,
     /// An actor's call was in flight when the actor's process died or was given up on.
     ActorCallInFlight,

@@ -6,11 +6,11 @@ use treadle_core::Set;
 use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
 use treadle_core::task::{Kind, Returns, Strategy};
 use treadle_core::time::Time;
-use treadle_core::timing::PROMISED_LIMIT;
 
 use super::exceptions::Exception;
 use super::reach::Period;
 use super::replicas::Replica;
+use super::tasks::Run;
 use super::{End, Ledger};
 
 /// The world looks at owners once a second, so it may see a failure this much after it was recorded.
@@ -42,9 +42,14 @@ impl Ledger {
         let own =
             || self.excuse_final_loss(object, period).or_else(|| self.excuse_passing_loss(reader, object, period));
         let host = || is_actor.then(|| self.excuse_silent_actor(reader, object.record, period))?;
-        own()
-            .or_else(host)
-            .or_else(|| needs_inputs.then(|| self.search_inputs(object.record.task(), period, visited))?)
+        let found = own().into_iter().chain(host()).max_by_key(|it| it.is_final());
+        if found.is_some_and(Exception::is_final) || !needs_inputs {
+            return found;
+        }
+        self.search_inputs(object.record.task(), period, visited)
+            .into_iter()
+            .chain(found)
+            .max_by_key(|it| it.is_final())
     }
 
     /// An actor's process is the only copy of its state, and it takes calls only while its node reaches its owner.
@@ -78,12 +83,8 @@ impl Ledger {
             Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
             None => self.life_of(id),
         };
-        // Only a task that may not be retried can keep as its outcome an error that was not final.
-        let kept = |exception: Exception| match exception {
-            _ if exception.is_final() => Some(exception),
-            _ => (!self.has_retry_left(id)).then_some(Exception::NoRetryLeft),
-        };
-        let by_input = [search(period), search(when_it_failed).and_then(kept)]
+        // An input that is only out of reach blocks a task, even one with no retry. Only a final loss becomes its outcome.
+        let by_input = [search(period), search(when_it_failed).filter(|it| it.is_final())]
             .into_iter()
             .flatten()
             .max_by_key(|it| it.is_final());
@@ -130,13 +131,11 @@ impl Ledger {
             }
             // It is the owner that says where the replicas are, so its reach counts as well as the reader's.
             let replicas = self.replicas(object, time)?;
-            let known = || replicas.iter().filter(|it| it.listed || replicas.iter().all(|other| !other.listed));
-            let reaches_none = |&party: &Party| known().all(|it| self.is_out_of_reach(party, it, time));
+            let reaches_none = |&party: &Party| replicas.iter().all(|it| self.is_out_of_reach(party, it, time));
             if !replicas.is_empty() && readers.iter().chain(&owners).any(reaches_none) {
                 return Some(Exception::CopiesOutOfReach);
             }
-            let is_gone = replicas.iter().all(|replica| !replica.listed);
-            (is_gone && self.may_be_rerunning(object)).then_some(Exception::SlowRerun)
+            (replicas.is_empty() && self.may_be_rerunning(object, time)).then_some(Exception::SlowRerun)
         };
         self.moments(period).find_map(at)
     }
@@ -174,18 +173,36 @@ impl Ledger {
         Some(self.node_of(process, period.until)).filter(|&node| node != self.node_of(process, period.from))
     }
 
-    /// A rerun counts as slow for as long as any task is at work, or a fault may be holding it up.
-    fn may_be_rerunning(&self, object: ObjectId) -> bool {
+    /// Whether the object was to be made again, and that work was under way or had a reason to wait.
+    fn may_be_rerunning(&self, object: ObjectId, time: Time) -> bool {
         let record = object.record;
         // An input that was simply freed, once its task had failed, has no replica either, and is not being made again.
         let is_wanted = |task: &super::Task| {
             self.was_destroyed(object) || task.attempts.last().is_some_and(|last| self.was_saved(record, last.sent_at))
         };
         let may_rerun = |task: &super::Task| task.template.kind == Kind::Function && task.template.retries > 0;
-        let lately = self.now.earlier_by(PROMISED_LIMIT);
         self.tasks.get(&record.task()).is_some_and(|task| may_rerun(task) && is_wanted(task))
             && self.is_alive(record.owner.into())
-            && (self.last_task_activity >= lately || self.calm_from >= lately)
+            && self.ancestry(object).into_iter().any(|it| self.holds_up_a_rerun(record.owner, it, time))
+    }
+
+    /// For an object in a rerun's ancestry: whether it was out of reach, or had no replica and its own task had been
+    /// sent out again, could run nowhere, or found every node busy.
+    fn holds_up_a_rerun(&self, owner: OwnerId, object: ObjectId, time: Time) -> bool {
+        let id = object.record.task();
+        if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != owner {
+            return self.is_unreadable(owner, object, time);
+        }
+        let Some(task) = self.tasks.get(&id) else { return false };
+        let saved_at = self.last_saved_at(object.record, time);
+        let is_busy = |node: NodeId| {
+            let is_running = |run: &Run| run.since <= time && run.until.is_none_or(|until| time <= until);
+            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker.home == node);
+            runs.any(|run| is_running(run) && self.was_alive(run.worker.into(), time))
+        };
+        task.attempts.iter().any(|attempt| saved_at < Some(attempt.sent_at))
+            || self.cannot_run_yet(id, Period { from: time, until: time })
+            || self.nodes_with_room(owner.into(), time).all(is_busy)
     }
 
     /// Whether the task is known to give the same bytes again, from inputs of which that is true too.

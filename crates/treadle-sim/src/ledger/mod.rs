@@ -58,8 +58,8 @@ pub struct Ledger {
     pub to_read_again: Set<ObjectId>,
     /// Set while nodes are restarted one by one, each only after the last has said that it is ready.
     pub is_restarting_in_turn: bool,
-    /// When a task last did something, or will wake from a sleep.
-    last_task_activity: Time,
+    /// Each object for which a running task was waiting when the world last looked, with that task.
+    pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
     lives: Map<Party, Life>,
     nodes: Vec<NodeId>,
     tasks: Map<RecordId, Task>,
@@ -183,11 +183,6 @@ impl Ledger {
     /// How long it is until every fault that has struck has ended.
     pub fn faults_last_for(&self) -> Duration {
         self.calm_from - self.now
-    }
-
-    pub fn task_active_until(&mut self, time: Time) {
-        self.last_task_activity = self.last_task_activity.max(time);
-        self.active_until(time);
     }
 
     pub fn works_for(&mut self, owner: OwnerId, driver: OwnerId) {

@@ -76,15 +76,14 @@ impl Ledger {
         }
     }
 
-    /// `asked` is when the reader began to wait.
-    pub fn saw_failure(&mut self, reader: OwnerId, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
+    pub fn saw_failure(&mut self, reader: OwnerId, waiter: &Waiter, object: ObjectId, failure: &Arc<Failure>) {
         self.tally.failures_read += 1;
         self.errors_to_judge.push(ErrorSeen { reader, object, failure: failure.clone() });
         if self.job_has_ended(reader) {
             return;
         }
         if failure.is_loss() {
-            self.check_not_overdue(reader, &Waiter { since: asked, objects: vec![object], needs_all: true });
+            self.check_was_told_in_time(reader, waiter, object);
         } else {
             let told = Verdict::Failed(failure.clone());
             let made = self.made.entry(self.origin(object)).or_default();

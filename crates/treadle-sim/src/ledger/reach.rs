@@ -130,7 +130,7 @@ impl Ledger {
     }
 
     /// The nodes through which a party may have been speaking. A driver is expected to leave a node that is dead,
-    /// paused, beyond its reach or cut off from all the others, and may then have chosen any other.
+    /// paused, beyond its reach, cut off from all the others or losing packets, and may then have chosen any other.
     fn gateways(&self, party: Party, time: Time) -> Vec<NodeId> {
         let running = |node: NodeId| self.was_running(node.into(), time);
         let driver = match party {
@@ -144,11 +144,19 @@ impl Ledger {
             Party::Owner(driver) => driver,
         };
         let site = |node: NodeId| self.site_of(node.into());
-        let joins = |one: Site, other: NodeId| !self.partitioned(one, site(other), time);
-        let near: Vec<NodeId> = self.running_nodes(time).filter(|&node| joins(self.site_of(party), node)).collect();
-        let has_a_peer = |&node: &NodeId| self.running_nodes(time).any(|peer| peer != node && joins(site(node), peer));
-        let connected: Vec<NodeId> = near.iter().copied().filter(has_a_peer).collect();
-        let choices = if connected.is_empty() { near } else { connected };
+        let nodes_with_a_peer = |joins: &dyn Fn(Site, Site) -> bool| -> Vec<NodeId> {
+            let has_a_peer = |node| self.running_nodes(time).any(|peer| peer != node && joins(site(node), site(peer)));
+            self.running_nodes(time)
+                .filter(|&node| joins(self.site_of(party), site(node)) && has_a_peer(node))
+                .collect()
+        };
+        let mut choices = nodes_with_a_peer(&|one, other| self.link_is_sound(one, other, time));
+        if choices.is_empty() {
+            choices = nodes_with_a_peer(&|one, other| !self.partitioned(one, other, time));
+        }
+        if choices.is_empty() {
+            choices = self.first_hops_from(self.site_of(party), time).collect();
+        }
         let attached = self.node_of(driver, time);
         if choices.contains(&attached) { vec![attached] } else { choices }
     }

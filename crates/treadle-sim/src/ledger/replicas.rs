@@ -90,8 +90,7 @@ impl Ledger {
         let is_destroyed =
             |node: &NodeId| !self.is_alive((*node).into()) || damaged.iter().any(|replica| replica.node == *node);
         let destroyed: Vec<NodeId> = history.latest().iter().map(|replica| replica.node).filter(is_destroyed).collect();
-        // A repair that the owner has not heard of is not finished, so its replica cannot be counted on.
-        if intact.iter().any(|replica| replica.listed) {
+        if !intact.is_empty() {
             history.destroyed = None;
         } else if !destroyed.is_empty() || !damaged.is_empty() && history.destroyed.is_none() {
             let earlier = history.destroyed.flatten();
@@ -164,6 +163,12 @@ impl Ledger {
 
     pub(super) fn was_saved(&self, record: RecordId, time: Time) -> bool {
         self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
+    }
+
+    /// When the owner last accepted an attempt, up to this time.
+    pub(super) fn last_saved_at(&self, record: RecordId, time: Time) -> Option<Time> {
+        let history = self.records.get(&record)?;
+        history.accepted.iter().map(|(since, _)| *since).chain(history.saved_at).filter(|&at| at <= time).max()
     }
 
     pub(super) fn failed_at(&self, record: RecordId) -> Option<Time> {

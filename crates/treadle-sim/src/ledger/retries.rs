@@ -33,7 +33,7 @@ impl Ledger {
     /// The most attempts that may count against a task's retries. Neither a drain nor an input out of reach is one.
     pub(super) fn attempts_spent(&self, id: RecordId) -> u32 {
         let (task, until) = (&self.tasks[&id], self.life_of(id).until);
-        let is_spent = |attempt: &&Dispatch| {
+        let is_spent = |attempt: &Dispatch| {
             let period = Period { from: attempt.sent_at.earlier_by(HEALING_TIME), until };
             let was_drained = task.template.kind != Kind::Function && !self.is_alive(attempt.node.into());
             was_drained
@@ -42,7 +42,11 @@ impl Ledger {
                 || self.had_too_little_room(attempt.node.into(), period)
                 || task.actor.is_some_and(|actor| self.call_met_a_fault(id, actor))
         };
-        task.raises + task.attempts.iter().filter(is_spent).count() as u32
+        // A machine fails as one, so a function's retry that is sent to a node that has already died costs nothing more.
+        let came_too_late =
+            |it: &&Dispatch| task.template.kind == Kind::Function && !self.was_alive(it.node.into(), it.sent_at);
+        let later = task.attempts.iter().filter(|it| is_spent(it)).skip(1).filter(|it| !came_too_late(it));
+        task.raises + u32::from(task.attempts.iter().any(is_spent)) + later.count() as u32
     }
 
     pub(super) fn died_with_no_retry_left(&self, id: RecordId) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use treadle_core::Set;
 use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party};
 use treadle_core::timing::PROMISED_LIMIT;
 
@@ -66,9 +67,11 @@ impl Ledger {
         drivers.into_iter().filter(is_unseen)
     }
 
-    /// Whether a worker of this node had made a ref, which other nodes keep for as long as it may be alive.
-    pub fn had_an_owner(&self, node: NodeId) -> bool {
-        self.records.keys().any(|record| record.owner.home == node && !record.owner.is_driver())
+    /// The drivers of the jobs in which a worker of one of these nodes had made an actor, or had passed on a ref.
+    pub fn jobs_that_depend_on(&self, nodes: &[NodeId]) -> Set<OwnerId> {
+        let shared = self.borrowers.keys().chain(self.returned.keys().map(|object| &object.record));
+        let owners = shared.chain(self.actors.keys()).map(|record| record.owner);
+        owners.filter(|it| !it.is_driver() && nodes.contains(&it.home)).filter_map(|it| self.driver_of(it)).collect()
     }
 
     pub fn borrowed(&mut self, borrower: OwnerId, object: ObjectId) {

@@ -22,8 +22,8 @@ pub(super) struct Task {
     pub rank: usize,
     pub submitted_at: Time,
     pub attempts: Vec<Dispatch>,
-    /// Whether a worker has been given it, with its inputs.
-    pub was_taken_up: bool,
+    /// Each time that a worker has been given it, with its inputs.
+    pub runs: Vec<Run>,
     /// Whether every attempt gives the same bytes. This and the next are known once it has been taken up.
     pub is_pure: bool,
     /// Whether what it raises may be retried.
@@ -35,6 +35,17 @@ pub(super) struct Task {
     /// For a stream that has run to its end or raised, how many items it yielded first.
     pub items: Option<u32>,
     pub cancel: Option<Cancel>,
+}
+
+/// An attempt that a worker has taken up.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub worker: OwnerId,
+    pub since: Time,
+    /// When its code ended, unless it is still running or its worker died first.
+    pub until: Option<Time>,
+    /// If an error that was not final ended it, when it had asked, and for what.
+    pub interruption: Option<(Time, ObjectId)>,
 }
 
 /// An attempt that an owner has sent to a node.
@@ -69,7 +80,7 @@ impl Ledger {
             rank,
             submitted_at: self.now,
             attempts: Vec::new(),
-            was_taken_up: false,
+            runs: Vec::new(),
             is_pure: false,
             is_flaky: false,
             starts: 0,
@@ -94,7 +105,7 @@ impl Ledger {
     /// Returns the objects that the task should have been given.
     pub fn taken_up(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
-        task.was_taken_up = true;
+        task.runs.push(Run { worker, since: self.now, until: None, interruption: None });
         task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
         task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
@@ -144,8 +155,14 @@ impl Ledger {
         self.task_mut(id).raises += 1;
     }
 
-    pub fn interrupted(&mut self, id: RecordId, by: ObjectId) {
+    pub fn interrupted(&mut self, id: RecordId, worker: OwnerId, asked: Time, by: ObjectId) {
         self.task_mut(id).interrupted_by.push(by);
+        self.run_mut(id, worker).interruption = Some((asked, by));
+        self.changes.insert(asked);
+    }
+
+    pub fn finished(&mut self, id: RecordId, worker: OwnerId) {
+        self.run_mut(id, worker).until = Some(self.now);
     }
 
     pub fn stream_ended(&mut self, id: RecordId, items: u32) {
@@ -213,6 +230,10 @@ impl Ledger {
         let calls =
             actor.into_iter().flat_map(|actor| self.tasks.iter().filter(move |(_, it)| it.actor == Some(actor)));
         calls.map(|(&other, _)| other).filter(move |other| other.owner == id.owner && other.serial < id.serial)
+    }
+
+    fn run_mut(&mut self, id: RecordId, worker: OwnerId) -> &mut Run {
+        self.task_mut(id).runs.iter_mut().rfind(|run| run.worker == worker).expect("this worker has taken it up")
     }
 
     fn task_mut(&mut self, id: RecordId) -> &mut Task {

@@ -144,6 +144,12 @@ impl Interpreter {
         self.threads.iter().all(Script::is_idle)
     }
 
+    /// Each object for which a running task is waiting, with that task.
+    pub fn awaited_by_tasks(&self) -> impl Iterator<Item = (RecordId, ObjectId)> {
+        let blocked = self.threads.iter().filter_map(|thread| Some((thread.task()?, thread.waiter()?)));
+        blocked.flat_map(|(task, waiter)| waiter.objects.iter().map(move |&object| (task, object)))
+    }
+
     pub fn waiters(&self) -> impl Iterator<Item = &Waiter> {
         self.threads.iter().filter_map(Script::waiter)
     }

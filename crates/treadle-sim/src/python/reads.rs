@@ -165,8 +165,8 @@ impl Script {
             },
             (Question::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
-                cx.saw_failure(waiter.since, object, &failure);
-                self.may_raise(cx, object, &failure);
+                cx.saw_failure(&waiter, object, &failure);
+                self.may_raise(cx, waiter.since, object, &failure);
             }
             (question, answer) => panic!("an answer does not fit its question: {question:?} {answer:?}"),
         }
@@ -197,14 +197,14 @@ impl Script {
         match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
             Waited::Pending(ticket) => return Some(ticket),
             Waited::Enough => {
-                let ready = waiter.objects.iter().filter(|&&object| self.observe(cx, waiter.since, object)).count();
+                let ready = waiter.objects.iter().filter(|&&object| self.observe(cx, waiter, object)).count();
                 assert!(ready >= needed, "wait returned with too few ready: {ready} of {waiter:?}");
             }
             Waited::Lost(lost) => {
                 assert!(!lost.is_empty(), "wait reported a loss and named nothing: {waiter:?}");
                 for (span, failure) in lost {
                     assert!(failure.is_loss(), "wait raised what is not a loss: {failure:?}");
-                    cx.saw_failure(waiter.since, span.first(), &failure);
+                    cx.saw_failure(waiter, span.first(), &failure);
                 }
             }
         }
@@ -237,7 +237,7 @@ impl Script {
         for reported in cx.owner.take_tokens(blocked.ticket, usize::MAX) {
             let place = blocked.waiter.objects.iter().position(|&object| token(object) == reported);
             let object = blocked.waiter.objects.remove(place.expect("a feed reports each token once"));
-            self.observe(cx, blocked.waiter.since, object);
+            self.observe(cx, &blocked.waiter, object);
         }
 
         let finished = blocked.waiter.objects.is_empty();
@@ -248,13 +248,13 @@ impl Script {
     }
 
     /// Whether the owner says that this object is ready.
-    fn observe(&mut self, cx: &mut Context, asked: Time, object: ObjectId) -> bool {
+    fn observe(&mut self, cx: &mut Context, waiter: &Waiter, object: ObjectId) -> bool {
         let status = cx.owner.status_of(object);
         cx.note(format_args!("sees {object:?} {status:?}"));
         match &status {
             Status::Pending => return false,
             Status::Saved => cx.ledger.saw_saved(object),
-            Status::Failed(failure) => cx.saw_failure(asked, object, failure),
+            Status::Failed(failure) => cx.saw_failure(waiter, object, failure),
         }
         let ready = !matches!(status, Status::Failed(failure) if failure.is_loss());
         if ready {
@@ -265,13 +265,13 @@ impl Script {
 }
 
 impl Context<'_> {
-    fn saw_failure(&mut self, asked: Time, object: ObjectId, failure: &Arc<Failure>) {
+    fn saw_failure(&mut self, waiter: &Waiter, object: ObjectId, failure: &Arc<Failure>) {
         // The program may free the object before the world next looks at this owner.
         let is_ours = object.record.owner == self.owner.id();
         if let Some(outcome) = self.owner.recorded_outcome(object.record).filter(|_| is_ours) {
             self.ledger.owner_has_recorded(object.record, &outcome);
         }
-        self.ledger.saw_failure(self.owner.id(), asked, object, failure);
+        self.ledger.saw_failure(self.owner.id(), waiter, object, failure);
     }
 }
 

@@ -108,15 +108,15 @@ impl Script {
         let noise = if running.call.deterministic { 0 } else { cx.chance.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         let until = cx.now + running.call.sleep;
-        cx.ledger.task_active_until(until);
+        cx.ledger.active_until(until);
         self.asleep_until = Some(until);
     }
 
     /// Half of all tasks do not catch an error that is not final, as most users' code does not.
-    pub(super) fn may_raise(&mut self, cx: &mut Context, asked_for: ObjectId, failure: &Failure) {
+    pub(super) fn may_raise(&mut self, cx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
         if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
-            cx.ledger.interrupted(running.id, asked_for);
+            cx.ledger.interrupted(running.id, cx.owner.id(), asked, asked_for);
             running.uncaught = Some(Interruption { object, cause, occurrence: cx.chance.bits() });
             self.abandon(cx);
         }
@@ -158,7 +158,8 @@ impl Script {
         }
         self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
         cx.note(format_args!("finishes {id:?}: {ending:?}"));
-        cx.ledger.task_active_until(cx.now);
+        cx.ledger.active_until(cx.now);
+        cx.ledger.finished(id, cx.owner.id());
         cx.owner.finish(cx.local, id, ending, took);
         self.let_go(cx);
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use treadle_core::Set;
 use treadle_core::ids::{JobId, NodeId, OwnerId};
 use treadle_core::member::{Listing, Standing};
 use treadle_core::node::Event;
@@ -39,6 +40,13 @@ pub enum Phase {
     Over,
 }
 
+/// Silence never kills, so what a vanished worker owned stays until its job ends, with all that it refers to.
+struct UnprovedDeaths {
+    nodes: Vec<NodeId>,
+    /// The drivers of the jobs whose other processes may hold or keep records for such a worker.
+    jobs: Set<OwnerId>,
+}
+
 impl World {
     pub(super) fn inspect(&mut self) {
         let has_waiters = self.processes.values().any(|process| process.python.waiters().next().is_some());
@@ -50,6 +58,7 @@ impl World {
                 driver.python.held_objects().for_each(|object| self.ledger.check_is_repaired(id, object));
             }
         }
+        self.ledger.awaited_by_tasks = self.processes.values().flat_map(|it| it.python.awaited_by_tasks()).collect();
         for (&id, process) in &self.processes {
             process.python.waiters().for_each(|waiter| self.ledger.check_not_overdue(id, waiter));
         }
@@ -150,12 +159,7 @@ impl World {
         let vanished = self.vanished_nodes();
         let unseen: Vec<OwnerId> = self.ledger.drivers_that_ended_unseen().collect();
         if self.is_waiting_out_the_hour() && !vanished.is_empty() {
-            // Silence never kills, so what a vanished worker owned stays until its job ends. A driver that ended unseen
-            // may be alive beside a vanished node, so its job ends only when an operator stops it.
-            let is_kept_for_good = vanished.iter().any(|&node| self.ledger.had_an_owner(node)) || !unseen.is_empty();
-            if is_kept_for_good && matches!(self.phase, Phase::Releasing { .. }) {
-                return true;
-            }
+            // A driver that ended unseen may be alive beside a vanished node, so its job ends when an operator stops it.
             for node in self.daemons.keys().copied().collect::<Vec<_>>() {
                 unseen.iter().for_each(|&driver| self.tell(node, Event::StopJob(JobId { driver })));
             }
@@ -191,31 +195,43 @@ impl World {
 
     fn find_leak(&self) -> Option<String> {
         let jobs_are_over = matches!(self.phase, Phase::Leaving { .. });
+        let vanished = if jobs_are_over { Vec::new() } else { self.vanished_nodes() };
+        let unproved = UnprovedDeaths { jobs: self.ledger.jobs_that_depend_on(&vanished), nodes: vanished };
         let in_a_process = self.processes.iter().find_map(|(id, process)| {
             let census @ Census { owned_records, borrowed_records, tables, loans, tickets, backlog_bytes, .. } =
                 process.owner.census();
             if jobs_are_over {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
-            let kept =
-                owned_records + borrowed_records + census.standby_records + tables + loans + tickets + backlog_bytes;
+            let for_records =
+                owned_records + borrowed_records + census.standby_records + tables + loans + backlog_bytes;
+            let kept = tickets + if self.may_keep_records(*id, &unproved) { 0 } else { for_records };
             // A driver may have been disowned, or have outlived every node that it knew of.
             let has_a_cluster =
                 self.ledger.is_alive((*id).into()) && self.daemons.contains_key(&process.owner.node().id);
             (kept > 0 && has_a_cluster).then(|| format!("an owner leaked: {id:?} {census:?}"))
         });
-        in_a_process.or_else(|| self.daemons.values().find_map(|daemon| self.find_leak_in(daemon, jobs_are_over)))
+        in_a_process
+            .or_else(|| self.daemons.values().find_map(|daemon| self.find_leak_in(daemon, jobs_are_over, &unproved)))
     }
 
-    fn find_leak_in(&self, daemon: &Daemon, jobs_are_over: bool) -> Option<String> {
+    fn may_keep_records(&self, owner: OwnerId, unproved: &UnprovedDeaths) -> bool {
+        !owner.is_driver() && unproved.nodes.contains(&owner.home)
+            || self.ledger.driver_of(owner).is_some_and(|driver| unproved.jobs.contains(&driver))
+    }
+
+    fn find_leak_in(&self, daemon: &Daemon, jobs_are_over: bool, unproved: &UnprovedDeaths) -> Option<String> {
         let (id, report) = (daemon.member.id, daemon.node.report());
+        let may_stay = |owner: OwnerId| self.may_keep_records(owner, unproved);
+        let owners = || daemon.node.stored_pieces().map(|(version, ..)| version.record.owner);
+        let must_be_empty = !owners().any(may_stay);
         let leaks = [
             ("tasks", report.tasks_queued + report.tasks_running > 0),
-            ("resources", report.available != daemon.member.resources),
-            ("copies", report.stored_parts > 0),
-            ("bytes", report.memory_bytes + report.spilled_bytes > 0),
-            ("files", daemon.disk.files() > 0),
-            ("subscriptions", report.subscriptions > 0),
+            ("resources", report.available != daemon.member.resources && unproved.jobs.is_empty()),
+            ("copies", !owners().all(may_stay) || must_be_empty && report.stored_parts > 0),
+            ("bytes", must_be_empty && report.memory_bytes + report.spilled_bytes > 0),
+            ("files", must_be_empty && daemon.disk.files() > 0),
+            ("subscriptions", report.subscriptions > 0 && unproved.jobs.is_empty()),
             ("jobs", jobs_are_over && !report.jobs.is_empty()),
         ];
         match leaks.into_iter().find(|&(_, leaked)| leaked) {
