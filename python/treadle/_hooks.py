@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import exceptions
 from treadle._current import ambient_task
 from treadle._failures import failure_error, lost_error
-from treadle._pickling import dumps, pickle_parts
+from treadle._pickling import pickle_parts
 from treadle._session import ensure_connected
 from treadle._tables import polars_survives_arrow, polars_writes_to_foreign_memory
 from treadle._worker import encode_error
@@ -20,7 +20,6 @@ if TYPE_CHECKING:
 
 __all__ = [
     "ambient_task",
-    "dumps",
     "encode_error",
     "ensure_connected",
     "failure_error",

@@ -53,6 +53,10 @@ class Setup(NamedTuple):
     def of_this_job() -> Setup:
         encoded = _native.job_setup()
         assert encoded is not None, "a worker learns its job before it runs any of the job's code"
+        return Setup.decode(encoded)
+
+    @staticmethod
+    def decode(encoded: bytes) -> Setup:
         setup = Setup(*json.loads(encoded))
         return setup._replace(parcels=[Parcel(*fields) for fields in setup.parcels])
 
@@ -82,6 +86,12 @@ class Setup(NamedTuple):
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
         folder, shipped = self._receive(shelf) if self.parcels else (self.folder, [])
+        self.take_environment(shipped)
+        with contextlib.suppress(OSError):
+            os.chdir(folder)
+
+    def take_environment(self, shipped: list[str]) -> None:
+        """Sets this process's variables and its module path, which starts with the `shipped` folders."""
         variables = _expanded(self.env_vars)
         os.environ.update(variables)
         time.tzset()
@@ -89,8 +99,6 @@ class Setup(NamedTuple):
             os.environ["PYTHONPATH"] = os.pathsep.join([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
         extra = _entries(variables.get("PYTHONPATH"))
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self.module_path, *sys.path])
-        with contextlib.suppress(OSError):
-            os.chdir(folder)
 
     def _receive(self, shelf: Shelf) -> tuple[str, list[str]]:
         """The working folder, and the folders to import from."""

@@ -42,9 +42,6 @@ class Hooks(Protocol):
     def ensure_connected(self) -> None:
         """Called when something that needs a session finds none. Connects, or raises."""
 
-    def dumps(self, value: object, /) -> bytes:
-        """Pickles a function or a class, with its buffers inside. What it raises reaches the caller unchanged."""
-
     def pickle_parts(self, value: object, /) -> list[bytes | pickle.PickleBuffer]:
         """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers."""
 
@@ -251,9 +248,9 @@ class Stream:
 
 @final
 class Function:
-    """A function or class, pickled now. It needs no session, and serves many unless it captured refs."""
+    """A function or class, pickled now by `dumps`. It needs no session, and serves many unless it captured refs."""
 
-    def __new__(cls, target: object) -> Function: ...
+    def __new__(cls, target: object, dumps: Callable[[object], bytes]) -> Function: ...
     @property
     def digest(self) -> bytes: ...  # 8 bytes.
 
@@ -279,6 +276,7 @@ class Template:
         second_copy: bool = True,
         may_be_passed: bool = False,  # Later calls go ahead of one whose input has yet to be made.
         details: bytes = ...,  # Comes back as `Task.details`.
+        preload: bytes = ...,  # Given to the zygote of a worker that is started for such a task.
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
     ) -> Template:
         """`check` raises if arguments do not fit. It is skipped for positional calls of a length it last accepted."""

@@ -11,7 +11,7 @@ import copyreg
 import pickle
 import sys
 from collections.abc import Callable
-from types import FunctionType, SimpleNamespace
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 
 import cloudpickle
@@ -93,6 +93,28 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._tables = self._tables or _tables.Reducer()
             return self._tables.reduce(obj)
         return NotImplemented
+
+
+class DefinitionPickler(_Pickler):
+    """Pickles a function or a class, with its buffers inside, and notes the modules that unpickling it will import."""
+
+    def __init__(self) -> None:
+        super().__init__(out_of_band=False)
+        self.modules: set[str] = set()
+
+    def dumps(self, definition: object) -> bytes:
+        pickled: bytes = self.parts(definition)[0]
+        return pickled
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        if type(obj) is ModuleType:
+            self.modules.add(obj.__name__)
+        elif (
+            reduced is NotImplemented and callable(obj) and isinstance(module := getattr(obj, "__module__", None), str)
+        ):
+            self.modules.add(module)  # A function or a class that travels by name. Each instance names one too.
+        return reduced
 
 
 def _is_importable(definition: type | FunctionType) -> bool:

@@ -1,11 +1,12 @@
 """Where a node keeps the code that drivers have sent it: one folder for each archive, named by its digest.
 
-Workers and the zygote agree through locks on bytes of one file, which the kernel lets go of however a process ends.
+Workers and zygotes agree through locks on bytes of one file, which the kernel lets go of however a process ends.
 Each archive has a byte that its users share, and one for whoever is unpacking it.
 """
 
 from __future__ import annotations
 
+import contextlib
 import fcntl
 import os
 import time
@@ -43,7 +44,7 @@ class Shelf:
         return folder
 
     def sweep(self, keep_seconds: float = _KEEP_UNUSED_SECONDS) -> None:
-        """For the zygote. Removes what every sweep for that long has found unused."""
+        """For a zygote. Removes what every sweep for that long has found unused."""
         now, before, self._unused_since = time.monotonic(), self._unused_since, {}
         try:
             locks = self._open_locks()
@@ -54,15 +55,11 @@ class Shelf:
                 if not _try_lock(locks, _byte_of(name)):
                     continue
                 if now - before.get(name, now) >= keep_seconds:
-                    _remove(os.path.join(self._folder, name))
+                    _discard(os.path.join(self._folder, name))
                 else:
                     self._unused_since[name] = before.get(name, now)
         finally:
             os.close(locks)
-
-    def clear(self) -> None:
-        """For the zygote, while there are no workers."""
-        _remove(self._folder)
 
     def _open_locks(self) -> int:
         return os.open(os.path.join(self._folder, _LOCKS), os.O_RDWR | os.O_CREAT, 0o600)
@@ -79,6 +76,14 @@ def _try_lock(locks: int, byte: int) -> bool:
     except OSError:
         return False
     return True
+
+
+def _discard(folder: str) -> None:
+    """Renames it first, so that a process which dies while removing it leaves nothing that looks complete."""
+    unfinished = folder.removesuffix(_UNFINISHED) + _UNFINISHED
+    with contextlib.suppress(OSError):
+        os.rename(folder, unfinished)
+    _remove(unfinished)
 
 
 def _remove(folder: str) -> None:

@@ -7,10 +7,10 @@ import pickle
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, NamedTuple
 
-from treadle import _native, _session
+from treadle import _native, _preloading, _session
 from treadle._generator import ObjectRefGenerator
 from treadle._options import Options
-from treadle._pickling import dumps
+from treadle._pickling import DefinitionPickler, dumps
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
@@ -22,17 +22,24 @@ class Definition:
         self.id = os.urandom(16)
         self._pickled: tuple[bytes, _native.Function] | None = None
         self._ancestor: bytes | None = None
+        self._imports_libraries = False  # Known once it has been pickled.
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_pickled": None, "_ancestor": self._recurring_id()}
+        return vars(self) | {"_pickled": None, "_ancestor": self._recurring_id(), "_imports_libraries": False}
 
     def pickled(self) -> tuple[bytes, _native.Function]:
         """With the id under which nodes and workers keep it. Copies whose globals differ must not share one."""
         if self._pickled is None:
-            function = _native.Function(self.target)
+            pickler = DefinitionPickler()
+            function = _native.Function(self.target, pickler.dumps)
+            self._imports_libraries = _preloading.imports_libraries(pickler.modules)
             self._pickled = self._recurring_id() or self.id[:8] + function.digest, function
             _session.reset_at_shutdown(self)
         return self._pickled
+
+    def preload(self, options: Options) -> bytes:
+        """What a worker that is started for it should have imported already. Call `pickled` first."""
+        return _preloading.request(options.get("num_cpus", 1)) if self._imports_libraries else b""
 
     def _recurring_id(self) -> bytes | None:
         """A task that submits itself, directly or through others, would otherwise define itself anew at each level."""

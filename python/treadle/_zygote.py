@@ -1,7 +1,8 @@
 """The process that a node's workers are forked from: `python -m treadle._zygote SOCKET KEY_FILE NODE_ID`.
 
 The node writes `fork N` and `kill N` to its standard input, and reads `exit N REASON` and `stopped N` from
-descriptor 3. It never starts a thread, so that a child inherits no lock that is held.
+descriptor 3. It never starts a thread, so that a child inherits no lock that is held. A node may have several, which
+differ in the libraries that they have imported (`_preloading`).
 """
 
 from __future__ import annotations
@@ -16,7 +17,7 @@ import time
 import traceback
 from typing import NamedTuple, NoReturn
 
-from treadle import _worker
+from treadle import _preloading, _worker
 from treadle._pipes import Pipes
 from treadle._shelf import Shelf
 
@@ -44,7 +45,6 @@ class Zygote:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGCHLD, lambda _number, _frame: None)
         signal.set_wakeup_fd(self._wake_up, warn_on_full_buffer=False)
-        self._shelf.clear()  # Nothing on an old disk is believed.
         try:
             self._obey_orders()
         except BrokenPipeError:
@@ -54,7 +54,7 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._children:
                 os.waitpid(pid, 0)
-            self._shelf.clear()
+            self._shelf.sweep(keep_seconds=0)
 
     def _obey_orders(self) -> None:
         unfinished, swept_at = b"", time.monotonic()
@@ -119,6 +119,7 @@ class Zygote:
             with open(os.devnull, "rb") as nothing:
                 os.dup2(nothing.fileno(), _ORDERS)
             gc.enable()
+            _preloading.reseed()
             _worker.main(*self._node, number, self._shelf, output)
             status = 0
         except BaseException:
@@ -143,6 +144,7 @@ def main() -> None:
     gc.disable()
     for module in _PRELOADED:
         importlib.import_module(module)
+    _preloading.preload()
     # The collector writes to every object that it visits, which would give each worker its own copy of these pages.
     gc.freeze()
     Zygote(*sys.argv[1:]).serve()

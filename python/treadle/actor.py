@@ -78,6 +78,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
             retries=options.get("max_restarts", 0),
             details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
+            preload=self._definition.preload(options),
             **_templates.placement(options, default_cpus),
         )
 

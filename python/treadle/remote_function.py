@@ -69,6 +69,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             timeout=options.get("timeout"),
             check=self._signature.check,
+            preload=self._definition.preload(options),
             **_templates.placement(options, default_cpus=1),
             **_templates.calling(options, yields(function)),
         )

@@ -32,6 +32,9 @@ pub struct Template {
     pub may_be_passed: bool,
     /// What only Python needs: the method's name, the exceptions to retry, an actor's concurrency.
     pub details: Blob,
+    /// Which libraries a worker that is started for this task may be forked with, in terms that only Python reads.
+    /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
+    pub preload: Blob,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

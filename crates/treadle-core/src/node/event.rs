@@ -13,6 +13,7 @@ use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::link_quality::{LinkSample, StallNotice};
 use crate::member::{Listing, Member};
 use crate::resources::Resources;
+use crate::wire::Blob;
 
 #[derive(Debug)]
 pub enum Event {
@@ -72,8 +73,8 @@ pub enum Effect {
     Watch(Vec<Arc<Member>>),
     /// From now on, the heartbeats to exactly these nodes carry these notices.
     StallNotices(Vec<(NodeId, StallNotice)>),
-    /// Answered by `Attached` or `Exited`.
-    StartWorker(OwnerId),
+    /// Answered by `Attached` or `Exited`. `preload` is from the template of the task that the worker is started for.
+    StartWorker { worker: OwnerId, preload: Blob },
     /// Answered by `Exited`.
     KillWorker(OwnerId),
     /// Answered by `IoDone`. I/O jobs may run in any order, and at once.

@@ -34,7 +34,13 @@ impl Folder {
     pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
         let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
         let path = private_folder(chosen.unwrap_or(&fresh))?;
-        Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))
+        let folder = Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
+        // An earlier node may have lost power before the code that it unpacked had reached the disk.
+        let code = folder.path.join(CODE);
+        if code.exists() {
+            fs::remove_dir_all(&code).map_err(Error::file(&code))?;
+        }
+        Ok(folder)
     }
 
     /// None if someone else has it.

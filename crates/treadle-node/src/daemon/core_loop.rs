@@ -22,7 +22,7 @@ use super::owners::Owners;
 use super::peers::Peers;
 use super::rest::Rest;
 use super::watch::Watch;
-use super::zygote::Zygote;
+use super::zygotes::Zygotes;
 use super::{Config, Context, Error};
 use crate::logs::Tail;
 
@@ -34,7 +34,7 @@ pub struct CoreLoop {
     node: Node,
     peers: Peers,
     owners: Owners,
-    zygote: Zygote,
+    zygotes: Zygotes,
     io_pool: IoPool,
     watch: Watch,
     housekeeping: Housekeeping,
@@ -62,7 +62,7 @@ impl CoreLoop {
             ),
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
-            zygote: Zygote::start(config, context.member.id, context.inbox.clone()),
+            zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),
             watch,
             housekeeping: Housekeeping::default(),
             incidents: Incidents::default(),
@@ -90,7 +90,7 @@ impl CoreLoop {
         let goodbyes = timeout(TIME_FOR_GOODBYES, async {
             tokio::join!(self.peers.close(), self.owners.close(), self.departure.closed())
         });
-        let _ = tokio::join!(goodbyes, self.zygote.stop());
+        let _ = tokio::join!(goodbyes, self.zygotes.stop());
         tracing::info!("left");
     }
 
@@ -165,11 +165,11 @@ impl CoreLoop {
             Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),
             Effect::Watch(members) => self.watch.set(members),
             Effect::StallNotices(notices) => self.watch.set_notices(notices),
-            Effect::StartWorker(worker) => {
+            Effect::StartWorker { worker, preload } => {
                 self.owners.expect(worker);
-                self.zygote.fork(worker);
+                self.zygotes.fork(worker, preload);
             }
-            Effect::KillWorker(worker) => self.zygote.kill(worker),
+            Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job),
             Effect::Delete(file) => self.io_pool.delete(file),
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),

@@ -26,6 +26,7 @@ mod sockets;
 mod threads;
 mod watch;
 mod zygote;
+mod zygotes;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;

@@ -2,10 +2,14 @@
 //!
 //! We write `fork N` and `kill N` to its standard input, and it writes `exit N REASON` to its descriptor 3.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -17,20 +21,25 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId};
 use treadle_core::node::Event;
+use treadle_core::wire::Blob;
 
 use super::Config;
 use super::inbox::{Inbox, Input};
 
 const REPORTS: RawFd = 3;
+const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
 const IDLE_LIFE: Duration = Duration::from_secs(60);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 /// Keeps a Python that cannot start from being tried in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
+/// Dropping it ends the process and its workers, without waiting for them.
 pub struct Zygote {
     /// Holds two orders for each worker at most.
     orders: mpsc::UnboundedSender<Order>,
+    /// How many workers were ordered, and have not been reported as ended.
+    unreported: Arc<AtomicUsize>,
     task: JoinHandle<()>,
 }
 
@@ -40,14 +49,21 @@ enum Order {
 }
 
 impl Zygote {
-    pub fn start(config: &Config, node: NodeId, inbox: Inbox) -> Self {
-        let (orders, ordered) = mpsc::unbounded_channel();
-        let keeper = Keeper { config: config.clone(), node, inbox, ordered, workers: Set::default() };
-        Self { orders, task: tokio::spawn(keeper.run()) }
+    /// `preload` is a request from [`treadle_core::task::Template::preload`], which only Python reads.
+    pub fn start(config: &Config, node: NodeId, inbox: Inbox, preload: Blob) -> Self {
+        let ((orders, ordered), unreported) = (mpsc::unbounded_channel(), Arc::default());
+        let (config, workers) = (config.clone(), Set::default());
+        let keeper = Keeper { config, node, preload, inbox, ordered, workers, unreported: Arc::clone(&unreported) };
+        Self { orders, unreported, task: tokio::spawn(keeper.run()) }
     }
 
     pub fn fork(&self, worker: OwnerId) {
+        self.unreported.fetch_add(1, Ordering::Relaxed);
         self.order(Order::Fork(worker.number));
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.unreported.load(Ordering::Relaxed) > 0
     }
 
     pub fn kill(&self, worker: OwnerId) {
@@ -68,10 +84,13 @@ impl Zygote {
 struct Keeper {
     config: Config,
     node: NodeId,
+    preload: Blob,
     inbox: Inbox,
     ordered: mpsc::UnboundedReceiver<Order>,
     /// Those that were ordered, and have not been reported as ended.
     workers: Set<u32>,
+    /// Shared with the [`Zygote`], which counts a worker before its order has arrived here.
+    unreported: Arc<AtomicUsize>,
 }
 
 impl Keeper {
@@ -101,6 +120,7 @@ impl Keeper {
         let mut command = Command::new(&self.config.python);
         command.args(["-m", "treadle._zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
+        command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
         let hand_over = move || {
             // SAFETY: both calls may be made between fork and exec. The second matters if the pipe was 3 already.
             let failed =
@@ -146,6 +166,7 @@ impl Keeper {
 
     async fn report(&mut self, number: u32, reason: &str) {
         if self.workers.remove(&number) {
+            self.unreported.fetch_sub(1, Ordering::Relaxed);
             let owner = OwnerId { home: self.node, number };
             self.inbox.send(Input::WorkerEnded { owner, reason: reason.to_owned() }).await;
         }
@@ -169,7 +190,7 @@ async fn end(mut child: Child) -> String {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
@@ -179,16 +200,17 @@ mod tests {
     /// Dies when asked for worker 4.
     const FAKE_ZYGOTE: &str = r#"#!/bin/sh
         while read order; do
-            case "$order" in "fork 4") exit 7 ;; kill*) echo "exit ${order#kill } was killed" >&3 ;; esac
+            case "$order" in
+                "fork 4") exit 7 ;;
+                kill*) echo "exit ${order#kill } was killed by [$TREADLE_PRELOAD]" >&3 ;;
+            esac
         done"#;
 
-    #[tokio::test]
-    async fn every_worker_is_reported_once_whatever_becomes_of_the_zygote() {
-        let folder = tempfile::tempdir().unwrap();
-        let python = folder.path().join("python");
-        let (listen, http_port, store_bytes, logs) = (([127, 0, 0, 1], 0).into(), 0, 0, folder.path().into());
+    pub fn config_in(folder: &Path) -> Config {
+        let python = folder.join("python");
+        let (listen, http_port, store_bytes, logs) = (([127, 0, 0, 1], 0).into(), 0, 0, folder.into());
         let (advertise, join, key_file, resources, socket, spill, environment) = Default::default();
-        let config = Config {
+        Config {
             listen,
             http_port,
             logs,
@@ -201,9 +223,20 @@ mod tests {
             spill,
             python,
             environment,
-        };
+        }
+    }
+
+    pub fn install_fake_python(config: &Config) {
+        fs::write(&config.python, FAKE_ZYGOTE).unwrap();
+        fs::set_permissions(&config.python, fs::Permissions::from_mode(0o700)).unwrap();
+    }
+
+    #[tokio::test]
+    async fn every_worker_is_reported_once_whatever_becomes_of_the_zygote() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = config_in(folder.path());
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let zygote = Zygote::start(&config, node, inbox);
+        let zygote = Zygote::start(&config, node, inbox, Blob::default());
         let mut expect = async |number, words| match inputs.recv().await.unwrap() {
             Input::WorkerEnded { owner, reason } => {
                 assert!(owner.number == number && reason.contains(words), "{reason}")
@@ -214,8 +247,7 @@ mod tests {
         zygote.fork(OwnerId { home: node, number: 2 });
         expect(2, "cannot run").await;
 
-        fs::write(&config.python, FAKE_ZYGOTE).unwrap();
-        fs::set_permissions(&config.python, fs::Permissions::from_mode(0o700)).unwrap();
+        install_fake_python(&config);
         zygote.fork(OwnerId { home: node, number: 4 });
         expect(4, "exit status: 7").await;
 

@@ -39,8 +39,8 @@ pub struct Function {
 #[pymethods]
 impl Function {
     #[new]
-    fn new(target: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let encoded = Encoded::function(target)?;
+    fn new(target: &Bound<'_, PyAny>, dumps: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let encoded = Encoded::function(target, dumps)?;
         let code = pack::pieces(target.py(), slice::from_ref(&encoded))?;
         Ok(Self { code, captured: encoded.nested.refs, shared: Default::default() })
     }
@@ -74,7 +74,7 @@ impl Template {
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
-        details = b"".as_slice(), check = None,
+        details = b"".as_slice(), preload = b"".as_slice(), check = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -93,6 +93,7 @@ impl Template {
         second_copy: bool,
         may_be_passed: bool,
         details: &[u8],
+        preload: &[u8],
         check: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
@@ -119,6 +120,7 @@ impl Template {
             second_copy,
             may_be_passed,
             details: details.to_vec().into(),
+            preload: preload.to_vec().into(),
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
         Ok(Self { prepared: Arc::new(Prepared { template, function, returns_nothing, check, accepted }), actor: None })

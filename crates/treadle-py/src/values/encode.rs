@@ -16,9 +16,9 @@ use treadle_core::wire;
 
 use super::table::{self, LastSchema};
 use super::{Envelope, Tag, array, frame, pack};
-use crate::hooks;
 use crate::refs::{ObjectRef, pickling};
 use crate::session::Session;
+use crate::{hooks, interpreter};
 
 const PICKLE_PROTOCOL: u8 = 5;
 /// Past these, cloudpickle's cost of starting no longer shows, so it is not worth looking further.
@@ -99,9 +99,8 @@ impl Encoded {
     }
 
     /// The arrays that it captured are in the pickle, so that each worker has its own, which it may change.
-    pub fn function(target: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let py = target.py();
-        let (pickle, refs) = pickling::collecting(|| hooks::call(py, "dumps", (target,)));
+    pub fn function(target: &Bound<'_, PyAny>, dumps: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let (pickle, refs) = pickling::collecting(|| interpreter::call(dumps, (target,), None));
         Self::pickled(vec![Part::Bytes(pickle?.extract()?)], refs, None)
     }
 

@@ -113,7 +113,7 @@ impl Host {
             Effect::Send { link: Party::Owner(to), frame } => {
                 self.processes.get_mut(&to).expect("no process ends here").owner.handle(now, frame);
             }
-            Effect::StartWorker(id) => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
+            Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
             Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
             Effect::Joined => self.has_joined = true,
             other => unreachable!("nothing dies, leaves or spills in a crowd: {other:?}"),

@@ -81,6 +81,7 @@ pub fn template(returns: u32) -> Template {
         second_copy: true,
         may_be_passed: false,
         details: Default::default(),
+        preload: Default::default(),
     }
 }
 

@@ -179,6 +179,7 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         second_copy: !(cx.features.options && cx.chance.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
         details: Default::default(),
+        preload: Default::default(),
     };
     if kind == Kind::Function {
         template.demand = Resources::from_amounts([(CPU, cx.chance.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);

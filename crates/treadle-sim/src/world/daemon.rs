@@ -191,7 +191,7 @@ impl World {
             }
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
             Effect::StallNotices(notices) => daemon.stall_notices = notices,
-            Effect::StartWorker(worker) => self.start_worker(worker),
+            Effect::StartWorker { worker, .. } => self.start_worker(worker),
             Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
             Effect::Io { id: job_id, job } => {
                 self.agenda.after(self.chance.micros(20..20_000), Happening::DoIo(id, job_id, job));

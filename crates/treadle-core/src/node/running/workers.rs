@@ -13,6 +13,7 @@ use crate::resources::UNIT;
 use crate::task::Strategy;
 use crate::time::Time;
 use crate::timing::DISK_UNUSABLE_AFTER;
+use crate::wire::Blob;
 use crate::{Map, Set};
 
 const MOST_WORKERS: usize = 8192;
@@ -123,7 +124,7 @@ impl Node {
         self.workers.starting < self.cpus() + 8 && self.workers.count() < MOST_WORKERS
     }
 
-    pub(crate) fn start_worker(&mut self, job: JobId) -> OwnerId {
+    pub(crate) fn start_worker(&mut self, job: JobId, preload: Blob) -> OwnerId {
         self.retire_surplus_workers_of_other_jobs(job);
         if self.workers.starting == 0 {
             self.disk.note_worker_progress(self.now);
@@ -133,7 +134,7 @@ impl Node {
         self.counters.workers_started += 1;
         let id = OwnerId::worker(self.me.id, self.workers.started);
         self.workers.all.insert(id, Worker::new(job, self.now));
-        self.effects.push(Effect::StartWorker(id));
+        self.effects.push(Effect::StartWorker { worker: id, preload });
         id
     }
 

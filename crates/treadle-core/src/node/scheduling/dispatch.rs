@@ -163,7 +163,7 @@ impl Node {
 
         // An actor gets a new process: one that has run tasks may own objects, which would die with the actor.
         let idle = if batch.template.kind == Kind::Function { job.idle_workers.pop() } else { None };
-        let worker = idle.unwrap_or_else(|| self.start_worker(job_id));
+        let worker = idle.unwrap_or_else(|| self.start_worker(job_id, batch.template.preload.clone()));
         match extra {
             Some(length) => self.extra_slots.take(self.now, worker, job_id, batch.template.clone(), length),
             None if demand.cpu > 0 => self.extra_slots.note_regular_grant(self.now),

@@ -156,6 +156,7 @@ mod tests {
             second_copy: true,
             may_be_passed: false,
             details: Default::default(),
+            preload: Default::default(),
         })
     }
 
