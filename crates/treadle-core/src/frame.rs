@@ -32,8 +32,9 @@ pub enum Frame {
     CutOff { is_degraded: bool },
     /// From a driver to its node, or the other way if it was stopped: the job is over.
     Goodbye,
-    /// From one node to another, which is to pass it on to `node`.
-    Via { node: NodeId, parcel: Parcel },
+    /// From one node to another, which is to pass it on to `node`. If the parcel is from a process, packets for that
+    /// process are to be written to its node at most once in `interval` (`node/routes/fan_out.rs`).
+    Via { node: NodeId, parcel: Parcel, interval: Duration },
     /// The answer, when that node seems to be out of reach, and when it is back.
     Way { node: NodeId, way: Way },
     /// From one node to another, perhaps through a third: I send to you over a link of my own, so do likewise.
@@ -97,6 +98,11 @@ impl From<Parcel> for Frame {
 }
 
 impl Parcel {
+    /// Only a packet has one.
+    pub(crate) fn sender(&self) -> Option<Party> {
+        if let Self::Packet(packet) = self { Some(packet.from) } else { None }
+    }
+
     pub(crate) fn addressee(&self) -> Party {
         match self {
             Self::Packet(Packet { to, .. }) | Self::Gone { to, .. } => *to,

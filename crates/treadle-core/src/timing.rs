@@ -54,6 +54,12 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 // Relays.
 
+/// How long a relayed packet with no messages is held on each hop, so that those of many channels share one write.
+pub const HOLD_ACKNOWLEDGEMENTS_FOR: Duration = Duration::from_millis(100);
+/// About what one small packet costs a virtual machine's core, from its network to the process.
+pub const PACKET_COST: Duration = Duration::from_micros(100);
+/// The longest that a packet with messages is held on one hop, for a process that deals with many parties at once.
+pub const LONGEST_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a link stays in use after the last reason for it, and a relay is avoided after it has failed.
 pub const KEEP_ROUTE_FOR: Duration = Duration::from_secs(30);
 /// How long a node with no working relay waits before it dials. One end is most likely slow, and will soon catch up.

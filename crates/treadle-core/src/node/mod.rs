@@ -75,6 +75,7 @@ pub struct Node {
     ways: routes::ways::Ways,
     transit: routes::transit::Transit,
     batcher: routes::batching::Batcher,
+    fan_out: routes::fan_out::FanOut,
     roster: cluster::roster::Roster,
     gossip: cluster::gossip::Gossip,
     callers: cluster::reunion::Callers,
@@ -140,6 +141,7 @@ impl Node {
             ways: Default::default(),
             transit: Default::default(),
             batcher: Default::default(),
+            fan_out: routes::fan_out::FanOut::new((me.resources.cpu / crate::resources::UNIT) as u32),
             roster: cluster::roster::Roster::new(me.clone()),
             gossip: Default::default(),
             callers: Default::default(),
@@ -233,15 +235,15 @@ impl Node {
             self.advise_owners(),
             self.send_rumours(),
             self.tend_subscriptions(),
-            self.release_held_frames(),
             self.replicator.has_work().then_some(self.now),
             self.advance_reads(),
         ];
         self.send_packets();
+        let next_release = self.release_held_frames();
         self.finish_leaving();
         effects.append(&mut self.effects);
         let tick = if self.is_at_rest() { self.now + REST } else { self.next_tick };
-        self.clock.to_real(wakes.into_iter().flatten().fold(tick, Time::min))
+        self.clock.to_real(wakes.into_iter().chain([next_release]).flatten().fold(tick, Time::min))
     }
 
     fn is_at_rest(&self) -> bool {
@@ -260,6 +262,8 @@ impl Node {
         self.review_silences();
         self.tend_ways();
         self.tend_transit();
+        self.fan_out.tick(self.now);
+        self.batcher.tick(self.now);
         self.call_back();
         self.tend_neighbours();
         self.tend_transfers();

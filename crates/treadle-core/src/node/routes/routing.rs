@@ -1,5 +1,7 @@
 //! Frames in and out: our own, and those that we relay for the processes attached to us.
 
+use std::time::Duration;
+
 use crate::frame::{Frame, Packet, Parcel, Verdicts};
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::member::{Health, Standing};
@@ -91,7 +93,9 @@ impl Node {
                 self.send_gone(owner, to);
                 self.on_death(owner.into());
             }
-            (Frame::Via { node, parcel }, Party::Node(sender)) => self.pass_on(sender, node, parcel),
+            (Frame::Via { node, parcel, interval }, Party::Node(sender)) => {
+                self.pass_on(sender, node, parcel, interval)
+            }
             (Frame::Way { node, way }, Party::Node(crossing)) => self.on_way(crossing, node, way),
             (Frame::Direct { from }, Party::Node(_)) => self.keep_direct(from),
             (Frame::TestTransfer { lane, echo, .. }, Party::Node(node)) => self.on_test_transfer(node, lane, echo),
@@ -176,12 +180,28 @@ impl Node {
     /// Drops the parcel if there is no way to its addressee just now.
     fn send_parcel(&mut self, parcel: Parcel) {
         let node = match parcel.addressee() {
-            Party::Owner(owner) if self.links.is_attached(owner) => return self.send_to_guest(owner, parcel.into()),
+            Party::Owner(owner) if self.links.is_attached(owner) => {
+                parcel.sender().into_iter().for_each(|from| self.fan_out.note_received(owner, from));
+                return self.send_to_guest(owner, parcel.into());
+            }
             party => self.node_of(party),
         };
-        let Some(crossing) = self.relay_to(node) else { return self.send_directly(node, parcel.into()) };
-        self.ways.add_load(self.now, node, parcel.weight());
-        self.send_hop(crossing, parcel, |parcel| Frame::Via { node, parcel });
+        let crossing = self.relay_to(node);
+        if let (Some(_), Parcel::Packet(Packet { from: Party::Owner(owner), to, messages: Some(_), .. })) =
+            (crossing, &parcel)
+        {
+            self.fan_out.note_sent(*owner, *to);
+        }
+        let interval = parcel.sender().map_or(Duration::ZERO, |sender| self.fan_out.interval_from(sender));
+        if let Some(crossing) = crossing {
+            self.ways.add_load(self.now, node, parcel.weight());
+            return self.send_hop(crossing, parcel, interval, |parcel| Frame::Via { node, parcel, interval });
+        }
+        // A neighbour's own packets share the link with those that it relays.
+        match interval.max(self.fan_out.interval_to(parcel.addressee())) {
+            Duration::ZERO => self.send_directly(node, parcel.into()),
+            interval => self.send_hop(node, parcel, interval, Frame::from),
+        }
     }
 
     /// The relay to send to `node` through just now, if there is one. It is watched from now on.
@@ -189,12 +209,6 @@ impl Node {
         let relay = self.crossing_to(node).filter(|_| self.is_addressable(node))?;
         self.liveness.watch(self.now, relay.into());
         Some(relay)
-    }
-
-    pub(crate) fn send_directly(&mut self, node: NodeId, frame: Frame) {
-        if self.is_addressable(node) {
-            self.effects.push(Effect::Send { link: node.into(), frame });
-        }
     }
 
     pub(crate) fn is_addressable(&self, node: NodeId) -> bool {

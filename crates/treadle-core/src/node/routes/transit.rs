@@ -1,10 +1,11 @@
 //! Being a crossing (`ways`): passing parcels on to a node of our row or column, and watching it for those who send them.
 
 use std::mem;
+use std::time::Duration;
 
 use crate::Map;
 use crate::frame::{Frame, Parcel, Way};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Party};
 use crate::node::Node;
 use crate::time::Time;
 use crate::timing::{BEAT, KEEP_ROUTE_FOR, WATCH_FOR};
@@ -33,9 +34,13 @@ impl Transit {
 }
 
 impl Node {
-    pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel) {
+    pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel, interval: Duration) {
         self.transit.note_sender(self.now, sender, node);
-        self.send_hop(node, parcel, Frame::from);
+        if let Some(Party::Owner(process)) = parcel.sender() {
+            self.fan_out.note_asked(self.now, process, interval);
+        }
+        let onward_interval = self.fan_out.interval_to(parcel.addressee());
+        self.send_hop(node, parcel, onward_interval, Frame::from);
     }
 
     pub(crate) fn tend_transit(&mut self) {

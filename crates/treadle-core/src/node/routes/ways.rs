@@ -6,6 +6,7 @@
 //! change of way costs at most a resend.
 
 use std::mem;
+use std::time::Duration;
 
 use super::layout::Crossings;
 use crate::frame::{Frame, Packet, Parcel, Way};
@@ -91,7 +92,8 @@ impl Node {
         // If our link to it is cut, it must meet the cut too, and not wait while a crossing says that we are well.
         let route = self.ways.route(self.now, node);
         if let Some(crossing) = route.heard_through.take_if(|_| self.now < route.direct_until) {
-            self.send_directly(crossing, Frame::Via { node, parcel: Parcel::Direct { from: self.me.id, to: node } });
+            let parcel = Parcel::Direct { from: self.me.id, to: node };
+            self.send_directly(crossing, Frame::Via { node, parcel, interval: Duration::ZERO });
         }
     }
 
