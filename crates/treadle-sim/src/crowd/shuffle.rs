@@ -166,6 +166,24 @@ mod tests {
     }
 
     #[test]
+    fn the_drivers_node_gets_no_tasks_and_no_stripes_of_a_job_that_uses_the_whole_grid() {
+        let mut crowd = Crowd::gather(100);
+        crowd.shuffle(1000, |_| {});
+        let report = crowd.hosts[0].node.report();
+        assert_eq!((report.workers, report.stored_parts), (0, 0));
+    }
+
+    #[test]
+    fn the_drivers_node_takes_its_share_of_long_tasks() {
+        let mut crowd = Crowd::gather(100);
+        crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
+        let now = crowd.now;
+        submit(crowd.hosts[0].driver(now), 1, (0..100).map(|_| Vec::new()));
+        crowd.run_for(SUSPECT_AFTER);
+        assert!(crowd.hosts.iter().all(|host| host.node.report().tasks_running == 1));
+    }
+
+    #[test]
     fn nodes_that_are_heard_only_now_and_then_cost_few_links_and_no_error() {
         let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
             for host in crowd.hosts[100..108].iter_mut().filter(|host| host.away_until + 20 * STEP < crowd.now) {

@@ -57,7 +57,8 @@ impl Node {
         self.refresh_row();
         self.grid.used_at = self.now;
 
-        let (row, pieces) = (self.row_of_job(version).unwrap_or(&self.grid.row), pieces as usize);
+        let row = self.row_of_job(version).cloned().unwrap_or_else(|| self.grid_row_sparing_driver(version));
+        let pieces = pieces as usize;
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
             let in_job = self.target_in_row_of_job(version, self.me.id, &[self.me.id]);
             in_job
@@ -68,7 +69,20 @@ impl Node {
         } else if pieces < row.len() {
             (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
         } else {
-            row.clone()
+            row
+        }
+    }
+
+    /// This node's row of the grid, where the node of the job's driver is replaced by another of its column. A job that
+    /// uses the whole grid waits for its driver's machine more than for any other. Readers are placed on the nodes that
+    /// rows name, so they stay away too.
+    fn grid_row_sparing_driver(&self, version: Version) -> Row {
+        let Grid { layout, row, .. } = &self.grid;
+        let drivers_node = self.worker_jobs.job_of(version.record.owner).map(|job| self.roster.node_of(job.driver));
+        let is_able = |node| Some(node) != drivers_node && self.roster.standing(node) == Standing::Alive;
+        match drivers_node.filter(|node| row.contains(node)).and_then(|node| layout.fallback_in_column(node, is_able)) {
+            Some(other) => row.iter().map(|&node| if Some(node) == drivers_node { other } else { node }).collect(),
+            None => row.clone(),
         }
     }
 

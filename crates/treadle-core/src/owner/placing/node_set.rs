@@ -35,6 +35,8 @@ pub(crate) struct Sharing {
     sequence: u64,
     /// The demand at the last tick. A demand is lowered only once two ticks agree, as it dips between a job's stages.
     cpu_at_last_tick: u64,
+    /// The tasks that were sent in this tick, and in the two before it. A new demand counts as many.
+    launches: [usize; 3],
     set: NodeSet,
     /// Empty if results are striped over the cluster's own grid.
     row: Row,
@@ -59,6 +61,21 @@ impl Sharing {
     /// Whether a task may be sent to this node for the sake of the stripes that are gathered there.
     pub fn may_read_on(&self, node: NodeId) -> bool {
         self.row.is_empty() || self.includes(node) || self.row.contains(&node)
+    }
+
+    pub fn note_launch(&mut self) {
+        self.launches[0] += 1;
+    }
+
+    fn is_feeding_many(&self) -> bool {
+        self.declared.is_some() && self.launches[1] + self.launches[2] >= ONE_ROW_UP_TO
+    }
+
+    /// Begins a new tick, and returns whether that has changed [`Self::is_feeding_many`].
+    fn age_launches(&mut self) -> bool {
+        let was_feeding_many = self.is_feeding_many();
+        self.launches = [0, self.launches[0], self.launches[1]];
+        self.is_feeding_many() != was_feeding_many
     }
 
     /// The row, if this node has yet to be told it.
@@ -105,6 +122,12 @@ impl Owner {
         if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
     }
 
+    /// The node that is left out of a set with this many able nodes. Feeding so many keeps a driver's machine busier than
+    /// any task would, and one node fewer costs the job little. It is taken back as soon as the tasks prove to be long.
+    pub(super) fn spared_node(&self, able_nodes: usize) -> Option<NodeId> {
+        (self.id.is_driver() && self.sharing.is_feeding_many() && able_nodes > ONE_ROW_UP_TO).then(|| self.node().id)
+    }
+
     /// Call this before tasks are placed. The first declaration holds them back until the node has answered it.
     pub(super) fn raise_demand(&mut self) {
         if self.view.listings.len() < DIVIDE_FROM_NODES || (self.tasks.active as u64) < DECLARE_FROM_TASKS {
@@ -118,6 +141,9 @@ impl Owner {
 
     pub(crate) fn tend_demand(&mut self) {
         let Some((declared, at)) = self.sharing.declared else { return };
+        if self.sharing.age_launches() && self.view.listings.len() > ONE_ROW_UP_TO {
+            self.reseat();
+        }
         let now = self.cpu_demand();
         let cpu = now.max(mem::replace(&mut self.sharing.cpu_at_last_tick, now));
         // A demand beyond the whole cluster's CPUs means the same whatever its size.
@@ -143,7 +169,10 @@ impl Owner {
         let demand = Demand { owner, job, sequence, cpu, stored_bytes: self.repairs.stored_bytes() };
         self.tell_own_node(OwnerToNode::Demand(demand));
         match (mem::replace(&mut self.sharing.declared, (cpu > 0).then_some((demand, self.now))), cpu) {
-            (None, _) => (self.sharing.set, self.sharing.cpu_at_last_tick) = (NodeSet::Undecided, cpu),
+            (None, _) => {
+                (self.sharing.set, self.sharing.cpu_at_last_tick) = (NodeSet::Undecided, cpu);
+                self.sharing.launches = [0, ONE_ROW_UP_TO, 0];
+            }
             (Some(_), 0) => {
                 self.sharing.set = NodeSet::All;
                 self.reseat();

@@ -138,6 +138,7 @@ impl Owner {
     fn place(&mut self, id: RecordId, shape: usize, seat: usize, has_choice: bool) {
         let (&node, _) = self.shapes.all[shape].seats.get_index(seat).expect("it is in range");
         let work = self.launch(id, node, has_choice);
+        self.sharing.note_launch();
         let latest = self.task(id).map(|task| task.template.function);
         let seat = &mut self.shapes.all[shape].seats[seat];
         seat.occupy(self.now, work);

@@ -68,16 +68,17 @@ impl Owner {
             candidates.iter().map(|&(node, slots)| if takes_tasks(node) { slots } else { 0 }).collect();
         let suspects: Set<NodeId> =
             candidates.iter().map(|&(node, _)| node).filter(|&it| !self.is_usable(it) && self.may_return(it)).collect();
+        let able_in_set =
+            candidates.iter().zip(&slots).filter(|&(it, &slots)| slots > 0 && self.sharing.includes(it.0)).count();
+        let spared = self.spared_node(able_in_set);
         let (key, shape) = self.shapes.all.get_index_mut(index).expect("it is in range");
-        let set_can_run_them =
-            candidates.iter().zip(&slots).any(|(it, &slots)| slots > 0 && self.sharing.includes(it.0));
-        let is_confined = key.is_confined() && set_can_run_them;
+        let is_confined = key.is_confined() && able_in_set > 0;
         let first_time = shape.seats.is_empty();
         shape.seats.values_mut().for_each(|seat| (seat.slots, seat.feasible) = (0, false));
         for ((node, _), slots) in candidates.into_iter().zip(slots) {
             let seat = shape.seats.entry(node).or_default();
             (seat.slots, seat.feasible) = (slots, true);
-            seat.is_outside_set = is_confined && !self.sharing.includes(node);
+            seat.is_outside_set = is_confined && (!self.sharing.includes(node) || Some(node) == spared);
         }
         // What waits for a suspect node is left for its column to steal.
         let is_out =
