@@ -193,3 +193,32 @@ fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
         assert_eq!(driver.census().tickets, 0);
     }
 }
+
+#[test]
+fn a_rerun_is_dropped_when_nobody_wants_its_result_any_more() {
+    let mut crowd = Crowd::gather(3);
+    let record = crowd.make_on(1, 3, Vec::new());
+    crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);
+    crowd.cut = Some(|one, _| one == 1);
+    crowd.run_for(Duration::from_secs(5));
+    assert_eq!(crowd.hosts[DRIVER].driver(crowd.now).census().reruns, 1);
+    crowd.hosts[DRIVER].driver(crowd.now).release(record.span(0..1));
+    crowd.run_for(BEAT);
+    assert_eq!(crowd.hosts[DRIVER].driver(crowd.now).census().owned_records, 0);
+}
+
+#[test]
+fn an_attempt_on_a_silent_node_does_not_put_off_the_news_that_an_input_is_lost() {
+    let mut crowd = Crowd::gather(6);
+    let input = crowd.make_on(1, 0, Vec::new());
+    crowd.hosts[2].task_takes = PATIENCE;
+    let template = Template { strategy: Strategy::OnNode { node: crowd.members[2].id, soft: false }, ..template(1) };
+    let driver = crowd.hosts[DRIVER].driver(crowd.now);
+    let task = submit_as(driver, template, &Default::default(), iter::once(vec![input.object(0)]))[0];
+    crowd.run_for(BEAT);
+    crowd.cut = Some(|one, _| one == 1);
+    crowd.run_for(LOSS_DEADLINE / 2);
+    crowd.cut = Some(|one, _| one == 1 || one == 2);
+    crowd.run_for(LOSS_DEADLINE / 2);
+    assert!(is_transient(&crowd.status(task)));
+}

@@ -136,11 +136,7 @@ impl Owner {
     /// Drops an unfinished task whose result nobody holds, if it has been blocked for too long.
     pub(crate) fn drop_if_long_blocked(&mut self, id: RecordId) {
         if self.blocked.has_expired(self.now, id) || self.parked.has_expired(self.now, id.serial) {
-            if self.records[&id].is_pending() {
-                self.fail(id, Arc::new(Failure::Cancelled { task: id }));
-            } else {
-                self.conclude(id, true);
-            }
+            self.fail(id, Arc::new(Failure::Cancelled { task: id }));
         }
     }
 }

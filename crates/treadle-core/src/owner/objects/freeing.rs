@@ -22,9 +22,10 @@ impl Owner {
             Some(record) if record.pins > 0 => {}
             Some(record) if !record.refs.is_empty() => _ = self.lifetimes.thinned.insert(id),
             Some(_) if self.actors.is_alive(id) => self.end_unwanted_actor(id),
-            // A task runs whether or not anyone wants its result.
-            Some(record) if record.task.as_ref().is_some_and(|task| task.is_active()) => self.drop_if_long_blocked(id),
-            Some(_) => self.free(id),
+            Some(record) if record.task.as_ref().is_none_or(|task| !task.is_active()) => self.free(id),
+            // A task runs once whether or not anyone wants its result, but it runs again only for somebody's sake.
+            Some(record) if record.is_pending() => self.drop_if_long_blocked(id),
+            Some(_) => self.conclude(id, true),
         }
         true
     }

@@ -19,10 +19,9 @@ impl Owner {
     /// Moves a task on if its inputs allow, blocks it if they are out of reach, or fails it if they are gone for good.
     pub(crate) fn review(&mut self, id: RecordId) {
         let Some(task) = self.task(id) else { return };
-        let is_out = self.flights.has_any(id.serial);
         match task.stage {
             Stage::Waiting => {}
-            Stage::Queued if !is_out => {}
+            Stage::Queued if !self.flights.has_any(id.serial) => {}
             Stage::Placed => return self.review_placed(id),
             _ => return,
         }
@@ -53,9 +52,8 @@ impl Owner {
         } else if task.stage != Stage::Queued {
             self.enqueue(id);
         }
-        // An attempt that is still out may have its inputs already.
-        let loss = loss.or_else(|| self.loss_of_target(id)).filter(|_| !is_out);
-        self.set_blocked_by(id, loss);
+        // Any attempt that is still out has fallen silent, so it is no reason to keep waiters in the dark.
+        self.set_blocked_by(id, loss.or_else(|| self.loss_of_target(id)));
     }
 
     /// A gate is for whole records. This is the loss of an input whose record is only partly lost, a final one first.
