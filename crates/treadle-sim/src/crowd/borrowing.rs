@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::Span;
+use treadle_core::member::Standing;
+use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Hints, Status, Step};
-use treadle_core::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::timing::{GIVE_UP_AFTER, HARMLESS_PAUSE, SUSPECT_AFTER};
 
 use super::shuffle::submit;
 use super::{Crowd, PATIENCE, STEP};
@@ -263,4 +265,23 @@ fn a_small_put_that_was_freed_is_reported_at_once_though_its_neighbour_lives() {
     crowd.run_for(SUSPECT_AFTER);
     let answer = crowd.hosts[reader].driver(crowd.now).take_answer(ticket);
     assert!(matches!(&answer, Some(Answer::Pieces(got, _)) if got[0][..] == [2]), "{answer:?}");
+}
+
+#[test]
+fn news_spreads_within_a_partition_that_has_cut_every_gossip_link() {
+    let (mut crowd, pairs) = (Crowd::gather(20), [(10, 11), (12, 13), (14, 15), (16, 17)]);
+    for (first, second) in pairs {
+        let value = crowd.hosts[second].driver(crowd.now).put(vec![0].into(), Vec::new(), true).span();
+        crowd.hosts[first].driver(crowd.now).acquire(&[value], Hints::default());
+    }
+    crowd.run_for(SUSPECT_AFTER);
+    crowd.cut = Some(|one, other| one >= 10 && one / 2 != other / 2);
+    let dead = crowd.members[19].id;
+    pairs.iter().for_each(|&(first, _)| crowd.hosts[first].inbox.push(Event::ProvedDead(dead)));
+    crowd.run_for(HARMLESS_PAUSE);
+    for (_, second) in pairs {
+        assert!(
+            crowd.hosts[second].node.roster().iter().any(|it| it.member.id == dead && it.standing == Standing::Dead)
+        );
+    }
 }

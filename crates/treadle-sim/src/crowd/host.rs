@@ -116,7 +116,8 @@ impl Host {
             Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
             Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
             Effect::Joined => self.has_joined = true,
-            other => unreachable!("nothing dies, leaves or spills in a crowd: {other:?}"),
+            Effect::Forget(node) => _ = self.linked.remove(&node),
+            other => unreachable!("nothing exits, leaves or spills in a crowd: {other:?}"),
         }
     }
 }

@@ -427,6 +427,11 @@ impl FailureDetector {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
     }
 
+    /// Those of them that are not reached through a relay.
+    pub fn answering_direct_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.answering_nodes().filter(|node| self.nodes[node].relay.is_none())
+    }
+
     pub fn local_health(&self) -> LocalHealth {
         self.score.level
     }

@@ -236,10 +236,26 @@ impl Node {
             self.gossip.update_cursor(node);
             self.tell_node(node, NodeToNode::Unfriend);
         }
+        self.befriend_in_place_of_suspects();
         let neighbours = self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied();
         for node in neighbours.filter(|&node| self.member(node).is_some()).collect::<Vec<_>>() {
             self.keep_direct(node);
             self.liveness.watch(self.now, node.into());
+        }
+    }
+
+    /// News must go on spreading on each side of a partition before the other side is given up on. Only nodes that
+    /// already answer over a link of their own stand in for suspect neighbours, so suspicion causes no dialling.
+    fn befriend_in_place_of_suspects(&mut self) {
+        let is_healthy = |node: &NodeId| self.health((*node).into()) == Health::Healthy;
+        let wanted = NEIGHBOURS.saturating_sub(self.gossip.chosen.iter().copied().filter(is_healthy).count());
+        if wanted > 0 && !self.gossip.is_joining() {
+            let is_stranger =
+                |node: &NodeId| !self.gossip.chosen.contains(node) && self.roster.standing(*node) == Standing::Alive;
+            let strangers = self.liveness.answering_direct_nodes().filter(is_healthy).filter(is_stranger);
+            for node in strangers.take(wanted).collect::<Vec<_>>() {
+                self.befriend(node);
+            }
         }
     }
 
