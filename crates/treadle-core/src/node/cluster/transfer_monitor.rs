@@ -69,6 +69,8 @@ struct Peer {
     notice: Option<Notice>,
     /// After a silence TCP takes a while to try again. Until this time, a lack of progress is put down to that.
     excused_until: Time,
+    /// It has answered no heartbeat since it was last found silent, so a test would show nothing.
+    is_silent: bool,
     /// Its heartbeats carry a notice until this time. That outlasts a failure, so that the peer hears when it is over.
     notify_until: Time,
 }
@@ -131,6 +133,7 @@ impl Peer {
             heartbeat_round_trip: Duration::ZERO,
             notice: None,
             excused_until: Time(0),
+            is_silent: false,
             notify_until: Time(0),
         }
     }
@@ -181,7 +184,7 @@ impl TransferMonitor {
     pub fn on_heartbeat(&mut self, now: Time, node: NodeId, round_trip: Duration) {
         let judge = |link: &mut DoubtedLink| link.is_failing |= link.score >= STALLED_AFTER;
         self.update(now, node, |peer| {
-            peer.heartbeat_round_trip = round_trip;
+            (peer.heartbeat_round_trip, peer.is_silent) = (round_trip, false);
             peer.links.values_mut().for_each(judge);
         });
     }
@@ -202,7 +205,7 @@ impl TransferMonitor {
     pub fn on_silence(&mut self, now: Time, node: NodeId, silence: Duration) {
         self.update(now, node, |peer| {
             peer.links.retain(|_, link| link.is_failing);
-            peer.excused_until = now + silence.min(UNACKNOWLEDGED_LIMIT / 2);
+            (peer.is_silent, peer.excused_until) = (true, now + silence.min(UNACKNOWLEDGED_LIMIT / 2));
         });
     }
 
@@ -251,7 +254,7 @@ impl TransferMonitor {
                 echo: true,
             }));
         }
-        let heard = self.peers.iter_mut().filter(|(_, peer)| now >= peer.excused_until);
+        let heard = self.peers.iter_mut().filter(|(_, peer)| !peer.is_silent);
         let links = heard.flat_map(|(&node, peer)| peer.links.iter_mut().map(move |(&lane, link)| (node, lane, link)));
         let mut due: Vec<_> = links.filter(|(.., link)| link.next_test_at <= now).collect();
         due.sort_by_key(|(.., link)| link.next_test_at);
@@ -413,6 +416,18 @@ mod tests {
         assert_eq!(bench.monitor.take_changes(), []);
         bench.stall(&[node(1)], STALLED_AFTER);
         assert_eq!(bench.monitor.health(node(1)), Health::Suspect, "the excuse does not last");
+    }
+
+    #[test]
+    fn a_failing_link_is_tested_as_soon_as_its_peer_is_back_from_a_silence() {
+        let mut bench = Bench::default();
+        bench.stall(&[node(1)], 2 * STALLED_AFTER);
+        bench.tests.clear();
+        bench.monitor.on_silence(bench.now, node(1), GIVE_UP_AFTER);
+        bench.stall(&[], LINK_TEST_INTERVAL);
+        assert_eq!(bench.tests, []);
+        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
+        assert_eq!(bench.tests[0].padding_bytes, TEST_TRANSFER_BYTES);
     }
 
     #[test]
