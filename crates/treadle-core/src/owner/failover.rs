@@ -111,8 +111,10 @@ impl Failover {
             Reason::NodeLost => self.fall_back(now, current.id),
             Reason::NodeCutOff => None,
         };
-        let mut chosen: Vec<_> =
-            again.into_iter().chain(others.into_iter().take(CANDIDATES).map(|other| other.member)).collect();
+        // The verdicts come from the node that we have lost. The nodes that it cannot reach may be the only ones that we can.
+        let suspect = others.iter().skip(CANDIDATES).find(|it| !it.looks_healthy && reason != Reason::NodeCutOff);
+        let others = others.iter().take(CANDIDATES).chain(suspect).map(|other| other.member.clone());
+        let mut chosen: Vec<_> = again.into_iter().chain(others).collect();
         if reason != Reason::NodeCutOff && chosen.iter().all(|member| member.id != self.first.id) {
             chosen.push(self.first.clone());
         }
@@ -162,6 +164,13 @@ mod tests {
     fn every_machine_is_tried_before_any_is_tried_twice() {
         let mut failover = Failover::new(node(0, 0));
         assert_eq!(machines(&mut failover, Time(0), Reason::NodeLost, &node(0, 0))[..3], [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_node_that_only_the_lost_node_suspects_is_tried_too() {
+        let others = (1..=10).map(|machine| Candidate { member: node(machine, 0), looks_healthy: machine != 7 });
+        let chosen = Failover::new(node(0, 0)).choose(Time(0), Reason::NodeLost, &node(0, 0), others.collect());
+        assert!(chosen.contains(&node(7, 0)));
     }
 
     #[test]
