@@ -188,6 +188,15 @@ impl Owner {
         }
     }
 
+    /// A worker that has been told of its job.
+    #[cfg(test)]
+    fn sample_worker() -> Self {
+        let node = NodeId::from_bits(1);
+        let id = crate::ids::JobId { driver: OwnerId::driver(node, 0) };
+        let job = Some(Arc::new(Job { id, origin: Default::default(), setup: Default::default() }));
+        Self { job, ..Self::worker(OwnerId::worker(node, 1), Member::sample(node), 0, Time(0)) }
+    }
+
     pub fn id(&self) -> OwnerId {
         self.id
     }

@@ -234,6 +234,11 @@ impl Owner {
             && self.health(node) != Health::Dead
     }
 
+    /// Whether no node that may be alive is out of touch. Such a node may have what seems to be lost.
+    pub(crate) fn every_node_may_answer(&self) -> bool {
+        self.possible_holders().all(|node| self.may_answer(node))
+    }
+
     fn may_answer(&self, node: NodeId) -> bool {
         self.view.standing(node).is_some_and(Standing::is_running) && self.health(node) == Health::Healthy
     }

@@ -3,6 +3,7 @@
 
 use super::bequests::Recipient;
 use crate::ids::OwnerId;
+use crate::member::Health;
 use crate::message::{Inheritance, RequestId, SavedRecord};
 use crate::owner::Owner;
 use crate::owner::attempts::launch::inline_limit;
@@ -16,7 +17,10 @@ pub(crate) enum Handover {
         no_other_borrowers: bool,
     },
     Sent(RequestId),
-    Done,
+    /// The driver has the records.
+    Received,
+    /// There was nothing to hand over.
+    Needless,
 }
 
 impl Handover {
@@ -28,17 +32,21 @@ impl Handover {
 }
 
 impl Owner {
-    /// Begins the handover if it has not begun, and returns whether it is over.
+    /// Begins the handover if it has not begun, and returns whether it is over. It is not while the driver seems
+    /// silent, since the readers on this node could then turn to nobody.
     pub(crate) fn hand_over(&mut self) -> bool {
         if !self.handover.has_begun() {
             self.begin_handover();
         }
-        self.handover == Handover::Done
+        match self.handover {
+            Handover::Received => self.health(self.driver_id()) == Health::Healthy,
+            handover => handover == Handover::Needless,
+        }
     }
 
     fn begin_handover(&mut self) {
         if self.borrowers.is_empty() && self.standby.is_empty() && !self.bequests.has_heirs() {
-            self.handover = Handover::Done;
+            self.handover = Handover::Needless;
         } else {
             let driver = self.driver_id();
             let no_other_borrowers =
@@ -75,7 +83,7 @@ impl Owner {
     pub(super) fn on_handed_over(&mut self, id: RequestId) {
         self.holds.confirm(id);
         if self.handover == Handover::Sent(id) {
-            self.handover = Handover::Done;
+            self.handover = Handover::Received;
             self.tend_retirement();
         }
     }

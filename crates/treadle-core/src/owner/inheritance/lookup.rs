@@ -247,14 +247,16 @@ impl Owner {
     }
 
     /// If a read has missed, whoever was asked about it may now never answer. And a loss that the driver declared in a
-    /// silent creator's place is over when the creator is back. Either way readers try again, and ask afresh.
+    /// silent creator's place is over when the creator is back, although the driver may have let go of the record by
+    /// then and will not say so. Either way readers try again, and ask afresh.
     fn locate_afresh(&mut self, id: RecordId) {
         if self.records[&id].heir != Heir::Known || !self.recovery.is_troubled(id) || self.judges_copies_of(id) {
             return;
         }
         let causes = || self.recovery.lost_parts(id.span(0..u32::MAX)).map(|(_, cause)| cause);
-        let is_ours = self.id.is_driver() && causes().chain(self.recovery.loss(id)).any(|it| it == Loss::OwnerSilent);
-        if is_ours || self.recovery.is_in_doubt(id) || self.health(id.owner) == Health::Dead {
+        let was_silent = causes().chain(self.recovery.loss(id)).any(|it| it == Loss::OwnerSilent);
+        let is_back = was_silent && (self.id.is_driver() || self.health(id.owner) == Health::Healthy);
+        if is_back || self.recovery.is_in_doubt(id) || self.health(id.owner) == Health::Dead {
             self.on_located(id, self.outcome_of(id));
         }
     }
@@ -307,6 +309,11 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame::Verdict;
+    use crate::ids::{Attempt, NodeId};
+    use crate::owner::Status;
+    use crate::seal::Seal;
+    use crate::timing::GIVE_UP_AFTER;
 
     #[test]
     fn an_answer_from_before_the_death_does_not_fail_waiters_since_heirs_report_after_it() {
@@ -314,5 +321,25 @@ mod tests {
         assert!(!Heir::NoneDuringSilence.is_awaited(Health::GivenUp));
         assert!(Heir::NoneDuringSilence.is_awaited(Health::Dead));
         assert!(!Heir::NoneAfterDeath.is_awaited(Health::Dead));
+    }
+
+    #[test]
+    fn a_loss_that_the_driver_declared_in_a_silent_creators_place_ends_when_the_creator_is_back() {
+        let (mut reader, home) = (Owner::sample_worker(), NodeId::from_bits(2));
+        let id = RecordId { owner: OwnerId::worker(home, 1), serial: 1, item: 0 };
+        let seal = Seal { attempt: Attempt(0), pieces: 1, bytes: 1, home, row: Default::default(), moved: Vec::new() };
+        reader.hold(&[id.span(0..1)]);
+        reader.learn_from_heir(id, Outcome::Stored(seal.into()));
+        reader.on_verdicts(vec![Verdict {
+            party: id.owner.into(),
+            health: Health::GivenUp,
+            silent_for: GIVE_UP_AFTER,
+        }]);
+        reader.on_lost(id, Loss::OwnerSilent);
+        reader.poll(Time(0), &mut Vec::new());
+        assert!(matches!(reader.status(id), Status::Failed(_)));
+        reader.on_verdicts(Vec::new());
+        reader.poll(Time(0), &mut Vec::new());
+        assert_eq!(reader.status(id), Status::Saved);
     }
 }

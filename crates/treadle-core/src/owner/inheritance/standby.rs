@@ -223,6 +223,10 @@ impl Owner {
         if self.standby.unsent.is_empty() {
             return;
         }
+        // A result can arrive after its worker has died. The driver must have its records before a reader asks for them.
+        if self.standby.unsent.keys().any(|&creator| self.health(creator) != Health::Healthy) {
+            self.tend_standby();
+        }
         let inline_bytes = inline_limit(self.held_bytes());
         for (creator, Unsent { requested, accepted }) in mem::take(&mut self.standby.unsent) {
             if !accepted.is_empty() && !self.id.is_driver() && self.standby.announced.insert(creator) {
@@ -243,6 +247,7 @@ mod tests {
     use super::*;
     use crate::ids::Attempt;
     use crate::seal::Seal;
+    use crate::time::Time;
 
     fn record(serial: u64) -> RecordId {
         RecordId { owner: OwnerId::worker(NodeId::from_bits(1), 1), serial, item: 0 }
@@ -291,5 +296,15 @@ mod tests {
         assert!(standby.is_requested(record(2)) && standby.value_bytes() == 0);
         standby.cancel_requests_to(record(1).owner);
         assert!(standby.is_empty());
+    }
+
+    #[test]
+    fn records_that_arrive_after_their_creators_death_go_to_the_driver_without_waiting_for_a_tick() {
+        let (mut heir, creator) = (Owner::sample_worker(), OwnerId::worker(NodeId::from_bits(2), 1));
+        heir.on_death(creator.into());
+        heir.poll(Time(0), &mut Vec::new());
+        heir.accept_bequest(creator, vec![SavedRecord::sample(RecordId { owner: creator, ..record(1) }, b"value")]);
+        heir.poll(Time(0), &mut Vec::new());
+        assert_eq!(heir.standby.len(), 0);
     }
 }

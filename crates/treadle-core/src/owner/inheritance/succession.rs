@@ -29,6 +29,8 @@ pub(crate) struct Succession {
     /// For each creator, the workers that have standby copies which the driver may not have.
     heirs: Map<OwnerId, Set<OwnerId>>,
     to_inherit: Vec<RecordId>,
+    /// When some node was last out of touch while an estate was open. Its workers may be heirs that we do not know of.
+    missed_a_node_at: Option<Time>,
 }
 
 /// What a worker that is said to have died has left.
@@ -49,7 +51,7 @@ struct Estate {
 enum Reports {
     /// The asker waits.
     Expected,
-    /// An heir is silent. The asker is given an error that is not final.
+    /// An heir is silent, or a node that may have one is. The asker is given an error that is not final.
     Overdue,
     /// The record is lost.
     Complete,
@@ -95,10 +97,12 @@ impl Succession {
     }
 
     /// Works out which estates may still get reports, and returns the processes whose answer has changed.
-    fn review_reports(&mut self, now: Time, is_dead: impl Fn(OwnerId) -> bool) -> Set<OwnerId> {
+    fn review_reports(&mut self, now: Time, hears_all_nodes: bool, is_dead: impl Fn(OwnerId) -> bool) -> Set<OwnerId> {
+        self.missed_a_node_at = if hears_all_nodes { self.missed_a_node_at } else { Some(now) };
+        let knows_all_heirs = self.missed_a_node_at.is_none_or(|at| now - at >= HEIRS_REPORT_WITHIN);
         let mut askers = Set::default();
         for (creator, estate) in &mut self.estates {
-            let has_heirs = self.heirs.get(creator).is_some_and(|heirs| heirs.iter().any(|&heir| !is_dead(heir)));
+            let has_heirs = !knows_all_heirs || self.heirs.get(creator).into_iter().flatten().any(|&it| !is_dead(it));
             let reports = match now - estate.opened_at {
                 waited if has_heirs && waited >= SILENT_HEIR_LIMIT => Reports::Overdue,
                 waited if has_heirs || waited < HEIRS_REPORT_WITHIN => Reports::Expected,
@@ -211,7 +215,9 @@ impl Owner {
         for creator in self.succession.unconfirmed_deaths().filter(is_dead).collect::<Vec<_>>() {
             self.start_succession(creator);
         }
-        let mut askers = self.succession.review_reports(self.now, |heir| self.transport.is_dead(heir.into()));
+        let (hears_all_nodes, is_dead) =
+            (self.every_node_may_answer(), |heir: OwnerId| self.transport.is_dead(heir.into()));
+        let mut askers = self.succession.review_reports(self.now, hears_all_nodes, is_dead);
         for (estate, its_askers) in self.succession.settle(|since| self.grace.is_over(self.now, since)) {
             askers.extend(its_askers);
             self.close(estate);
@@ -371,7 +377,7 @@ mod tests {
         let (mut succession, id) = with_one_estate(None);
         let reports_after = |succession: &mut Succession, waited: Duration, heir_is_dead: bool| {
             succession.askers.entry(id.owner).or_default().insert(worker(2));
-            let askers = succession.review_reports(Time(0) + waited, |_| heir_is_dead);
+            let askers = succession.review_reports(Time(0) + waited, true, |_| heir_is_dead);
             (succession.estates[&id.owner].reports, askers.len())
         };
         assert_eq!(reports_after(&mut succession, HEIRS_REPORT_WITHIN / 2, false), (Reports::Expected, 0));
@@ -381,5 +387,19 @@ mod tests {
         assert_eq!(reports_after(&mut succession, SILENT_HEIR_LIMIT, true), (Reports::Complete, 1));
         succession.note_heir(id.owner, worker(3), false);
         assert_eq!(reports_after(&mut succession, SILENT_HEIR_LIMIT, false), (Reports::Complete, 0));
+    }
+
+    #[test]
+    fn a_missing_record_is_not_called_lost_while_a_node_that_may_have_an_heir_is_silent() {
+        let (mut succession, id) = with_one_estate(None);
+        let healed_at = Time(0) + SILENT_HEIR_LIMIT;
+        for (now, hears_all_nodes, expected) in [
+            (healed_at, false, Reports::Overdue),
+            (healed_at + HEIRS_REPORT_WITHIN / 2, true, Reports::Overdue),
+            (healed_at + HEIRS_REPORT_WITHIN, true, Reports::Complete),
+        ] {
+            succession.review_reports(now, hears_all_nodes, |_| false);
+            assert_eq!(succession.estates[&id.owner].reports, expected);
+        }
     }
 }

@@ -74,24 +74,26 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::ids::{JobId, NodeId, OwnerId};
-    use crate::member::Member;
+    use crate::frame::Verdict;
+    use crate::ids::{NodeId, OwnerId, Span};
+    use crate::member::Health;
     use crate::message::{Inheritance, RequestId, Runs};
     use crate::owner::inheritance::handover::Handover;
-    use crate::task::Job;
-    use crate::time::Time;
+    use crate::timing::GIVE_UP_AFTER;
 
-    fn worker() -> Owner {
-        let node = NodeId::from_bits(1);
-        let mut worker = Owner::worker(OwnerId::worker(node, 1), Member::sample(node), 0, Time(0));
-        let id = JobId { driver: OwnerId::driver(node, 0) };
-        worker.job = Some(Job { id, origin: Default::default(), setup: Default::default() }.into());
-        worker
+    /// Returns the worker, its one object, and the request that the driver has to answer.
+    fn handing_over() -> (Owner, Span, RequestId) {
+        let mut worker = Owner::sample_worker();
+        let span = worker.put(Bytes::from("warp"), Vec::new(), true).span();
+        worker.on_inheritance_message(worker.driver_id(), Inheritance::Accepted(Runs::of(&[span.record])));
+        worker.on_retire(Retire::WhenUnneeded);
+        let Handover::Sent(id) = worker.handover else { panic!("the record has an heir, so it is handed over") };
+        (worker, span, id)
     }
 
     #[test]
     fn a_worker_does_not_exit_while_a_put_is_on_its_way_to_the_store() {
-        let mut worker = worker();
+        let mut worker = Owner::sample_worker();
         worker.put(Bytes::from(vec![0; 1 << 20]), Vec::new(), true);
         worker.on_retire(Retire::WhenItsTasksEnd);
         assert!(worker.retirement.is_under_way() && !worker.handover.has_begun());
@@ -99,13 +101,21 @@ mod tests {
 
     #[test]
     fn a_borrower_that_comes_during_the_handover_does_not_keep_the_worker() {
-        let mut worker = worker();
-        let (driver, span) = (worker.driver_id(), worker.put(Bytes::from("warp"), Vec::new(), true).span());
-        worker.on_inheritance_message(driver, Inheritance::Accepted(Runs::of(&[span.record])));
-        worker.on_retire(Retire::WhenUnneeded);
-        let Handover::Sent(id) = worker.handover else { panic!("the record has an heir, so it is handed over") };
+        let (mut worker, span, id) = handing_over();
         worker.on_hold(OwnerId::worker(NodeId::from_bits(2), 1), RequestId(1), &[span]);
+        worker.on_inheritance_message(worker.driver_id(), Inheritance::HandedOver(id));
+        assert_eq!(worker.retirement, Retirement::Exiting);
+    }
+
+    #[test]
+    fn a_worker_that_has_handed_over_stays_until_its_node_hears_the_driver() {
+        let (mut worker, _, id) = handing_over();
+        let driver = worker.driver_id();
+        worker.on_verdicts(vec![Verdict { party: driver.into(), health: Health::GivenUp, silent_for: GIVE_UP_AFTER }]);
         worker.on_inheritance_message(driver, Inheritance::HandedOver(id));
+        assert!(worker.retirement.is_under_way());
+        worker.on_verdicts(Vec::new());
+        worker.tend_retirement();
         assert_eq!(worker.retirement, Retirement::Exiting);
     }
 }
