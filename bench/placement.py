@@ -6,23 +6,18 @@ Tasks of uneven length use the CPU for a known time, so each figure is given as 
 take if no slot were ever idle. Every answer is checked. The last line printed is the result, as JSON.
 """
 
-import contextlib
 import json
 import math
 import multiprocessing
 import random
-import threading
 import time
-from collections.abc import Iterator
 
-import psutil
+from throttle import SPEED, slowed
 
 import treadle
 from treadle.cluster_utils import Cluster
 
 NODES, JOBS = 32, 40
-# A slow node is stopped, workers and all, for nine tenths of the time.
-STOPPED_S, RUNNING_S = 0.09, 0.01
 
 
 @treadle.remote
@@ -52,28 +47,6 @@ def one_job(slots: float) -> dict[str, float]:
         "50_ms": times_ideal(1, 1200, 0.05, slots),
         "stages_of_10_ms": times_ideal(10, 320, 0.01, slots),
     }
-
-
-@contextlib.contextmanager
-def slowed(pid: int) -> Iterator[None]:
-    node, done = psutil.Process(pid), threading.Event()
-    processes = [node, *node.children(recursive=True)]
-
-    def stutter() -> None:
-        while not done.is_set():
-            for change, seconds in (psutil.Process.suspend, STOPPED_S), (psutil.Process.resume, RUNNING_S):
-                for process in processes:
-                    with contextlib.suppress(psutil.NoSuchProcess):
-                        change(process)
-                time.sleep(seconds)
-
-    thread = threading.Thread(target=stutter)
-    thread.start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
 
 
 def job(address: str, count: int, mean_s: float, together, reports) -> None:
@@ -115,7 +88,7 @@ def main() -> None:
         run_batch(4 * NODES, 0.05)
         report = {"round_trip_us": round_trip_us(), "alone": one_job(NODES)}
         with slowed(nodes[-1].pid):
-            report["slow_node"] = one_job(NODES - STOPPED_S / (STOPPED_S + RUNNING_S))
+            report["slow_node"] = one_job(NODES - 1 + SPEED)
         report["jobs_of_2_ms"] = many_jobs(cluster.address, 1000, 0.002)
         report["jobs_of_50_ms"] = many_jobs(cluster.address, 50, 0.05)
     print(json.dumps(report))

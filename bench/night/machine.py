@@ -11,7 +11,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from timetable import record
+from timetable import BENCH, record
+
+sys.path.append(str(BENCH))
+from throttle import slowed
 
 FIRST_PORT, FIRST_HTTP_PORT, LAST_PORT = 7400, 7450, 7499
 TRIES_TO_JOIN = 12
@@ -59,9 +62,19 @@ class Machine:
                 return
         sys.exit("could not join the first host")
 
+    @property
+    def pids(self) -> list[int]:
+        return [json.loads(entry.read_text())["pid"] for entry in Path(os.environ["TREADLE_HOME"]).glob("*.json")]
+
+    def slow_nodes(self, seconds: float) -> None:
+        record("harm", what="slowed", at=round(time.time(), 2))
+        with slowed(*self.pids):
+            time.sleep(seconds)
+        record("harm", what="restored", at=round(time.time(), 2))
+
     def kill_nodes(self) -> None:
-        for entry in Path(os.environ["TREADLE_HOME"]).glob("*.json"):
-            os.kill(json.loads(entry.read_text())["pid"], signal.SIGKILL)
+        for pid in self.pids:
+            os.kill(pid, signal.SIGKILL)
         subprocess.run(["treadle", "down"], stdout=subprocess.DEVNULL, check=True)  # Clears away what they left.
 
     def cut(self, side: Iterable[int]) -> None:

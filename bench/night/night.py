@@ -29,6 +29,8 @@ LEAD_S = 3
 ANALYSTS = 40
 JOIN_PATIENCE_S = 150
 OUTAGE_S = 10
+# Harm that is to outlast the jobs ends this long before their run does, so that the next run has every host.
+REJOIN_S = 5
 HALVES_APART_S = 60
 MIXED_SIZES = [1.0, 0.7, 0.5, 0.35, 0.2]
 ARRIVALS_OVER_S = 12
@@ -131,6 +133,20 @@ def troubled(run: Run) -> None:
     run.cut(run.last(1), 3 * OUTAGE_S)
 
 
+def many_death(run: Run) -> None:
+    many(run)
+    run.at(run.args.peak)
+    down_for = run.seconds - run.args.peak - REJOIN_S
+    run.lose(run.last(1), down_for, down_for)
+
+
+def many_slow(run: Run) -> None:
+    many(run)
+    if run.machine.me in run.last(1):
+        run.at(run.args.peak)
+        run.machine.slow_nodes(run.seconds - run.args.peak - REJOIN_S)
+
+
 def cut(run: Run) -> None:
     run.cut(run.last(1), run.job_in_trouble())
 
@@ -168,6 +184,8 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "many": (many, 120),
     "mixed": (mixed, 60),
     "troubled": (troubled, 140),
+    "many_death": (many_death, 60),
+    "many_slow": (many_slow, 60),
     "idle": (lambda _run: None, 30),
     "large": (lambda run: run.jobs("--size", run.args.size * 5 // 2), 60),
     "puts": (lambda run: run.jobs("--form", "puts"), 70),
