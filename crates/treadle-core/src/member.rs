@@ -59,8 +59,8 @@ impl Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     Alive,
-    /// It answers heartbeats, but has found that its transfers with most other nodes fail. It gets no new work or copies
-    /// while another node can take them.
+    /// It answers heartbeats, but has found that its transfers with most other nodes fail, or that its machine is far
+    /// slower than theirs. It gets no new work or copies while another node can take them.
     Degraded,
     /// Takes no new work, and wants its copies moved.
     Draining,

@@ -15,6 +15,8 @@ const CROSSINGS_FROM: u64 = 2_000_000_000;
 const FIELD_FAULTS_FROM: u64 = 3_000_000_000;
 /// From here on, every seed has one silence of over an hour, in a small cluster so that it is cheap to run.
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
+/// From here on, every seed has slow machines or slow links, alone or among other faults.
+const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
 
 /// How much goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -36,6 +38,8 @@ impl Weather {
         use Weather::*;
         if (DYING_LENDERS_FROM..CROSSINGS_FROM).contains(&seed) {
             return Storm;
+        } else if seed >= SLOW_MACHINES_FROM {
+            return [Gentle, Gentle, Single, Spaced][(seed % 4) as usize];
         } else if seed >= LONG_SILENCES_FROM {
             return Single;
         } else if seed >= FIELD_FAULTS_FROM {
@@ -93,6 +97,12 @@ pub enum Fault {
     PauseDriverForAnHour,
     /// A machine is powered off and never comes back.
     PowerOffForGood,
+    /// One node runs for only 10 ms in every 100. The next fault may strike meanwhile, since this one must cause no error.
+    SlowNode,
+    /// The same for every node at once.
+    SlowEveryNode,
+    /// What one node sends to other nodes, and they to it, takes most of a second longer. Nothing is lost.
+    SlowLink,
 }
 
 impl Fault {
@@ -186,8 +196,20 @@ impl Plan {
             DYING_LENDERS_FROM..CROSSINGS_FROM => plan.with_dying_lenders(chance),
             CROSSINGS_FROM..FIELD_FAULTS_FROM => plan.with_crossings(chance),
             FIELD_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_field_faults(chance),
-            LONG_SILENCES_FROM.. => plan.with_a_long_silence(chance),
+            LONG_SILENCES_FROM..SLOW_MACHINES_FROM => plan.with_a_long_silence(chance),
+            SLOW_MACHINES_FROM.. => plan.with_slow_nodes(chance),
         }
+    }
+
+    fn with_slow_nodes(mut self, chance: &mut Chance) -> Self {
+        use Fault::*;
+        if chance.one_in(3) {
+            self.faults.clear();
+        }
+        self.faults.extend((0..chance.of([1, 1, 2])).map(|_| chance.of([SlowNode, SlowNode, SlowLink, SlowEveryNode])));
+        let nodes = chance.of([2, 3, 4, 5, 9]);
+        let features = Features { long_tasks: true, stored_values: true, ..self.features };
+        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, steps: 32, features, ..self }
     }
 
     fn with_field_faults(mut self, chance: &mut Chance) -> Self {

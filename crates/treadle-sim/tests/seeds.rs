@@ -29,6 +29,11 @@ fn the_first_seeds_with_an_hour_of_silence_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_slow_machines_keep_every_promise() {
+    assert_all_pass(7_000_000_000..7_000_000_200_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

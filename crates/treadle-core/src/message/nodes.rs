@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{LIST_LIMIT, RequestId};
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::member::Listing;
+use crate::node::Speed;
 use crate::seal::Holders;
 use crate::segment::Segment;
 use crate::wire::Blobs;
@@ -23,6 +24,9 @@ pub enum NodeToNode {
     Befriend,
     Unfriend,
     Rumours(Vec<Rumour>),
+    /// The sender is short of CPU time, and wants to know whether others are too. Answered by `Speed`.
+    AskSpeed,
+    Speed(Speed),
 
     /// Keep this copy. Answered by `Pushed`.
     Push {

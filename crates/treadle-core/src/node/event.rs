@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::DrainReport;
+use super::{DrainReport, Speed};
 use crate::frame::{Frame, Lane};
 use crate::ids::{JobId, NodeId, OwnerId, Party};
 use crate::link_quality::{LinkSample, StallNotice};
@@ -35,6 +35,8 @@ pub enum Event {
     StallNotice(NodeId, StallNotice),
     /// How our link to a node has fared. Every bad sample is reported, and good ones while a test transfer is under way.
     LinkSample { node: NodeId, lane: Lane, sample: LinkSample },
+    /// A speed test has ended. `burned` is the CPU time that the test itself used.
+    SpeedMeasured { speed: Speed, burned: Duration },
     /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
     Attached { owner: OwnerId, moves: u32 },
     /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
@@ -73,6 +75,8 @@ pub enum Effect {
     Watch(Vec<Arc<Member>>),
     /// From now on, the heartbeats to exactly these nodes carry these notices.
     StallNotices(Vec<(NodeId, StallNotice)>),
+    /// Measure how much CPU time this node can get, adding no load beyond `enough`. Answered by `SpeedMeasured`.
+    TestSpeed { enough: Speed },
     /// Answered by `Attached` or `Exited`. `preload` is from the template of the task that the worker is started for.
     StartWorker { worker: OwnerId, preload: Blob },
     /// Answered by `Exited`.
@@ -166,6 +170,10 @@ pub struct Counters {
     pub peers_lost: u64,
     /// Times that transfers with a peer failed, though it answered heartbeats.
     pub links_stalled: u64,
+    /// Times that this node found its machine far slower than its peers' machines.
+    pub times_found_slow: u64,
+    /// Pushes and fetches that were withdrawn from a slow peer, and made with another.
+    pub transfers_hedged: u64,
     pub corrupt_copies: u64,
     pub spills_failed: u64,
     pub bytes_pushed: u64,

@@ -34,6 +34,7 @@ use std::time::Duration;
 
 pub use self::cluster::drain::DrainReport;
 pub(crate) use self::cluster::failure_detector::health_after;
+pub use self::cluster::speed_monitor::Speed;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
@@ -84,6 +85,8 @@ pub struct Node {
     transfers: cluster::transfer_monitor::TransferMonitor,
     /// What the heartbeats were last told to carry.
     stall_notices: Vec<(NodeId, StallNotice)>,
+    speed: cluster::speed_monitor::SpeedMonitor,
+    outliers: cluster::outliers::OutlierDetector,
     expiry: cluster::expiry::Expiry,
     leaving: cluster::drain::Leaving,
 
@@ -149,6 +152,8 @@ impl Node {
             liveness: cluster::failure_detector::FailureDetector::new(me.id),
             transfers: Default::default(),
             stall_notices: Vec::new(),
+            speed: Default::default(),
+            outliers: Default::default(),
             expiry: Default::default(),
             leaving: Default::default(),
             store: Default::default(),
@@ -204,6 +209,7 @@ impl Node {
             }
             Event::StallNotice(node, notice) => self.on_stall_notice(node, notice),
             Event::LinkSample { node, lane, sample } => self.on_link_sample(node, lane, &sample),
+            Event::SpeedMeasured { speed, burned } => self.speed.on_measured(self.now, speed, burned),
             Event::Attached { owner, moves } => self.on_attached(owner, moves),
             Event::MidFrame(owner) => self.on_mid_frame(owner),
             Event::Detached(owner) => self.links.detach(owner),
@@ -223,9 +229,11 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.now = self.clock.advance(now);
         if self.now >= self.next_tick {
+            self.tend_speed(self.now - self.next_tick);
             self.next_tick = self.now + TICK;
             self.tick();
         }
+        self.act_on_speed();
         self.act_on_verdicts();
         self.make_room();
         self.start_repairs();
@@ -267,6 +275,7 @@ impl Node {
         self.call_back();
         self.tend_neighbours();
         self.tend_transfers();
+        self.outliers.tick(self.now, self.pushes.under_way(self.now).chain(self.pulls.under_way(self.now)));
         self.tend_pushes();
         self.tend_pulls();
         self.tend_credits();

@@ -21,6 +21,7 @@ use super::io_pool::IoPool;
 use super::owners::Owners;
 use super::peers::Peers;
 use super::rest::Rest;
+use super::speed_test::SpeedTest;
 use super::watch::Watch;
 use super::zygotes::Zygotes;
 use super::{Config, Context, Error};
@@ -37,6 +38,7 @@ pub struct CoreLoop {
     zygotes: Zygotes,
     io_pool: IoPool,
     watch: Watch,
+    speed_test: SpeedTest,
     housekeeping: Housekeeping,
     incidents: Incidents,
     slowest_heartbeat: Slowest,
@@ -64,6 +66,7 @@ impl CoreLoop {
             owners: Owners::new(context.inbox.clone()),
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),
             watch,
+            speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::default(),
             incidents: Incidents::default(),
             slowest_heartbeat: context.heartbeats.slowest.clone(),
@@ -165,6 +168,7 @@ impl CoreLoop {
             Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),
             Effect::Watch(members) => self.watch.set(members),
             Effect::StallNotices(notices) => self.watch.set_notices(notices),
+            Effect::TestSpeed { enough } => self.speed_test.start(enough),
             Effect::StartWorker { worker, preload } => {
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);

@@ -23,6 +23,7 @@ mod readiness;
 mod rest;
 mod sampler;
 mod sockets;
+mod speed_test;
 mod threads;
 mod watch;
 mod zygote;

@@ -115,6 +115,9 @@ impl Host {
             }
             Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
             Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
+            Effect::TestSpeed { enough } => {
+                self.inbox.push(Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
+            }
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),
             other => unreachable!("nothing exits, leaves or spills in a crowd: {other:?}"),

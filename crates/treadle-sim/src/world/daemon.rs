@@ -8,10 +8,10 @@ use treadle_core::Set;
 use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::link_quality::StallNotice;
 use treadle_core::member::Member;
-use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
+use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node, Speed};
 use treadle_core::resources::{CPU, Resources};
 use treadle_core::time::Time;
-use treadle_core::timing::BEAT;
+use treadle_core::timing::{BEAT, SPEED_TEST_LASTS};
 
 use super::disk::{Disk, spoil_a_copy};
 use super::{Happening, Site, World};
@@ -22,6 +22,8 @@ use crate::python::STAGE;
 /// How long a drain promises to wait for workers that are still needed.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A slow node runs only in the first tenth of each such period.
+const THROTTLE_PERIOD_MICROS: u64 = 100_000;
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -35,6 +37,9 @@ pub struct Daemon {
     /// How many of the next copies that it is sent will have a byte flipped in its memory.
     pub copies_to_spoil: u32,
     pub draining_since: Option<Time>,
+    /// Until these times it runs at a tenth of its speed, and its links to other nodes lag.
+    pub slow_until: Time,
+    pub slow_link_until: Time,
     pub stall_notices: Vec<(NodeId, StallNotice)>,
     inbox: VecDeque<Event>,
     watched: Vec<NodeId>,
@@ -44,6 +49,12 @@ pub struct Daemon {
 impl Daemon {
     pub fn is_draining(&self) -> bool {
         self.draining_since.is_some() || self.told_to_leave
+    }
+
+    /// The first moment, from `time` on, at which the machine lets it run.
+    fn next_chance_to_run(&self, time: Time) -> Time {
+        let is_throttled = time < self.slow_until && time.0 % THROTTLE_PERIOD_MICROS >= THROTTLE_PERIOD_MICROS / 10;
+        if is_throttled { Time(time.0.next_multiple_of(THROTTLE_PERIOD_MICROS)) } else { time }
     }
 
     pub fn may_dial(&self, peer: NodeId) -> bool {
@@ -74,6 +85,8 @@ impl World {
             told_to_leave: false,
             copies_to_spoil: 0,
             draining_since: None,
+            slow_until: Time(0),
+            slow_link_until: Time(0),
             stall_notices: Vec::new(),
             inbox: VecDeque::new(),
             watched: Vec::new(),
@@ -138,7 +151,9 @@ impl World {
     }
 
     pub(super) fn wake_node(&mut self, node: NodeId, time: Time) {
-        if let Some(time) = self.daemons.get_mut(&node).and_then(|daemon| daemon.alarm.set(time)) {
+        if let Some(time) =
+            self.daemons.get_mut(&node).and_then(|daemon| daemon.alarm.set(daemon.next_chance_to_run(time)))
+        {
             self.agenda.at(time, Happening::NodeTurn(node));
         }
     }
@@ -191,6 +206,13 @@ impl World {
             }
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
             Effect::StallNotices(notices) => daemon.stall_notices = notices,
+            Effect::TestSpeed { .. } if self.agenda.now() < daemon.slow_until => {
+                let result = Event::SpeedMeasured { speed: Speed::percent(10), burned: SPEED_TEST_LASTS / 10 };
+                self.agenda.after(SPEED_TEST_LASTS, Happening::Tell(id, result));
+            }
+            Effect::TestSpeed { enough } => {
+                self.tell_at_once(id, Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
+            }
             Effect::StartWorker { worker, .. } => self.start_worker(worker),
             Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
             Effect::Io { id: job_id, job } => {

@@ -68,6 +68,7 @@ impl World {
         if let Some(next) = self.next_phase() {
             self.check_nobody_healthy_was_given_up_on();
             self.check_no_intact_replica_was_condemned();
+            self.check_nothing_was_backed_up_without_cause();
             self.note(format_args!("PHASE {next:?}"));
             self.phase = next;
             self.begin_phase();
@@ -138,6 +139,14 @@ impl World {
     fn check_no_intact_replica_was_condemned(&self) {
         for (id, daemon) in self.daemons.iter().filter(|_| !self.struck.contains(&Fault::FlipByte)) {
             assert!(daemon.node.report().counters.corrupt_copies == 0, "an intact replica was condemned: by {id:?}");
+        }
+    }
+
+    /// However long a task takes, it may be started a second time only if its own machine is at fault.
+    fn check_nothing_was_backed_up_without_cause(&self) {
+        let is_no_cause = self.struck.iter().all(|fault| matches!(fault, Fault::SlowEveryNode | Fault::SlowLink));
+        for (id, process) in self.processes.iter().filter(|_| is_no_cause) {
+            assert!(process.owner.census().backups == 0, "a task was backed up without cause: by {id:?}");
         }
     }
 

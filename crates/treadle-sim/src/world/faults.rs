@@ -136,11 +136,19 @@ impl World {
                 let site = self.geography.add_site();
                 self.start_node(site);
             }
+            Fault::SlowNode | Fault::SlowEveryNode | Fault::SlowLink => self.slow_down(fault, node),
             Fault::ResetLinks => self.reset_links(node),
             Fault::MemoryPressure => self.tell(node, Event::MemoryPressure),
             Fault::KillWorker | Fault::KillDriver => self.kill_process(fault == Fault::KillDriver),
         }
         Duration::ZERO
+    }
+
+    fn slow_down(&mut self, fault: Fault, node: NodeId) {
+        let until = self.now() + self.chance.millis(2_000..60_000);
+        for (_, daemon) in self.daemons.iter_mut().filter(|(id, _)| **id == node || fault == Fault::SlowEveryNode) {
+            if fault == Fault::SlowLink { daemon.slow_link_until = until } else { daemon.slow_until = until }
+        }
     }
 
     pub(super) fn drain(&mut self, node: NodeId) {

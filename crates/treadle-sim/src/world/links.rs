@@ -118,7 +118,13 @@ impl World {
         let may_lag = self.plan.laggards && self.phase != Phase::Forming;
         let draw_lag = || if self.chance.one_in(4) { self.chance.millis(30..300) } else { Duration::ZERO };
         let lag = if may_lag { *self.links.lags.entry(wire).or_insert_with(draw_lag) } else { Duration::ZERO };
-        self.chance.micros(10..slowest) + hiccup + lag
+        let queueing = if self.is_slow_link(wire) { self.chance.millis(400..700) } else { Duration::ZERO };
+        self.chance.micros(10..slowest) + hiccup + lag + queueing
+    }
+
+    fn is_slow_link(&self, wire: Wire) -> bool {
+        let (Party::Node(from), Party::Node(to)) = (wire.from, wire.to) else { return false };
+        [from, to].iter().filter_map(|node| self.daemons.get(node)).any(|daemon| self.now() < daemon.slow_link_until)
     }
 
     pub(super) fn arrive(&mut self, wire: Wire) {

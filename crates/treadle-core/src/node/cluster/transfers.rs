@@ -116,9 +116,16 @@ impl Node {
     }
 
     /// A node that is draining already takes no work, and stays listed as draining.
-    fn publish_degradation(&mut self) {
+    pub(super) fn publish_degradation(&mut self) {
         let Listing { standing, edition, .. } = *self.roster.own();
-        match (standing, self.transfers.is_degraded()) {
+        match (standing, self.transfers.is_degraded() || self.speed.is_slow()) {
+            (Standing::Alive, true) if self.speed.is_slow() => {
+                self.note(Incident::NodeSlow(self.me.address()));
+                self.counters.times_found_slow += 1;
+                self.publish_own(Standing::Degraded, edition);
+                // Tasks that may not run twice get no backup, so this is their only way to another node.
+                self.hand_back_queued_tasks();
+            }
             (Standing::Alive, true) => {
                 self.note(Incident::NodeDegraded(self.me.address()));
                 self.publish_own(Standing::Degraded, edition);

@@ -1,4 +1,4 @@
-//! Pushing one replica to another node, and receiving one. A target that is silent or full is passed over for another.
+//! Pushing one replica to another node, and receiving one. A target that is silent, slow or full is passed over.
 //!
 //! A push ends when some node has acknowledged that it keeps the replica, or when no node is left to try. Which
 //! replicas to push is decided by `commit` for a new result, and by the `replicator` afterwards.
@@ -13,20 +13,41 @@ use crate::member::{Health, Standing};
 use crate::message::{NodeToNode, PushOrigin, Reception, RepairOrigin, RequestId};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
+use crate::node::cluster::outliers::Transfer;
 use crate::node::storing::store::Priority;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::Holders;
 use crate::segment::Segment;
+use crate::time::Time;
 
 /// After this many nodes have had no room, the cluster is taken to be full.
 const REFUSALS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pushes {
-    /// Each with the node that it was sent to, or `None` while it waits for one.
-    outgoing: Map<RequestId, (Push, Option<NodeId>)>,
+    outgoing: Map<RequestId, Outgoing>,
     /// Replicas that have arrived, and for which the store is making room.
     incoming: Map<(NodeId, RequestId), (StripeId, PushOrigin)>,
+}
+
+impl Pushes {
+    pub fn under_way(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
+        self.outgoing.values().filter_map(move |outgoing| Some((outgoing.to?, outgoing.transfer(now))))
+    }
+}
+
+#[derive(Debug)]
+struct Outgoing {
+    push: Push,
+    /// The node that it was sent to, or `None` while it waits for one.
+    to: Option<NodeId>,
+    sent_at: Time,
+}
+
+impl Outgoing {
+    fn transfer(&self, now: Time) -> Transfer {
+        Transfer { took: now - self.sent_at, bytes: self.push.replica.segment.contents.bytes() }
+    }
 }
 
 /// The pieces of one stripe, less any that were freed.
@@ -50,6 +71,8 @@ struct Push {
     /// This node, the nodes that have a replica, and those that refused one.
     except: Holders,
     refusals: usize,
+    /// It has been withdrawn from a slow node, which is done only once.
+    is_hedged: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +91,13 @@ impl Node {
 
     pub(super) fn push_stripe(&mut self, replica: Replica, stripe: u32, to: NodeId) {
         let (reason, except) = (Reason::SecondCopy(stripe, to), Holders::from_elem(self.me.id, 1));
-        let push = Push { replica, reason, origin: PushOrigin::Commit, except, refusals: 0 };
-        if self.may_push_to(to) { self.send_push(push, Some(to)) } else { self.redirect(push) }
+        let push = Push { replica, reason, origin: PushOrigin::Commit, except, refusals: 0, is_hedged: false };
+        if self.may_push_to(to) {
+            let to = self.faster_target(&push, to).unwrap_or(to);
+            self.send_push(push, Some(to));
+        } else {
+            self.redirect(push);
+        }
     }
 
     pub(super) fn push_first_copy(&mut self, replica: Replica, stripe: u32, set: ReplicaSet) {
@@ -92,7 +120,7 @@ impl Node {
     fn push_another(&mut self, replica: Replica, reason: Reason, holders: Holders, set: &ReplicaSet) {
         let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy() }.into());
         let except = set.siblings().iter().copied().chain([self.me.id]).collect();
-        self.redirect(Push { replica, reason, origin, except, refusals: 0 });
+        self.redirect(Push { replica, reason, origin, except, refusals: 0, is_hedged: false });
     }
 
     fn send_push(&mut self, push: Push, to: Option<NodeId>) {
@@ -105,22 +133,14 @@ impl Node {
             let job = self.worker_jobs.job_of(version.record.owner);
             self.tell_node(node, NodeToNode::Push { id, version, job, indices, segment, origin });
         }
-        self.pushes.outgoing.insert(id, (push, to));
+        self.pushes.outgoing.insert(id, Outgoing { push, to, sent_at: self.now });
     }
 
     fn redirect(&mut self, push: Push) {
         if push.refusals >= REFUSALS || self.is_abandoned(push.replica.stripe.version) {
             return self.finish_push(push, None);
         }
-        let apart_from = self.staying_holder(&push);
-        let preferred = match push.reason {
-            Reason::SecondCopy(_, node) => self
-                .target_in_row_of_job(push.replica.stripe.version, apart_from, &push.except)
-                .or_else(|| self.fallback_target(node, &push.except)),
-            Reason::FirstCopy(_) => None,
-            Reason::Repair(_) => self.owners_node_as_target(&push),
-        };
-        let to = preferred.or_else(|| self.choose_target(apart_from, &push.except));
+        let to = self.next_target(&push, &push.except);
         match (push.reason, to) {
             (Reason::Repair(goal), Some(node)) if goal.accepts(self.me.id, node) => self.send_push(push, to),
             // A repair does not wait for a target: the replicator tries it again later.
@@ -128,6 +148,28 @@ impl Node {
             _ if to.is_some() || self.awaits_any_but(&push.except) => self.send_push(push, to),
             _ => self.finish_push(push, None),
         }
+    }
+
+    fn next_target(&mut self, push: &Push, except: &[NodeId]) -> Option<NodeId> {
+        let apart_from = self.staying_holder(push);
+        let preferred = match push.reason {
+            Reason::SecondCopy(_, node) => self
+                .target_in_row_of_job(push.replica.stripe.version, apart_from, except)
+                .or_else(|| self.fallback_target(node, except)),
+            Reason::FirstCopy(_) => None,
+            Reason::Repair(_) => self.owners_node_as_target(push),
+        };
+        preferred.or_else(|| self.choose_target(apart_from, except))
+    }
+
+    /// Where to push a new result instead, if `to` is slow and the copy would be as safe there. A repair holds nobody up.
+    fn faster_target(&mut self, push: &Push, to: NodeId) -> Option<NodeId> {
+        if !self.is_slow_peer(to) || push.is_hedged || !matches!(push.reason, Reason::SecondCopy(..)) {
+            return None;
+        }
+        let except: Holders = push.except.iter().copied().chain([to]).collect();
+        let is_as_far = |node: NodeId, me: NodeId| node.machine() != me.machine() || to.machine() == me.machine();
+        self.next_target(push, &except).filter(|&node| !self.is_slow_peer(node) && is_as_far(node, self.me.id))
     }
 
     /// The holder that the new replica should not share a machine with.
@@ -165,8 +207,10 @@ impl Node {
     }
 
     pub(crate) fn on_pushed(&mut self, id: RequestId, reception: Reception) {
-        let Some((mut push, Some(node))) = self.pushes.outgoing.remove(&id) else { return };
+        let Some(outgoing @ Outgoing { to: Some(node), .. }) = self.pushes.outgoing.remove(&id) else { return };
+        let (transfer, mut push) = (outgoing.transfer(self.now), outgoing.push);
         if reception == Reception::Kept {
+            self.outliers.on_completed(self.now, node, transfer);
             return self.finish_push(push, Some(node));
         }
         push.except.push(node);
@@ -175,10 +219,13 @@ impl Node {
     }
 
     pub(crate) fn tend_pushes(&mut self) {
-        let mut stuck = Vec::new();
-        for (&id, (_, to)) in &self.pushes.outgoing {
-            match *to {
-                Some(node) if self.health(node.into()) == Health::Healthy => self.liveness.watch(self.now, node.into()),
+        let (mut stuck, mut slow) = (Vec::new(), Vec::new());
+        for (&id, outgoing) in &self.pushes.outgoing {
+            match outgoing.to {
+                Some(node) if self.health(node.into()) == Health::Healthy => {
+                    self.liveness.watch(self.now, node.into());
+                    slow.extend(self.is_slow_peer(node).then_some((id, node)));
+                }
                 _ => stuck.push(id),
             }
         }
@@ -186,8 +233,20 @@ impl Node {
             self.sample_other_nodes();
         }
         for id in stuck {
-            let (push, _) = self.pushes.outgoing.remove(&id).expect("it was just listed");
-            self.redirect(push);
+            let outgoing = self.pushes.outgoing.remove(&id).expect("it was just listed");
+            self.redirect(outgoing.push);
+        }
+        slow.into_iter().for_each(|(id, node)| self.hedge_push(id, node));
+    }
+
+    /// If the slow node keeps its replica after all, nobody counts on it, and the store's audit removes it.
+    fn hedge_push(&mut self, id: RequestId, slow: NodeId) {
+        let outgoing = self.pushes.outgoing.remove(&id).expect("it is under way");
+        if let Some(node) = self.faster_target(&outgoing.push, slow) {
+            self.counters.transfers_hedged += 1;
+            self.send_push(Push { is_hedged: true, ..outgoing.push }, Some(node));
+        } else {
+            self.pushes.outgoing.insert(id, outgoing);
         }
     }
 

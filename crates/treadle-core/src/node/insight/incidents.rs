@@ -26,6 +26,7 @@ pub enum Incident {
     NodeSilent(String),
     NodeDied(String),
     NodeDegraded(String),
+    NodeSlow(String),
     /// By the addresses of the two ends, in sorted order.
     TransfersStalled([String; 2]),
     CorruptCopy,
@@ -51,6 +52,9 @@ impl fmt::Display for Incident {
             Self::NodeDied(address) => write!(f, "the node at {address} died"),
             Self::NodeDegraded(address) => {
                 write!(f, "the node at {address} is degraded: check its network for packet loss or a wrong MTU")
+            }
+            Self::NodeSlow(address) => {
+                write!(f, "the node at {address} is slow: check its machine for a CPU quota or other busy programs")
             }
             Self::TransfersStalled([one, other]) => write!(f, "transfers between {one} and {other} stalled"),
             Self::CorruptCopy => write!(f, "a stored copy failed its checksum, and was dropped"),

@@ -191,7 +191,11 @@ impl Node {
     }
 
     pub(crate) fn on_fetched(&mut self, id: RequestId, pieces: Blobs, status: FetchStatus) {
-        let Some(Batch { source, options, requests, sent_at, .. }) = self.pulls.complete(id) else { return };
+        let Some(batch) = self.pulls.complete(id) else { return };
+        if let Some((node, transfer)) = batch.transfer(self.now).filter(|_| pieces.bytes() > 0) {
+            self.outliers.on_completed(self.now, node, transfer);
+        }
+        let Batch { source, options, requests, sent_at, .. } = batch;
         self.counters.bytes_fetched += pieces.bytes() as u64;
         let (mut pieces, is_holder) = (pieces.0.into_iter(), matches!(source, Source::Holder(_)));
         for mut request in requests {
@@ -243,10 +247,11 @@ impl Node {
         }
     }
 
-    /// Turns from the sources that have stopped answering, and begins the retries that are due.
+    /// Turns from the sources that have stopped answering or are slow, and begins the retries that are due.
     pub(crate) fn tend_pulls(&mut self) {
         let mut pulls = mem::take(&mut self.pulls);
         let cancelled = pulls.cancel(self.now, |source, requests| self.is_hopeless(source, requests));
+        let hedged = pulls.cancel(self.now, |source, requests| self.should_hedge_pull(source, requests));
         for party in pulls.sources().filter_map(Source::party).collect::<Set<_>>() {
             self.liveness.watch(self.now, party);
         }
@@ -258,6 +263,18 @@ impl Node {
             for mut request in requests {
                 request.has_suspect_holder = is_suspect;
                 request.note_failure(last_good);
+                self.try_next_source(request);
+            }
+        }
+        for Batch { source, options, requests, .. } in hedged {
+            self.counters.transfers_hedged += 1;
+            for mut request in requests {
+                // The slow holder has not failed, so it is asked again if the others do.
+                if let Source::Holder(node) = source
+                    && options.redirect != Redirect::Followed
+                {
+                    request.holders.push(node);
+                }
                 self.try_next_source(request);
             }
         }

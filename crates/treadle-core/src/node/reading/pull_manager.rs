@@ -13,7 +13,8 @@ use super::gather::Purpose;
 use super::request::{PullRequest, Sharing};
 use crate::Map;
 use crate::ids::{NodeId, OwnerId};
-use crate::message::{FetchOptions, RequestId};
+use crate::message::{FetchOptions, Redirect, RequestId};
+use crate::node::cluster::outliers::Transfer;
 use crate::time::Time;
 
 /// The most that is asked of one source for paced requests and not yet answered, or one piece if that is more.
@@ -67,6 +68,16 @@ pub(super) struct Batch {
     charged_bytes: u64,
 }
 
+impl Batch {
+    /// This is `None` if its time says nothing of a peer's speed. A reader that we were redirected to may itself be waiting.
+    pub fn transfer(&self, now: Time) -> Option<(NodeId, Transfer)> {
+        let Source::Holder(node) = self.source else { return None };
+        // A larger piece comes one range at a time.
+        let bytes = self.requests.iter().map(|request| request.expected_bytes.min(STEP_BYTES)).sum();
+        (self.options.redirect != Redirect::Followed).then_some((node, Transfer { took: now - self.sent_at, bytes }))
+    }
+}
+
 impl PullManager {
     pub(super) fn enqueue(&mut self, source: Source, options: FetchOptions, request: PullRequest) {
         // The next range of a piece goes before any new piece, or every piece of a long list would be half received.
@@ -113,6 +124,10 @@ impl PullManager {
     /// The sources that have been asked for anything, or are about to be. They may repeat.
     pub(super) fn sources(&self) -> impl Iterator<Item = Source> {
         self.in_flight.values().map(|batch| batch.source).chain(self.sources.keys().copied())
+    }
+
+    pub fn under_way(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
+        self.in_flight.values().filter_map(move |batch| batch.transfer(now))
     }
 
     /// Withdraws the batches, sent or not, that `is_hopeless` picks.

@@ -1,5 +1,6 @@
 //! Choosing whom to ask for a piece, and when to stop waiting for them. The rule is that a source is waited for while it
-//! is healthy, and the next one is tried as soon as it is not. Nothing else in `reading` asks who is answering.
+//! is healthy, and the next one is tried as soon as it is not. A slow holder is asked last. Nothing else in `reading`
+//! asks who is answering.
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,11 @@ use crate::timing::{HARMLESS_PAUSE, LAST_HOLDER_WAIT};
 impl Node {
     /// Takes the best holder that is worth asking off the request's list.
     pub(super) fn next_holder(&self, request: &mut PullRequest) -> Option<Source> {
+        if let [first, rest @ ..] = &request.holders[..]
+            && self.has_better_holder(*first, rest)
+        {
+            request.holders.rotate_left(1);
+        }
         while !request.holders.is_empty() {
             let node = request.holders.remove(0);
             if node == self.me.id {
@@ -27,6 +33,19 @@ impl Node {
             }
         }
         None
+    }
+
+    /// Whether `node` is slow, and one of the `others` is in good order.
+    fn has_better_holder(&self, node: NodeId, others: &[NodeId]) -> bool {
+        let is_good = |&other: &NodeId| {
+            other != self.me.id && !self.is_slow_peer(other) && self.is_worth_waiting_for(other.into())
+        };
+        node != self.me.id && self.is_slow_peer(node) && others.iter().any(is_good)
+    }
+
+    /// Whether these requests, which wait for a slow holder, should turn to their other holders.
+    pub(super) fn should_hedge_pull(&self, source: Source, requests: &VecDeque<PullRequest>) -> bool {
+        matches!(source, Source::Holder(node) if requests.iter().all(|it| self.has_better_holder(node, &it.holders)))
     }
 
     pub(super) fn owner_as_source(&self, request: &PullRequest) -> Option<Source> {

@@ -271,7 +271,8 @@ impl Node {
 
     /// A driver can reach the cluster only through its node, so it must be told when it would be better off at another.
     pub(crate) fn tell_drivers_if_cut_off(&mut self) {
-        let is_listed_degraded = self.roster.own().standing == Standing::Degraded;
+        // A node that is merely slow still relays, and a driver on a slow machine would gain nothing by moving.
+        let is_listed_degraded = self.roster.own().standing == Standing::Degraded && self.transfers.is_degraded();
         if self.links.drivers() > 0 && (is_listed_degraded || self.is_cut_off_with_a_minority()) {
             // Failing links can make this node seem cut off a moment before it lists itself as degraded.
             let is_degraded = self.transfers.unhealthy().next().is_some();

@@ -26,7 +26,11 @@ impl Owner {
             let is_free = flight.is_unacknowledged && (flight.backed_up || task.has_spent_a_retry());
             let was_drained = self.view.listings.get(&flight.node).is_some_and(Listing::has_begun_to_drain);
             let may_run_twice = task.template.retries > 0;
+            // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never.
+            let may_speculate =
+                self.shapes.has_other_seat(&task.template, flight.node) && self.flights.of(serial).len() < 2;
             match (self.health(flight.node), task.template.kind) {
+                (Health::Healthy, _) if !may_speculate => {}
                 // Calls are written off together, by their caller.
                 (_, Kind::Method) => {}
                 // It may not run again, and unlike a task it can wait: its callers are told that it is unavailable.
@@ -81,7 +85,7 @@ impl Owner {
         }
     }
 
-    /// A degraded node may answer this process well, and yet be unable to fetch inputs or to copy results.
+    /// A degraded node may answer this process well, and yet be very slow, or unable to fetch inputs or copy results.
     fn needs_backups(&self, node: NodeId) -> bool {
         let has_alternative = || self.view.listings.keys().any(|&other| self.is_usable(other));
         self.health(node) != Health::Healthy

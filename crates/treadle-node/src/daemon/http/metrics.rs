@@ -65,7 +65,7 @@ fn gauges(report: &Report) -> Vec<Sample> {
         ("draining", "1 while the node drains", u64::from(report.listing.standing == Standing::Draining)),
         (
             "degraded",
-            "1 while its transfers with most other nodes fail",
+            "1 while its transfers with most other nodes fail, or its machine is far slower than theirs",
             u64::from(report.listing.standing == Standing::Degraded),
         ),
         ("catching_up", "1 until the copies that a lost predecessor held are replaced", report.is_catching_up.into()),
@@ -95,6 +95,8 @@ fn counters(counters: &Counters) -> Vec<Sample> {
             "Times that transfers with a peer failed while it answered heartbeats",
             counters.links_stalled,
         ),
+        ("found_slow", "Times that this machine was found far slower than others", counters.times_found_slow),
+        ("transfers_hedged", "Copies and reads that turned from a slow peer to another", counters.transfers_hedged),
         ("spills_failed", "Writes that the disk refused", counters.spills_failed),
         ("corrupt_copies", "Copies that failed their checksum", counters.corrupt_copies),
         ("pushed_bytes", "Bytes sent as second copies", counters.bytes_pushed),

@@ -1,0 +1,128 @@
+"""What one bad machine costs the main job, on ten networked nodes with a core each. It needs root.
+
+    python slow_node.py [--size 2000] [--rounds 3] [HARM ...]
+
+Each run has a fresh cluster, which first runs the job unharmed to warm up. The harm comes `--at` seconds into the
+second job, to a node that is not the driver's, and lasts until that job ends:
+
+    none        nothing happens
+    stopped     the node and its workers are stopped for 90 ms in every 100
+    quota       they are given a CPU quota of 10 ms in every 100 (this needs the first version of control groups)
+    crowded     nine other programs spin on their core
+    slow_link   its link carries 150 Mbit/s each way, and loses nothing
+    dead        its machine loses power, without a word to anyone
+    all_slow    every node is stopped for 90 ms in every 100, for 5 s, which must get none of them listed as degraded
+
+Every answer is checked. Prints a line of JSON for each run, and then the times for each harm.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from throttle import slowed, with_descendants
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from drills.shuffle import Shuffle
+from faultkit import Fleet
+
+NODES = 10
+ALL_SLOW_FOR_S = 5
+SLOW_LINK_MBIT_S = 150
+CPU_GROUPS = Path("/sys/fs/cgroup/cpu")
+HARMS = ["none", "stopped", "quota", "crowded", "slow_link", "dead", "all_slow"]
+
+
+@contextlib.contextmanager
+def under_quota(node: int) -> Iterator[None]:
+    def move(pids: list[int], to: Path) -> None:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                (to / "cgroup.procs").write_text(str(pid))
+
+    group = CPU_GROUPS / f"treadle-slow-{node}"
+    group.mkdir()
+    try:
+        (group / "cpu.cfs_quota_us").write_text("10000")
+        move(with_descendants([node]), group)
+        yield
+    finally:
+        move(with_descendants([node]), CPU_GROUPS)
+        group.rmdir()
+
+
+@contextlib.contextmanager
+def crowded(node: int) -> Iterator[None]:
+    spin = ["taskset", "--cpu-list", str(*os.sched_getaffinity(node)), "sh", "-c", "while :; do :; done"]
+    others = [subprocess.Popen(spin, start_new_session=True) for _ in range(9)]
+    try:
+        yield
+    finally:
+        for program in others:
+            program.kill()
+            program.wait()
+
+
+def harmed(harm: str, fleet: Fleet) -> contextlib.AbstractContextManager[None]:
+    victim = fleet.members[-1]
+    if lasting := {"stopped": slowed, "quota": under_quota, "crowded": crowded}.get(harm):
+        return lasting(victim.pid)
+    if harm == "slow_link":
+        fleet.network.throttle(victim.host, SLOW_LINK_MBIT_S)
+    elif harm == "dead":
+        fleet.power_off(victim.host)
+    elif harm == "all_slow":
+        with slowed(*(node.pid for node in fleet.members)):
+            time.sleep(ALL_SLOW_FOR_S)
+    return contextlib.nullcontext()
+
+
+def pin(fleet: Fleet) -> None:
+    """Confines each node and its workers to one core, for which they then compete as on a small machine."""
+    for node, core in zip(fleet.members, random.sample(sorted(os.sched_getaffinity(0)), NODES), strict=True):
+        for pid in with_descendants([node.pid]):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                os.sched_setaffinity(int(thread), {core})
+
+
+def run(harm: str, job: Shuffle, at: float) -> dict:
+    with Fleet(networked=True, object_store_memory="3GiB") as fleet:
+        home, *_ = fleet.start(NODES)
+        pin(fleet)
+        job.run(home)
+        with job.running(home) as running:
+            time.sleep(at)
+            with harmed(harm, fleet):
+                wall_s = running.finish()
+        counts = [node.metrics() for node in fleet.answering()]
+    names = ["found_slow", "transfers_hedged"]
+    return {"harm": harm, "wall_s": wall_s} | {name: sum(it.get(f"{name}_total", 0) for it in counts) for name in names}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("harms", nargs="*", default=HARMS)
+    parser.add_argument("--size", type=int, default=2000)
+    parser.add_argument("--at", type=float, default=2.5)
+    parser.add_argument("--rounds", type=int, default=3)
+    args = parser.parse_args()
+    times: dict[str, list[float]] = {harm: [] for harm in args.harms}
+    for _ in range(args.rounds):
+        job = Shuffle(args.size, random.randrange(2**32))
+        for harm in args.harms:
+            report = run(harm, job, args.at)
+            times[harm].append(report["wall_s"])
+            print(json.dumps(report), flush=True)
+    print(json.dumps(times))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,111 @@
+//! Measures how much CPU time the machine will give this node.
+//!
+//! The test first counts the CPU time of the daemon and of every process that descends from it, so the node's own work
+//! is never mistaken for a slow machine, and a node that is busy and healthy gives up nothing to the test. Only if that is
+//! short of the target does it spin, to see whether more was to be had. A CPU quota, other tenants, time stolen by a
+//! hypervisor, and stop signals all lower the result. A lower clock frequency does not.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use tokio::task::spawn_blocking;
+use treadle_core::member::Member;
+use treadle_core::node::{Event, Speed};
+use treadle_core::resources::UNIT;
+use treadle_core::timing::{SPEED_TEST_LASTS, SPEED_TEST_LOADS_FOR, SPEED_TEST_WATCHES_FOR};
+
+use super::inbox::Inbox;
+
+/// The unit of the times in `/proc/PID/stat`, on every architecture that Treadle runs on.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+pub struct SpeedTest {
+    /// How many CPUs the node could keep busy on a healthy machine.
+    cpus: u32,
+    inbox: Inbox,
+}
+
+impl SpeedTest {
+    pub fn new(member: &Member, inbox: Inbox) -> Self {
+        Self { cpus: (member.resources.cpu / UNIT).clamp(1, treadle_net::cores() as u64) as u32, inbox }
+    }
+
+    /// The result comes through the inbox. A test that cannot be made finds nothing wrong.
+    pub fn start(&self, enough: Speed) {
+        let (cpus, inbox) = (self.cpus, self.inbox.clone());
+        tokio::spawn(async move {
+            let measured = spawn_blocking(move || measure(enough, cpus)).await.ok().flatten();
+            let (speed, burned) = measured.unwrap_or((enough, SPEED_TEST_LASTS));
+            inbox.send(Event::SpeedMeasured { speed, burned }).await;
+        });
+    }
+}
+
+/// Blocks for up to [`SPEED_TEST_LASTS`], and returns the speed and the CPU time that the test itself used.
+fn measure(enough: Speed, cpus: u32) -> Option<(Speed, Duration)> {
+    // Without the kernel's lists of children, the workers' CPU time would be missed, and a busy node would seem starved.
+    fs::metadata("/proc/thread-self/children").ok()?;
+    let before = thread_cpu_time();
+    let mut speed = speed_during(cpus, || thread::sleep(SPEED_TEST_WATCHES_FOR));
+    if speed < enough {
+        speed = speed_during(cpus, || {
+            let (started_at, before) = (Instant::now(), thread_cpu_time());
+            while started_at.elapsed() < SPEED_TEST_LOADS_FOR
+                && Speed::of(thread_cpu_time() - before, SPEED_TEST_LOADS_FOR) <= enough
+            {}
+        });
+    }
+    Some((speed, thread_cpu_time() - before))
+}
+
+/// What this thread gets, or what the node's own work gets of each CPU, whichever is more. A crowded machine shares its
+/// time between threads, so the sum of the two would make a busy node seem several times as fast as an idle one.
+fn speed_during(cpus: u32, activity: impl FnOnce()) -> Speed {
+    let (started_at, thread_before, before) = (Instant::now(), thread_cpu_time(), cpu_times_of_descendants());
+    activity();
+    let growth = |(pid, time): (u32, Duration)| time.saturating_sub(before.get(&pid).copied().unwrap_or_default());
+    let all: Duration = cpu_times_of_descendants().into_iter().map(growth).sum();
+    let own = thread_cpu_time() - thread_before;
+    Speed::of(own.max(all.saturating_sub(own) / cpus), started_at.elapsed())
+}
+
+/// This process and its descendants, each with its own CPU time and that of the children which it has reaped.
+fn cpu_times_of_descendants() -> HashMap<u32, Duration> {
+    let (mut times, mut unvisited) = (HashMap::new(), vec![std::process::id()]);
+    while let Some(pid) = unvisited.pop() {
+        let Some(own) = process_cpu_time(pid) else { continue };
+        if times.insert(pid, own + reaped_cpu_time(pid).unwrap_or_default()).is_none() {
+            for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+                let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+                unvisited.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
+            }
+        }
+    }
+    times
+}
+
+fn reaped_cpu_time(pid: u32) -> Option<Duration> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    let stat = String::from_utf8_lossy(&stat);
+    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(13).take(2);
+    Some(CLOCK_TICK * user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).fold(0, u32::saturating_add))
+}
+
+fn process_cpu_time(pid: u32) -> Option<Duration> {
+    let mut clock = 0;
+    // SAFETY: the call only writes the clock's id to a place that is valid for it.
+    (unsafe { libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) } == 0).then(|| read_clock(clock))?
+}
+
+fn thread_cpu_time() -> Duration {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock")
+}
+
+/// This is `None` if the clock's process has ended.
+fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes the time to a place that is valid for it.
+    let is_read = unsafe { libc::clock_gettime(clock, &mut time) } == 0;
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
