@@ -69,8 +69,8 @@ Five one-CPU nodes, each in its own network namespace, on a busy machine. The fa
 
 - A job whose driver runs on the bad machine waits 15 s before its node accepts having only one copy, and then has only
   that machine. Accepting one copy sooner would strand the results of a driver that is about to move.
-- A clean link that is far slower than its peers is not hedged. Suspicion starts the deadline for waiters, and a slow
-  read of an only copy must not fail.
+- A clean link that is far slower than its peers is not suspected, because that starts the deadline for waiters, and a
+  slow read of an only copy must not fail. It is hedged instead: see [slow-machines.md](slow-machines.md).
 - Sixteen senders with jumbo frames into one 8 Mbit link do starve each other for seconds, and are suspected. The read
   gave the right bytes, in 41 s where 17 s would fill the link.
 - A remote driver's link is not sampled.

@@ -27,7 +27,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot move data. Check its network for packet loss or a wrong MTU."
+          summary: "{{ $labels.instance }} cannot move data, or is starved of CPU time. `treadle status` says which."
 
       - alert: TreadleHeartbeatsSlow
         # A heartbeat that was never answered counts as slow.
