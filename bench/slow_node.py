@@ -61,7 +61,7 @@ def under_quota(node: int) -> Iterator[None]:
 
 @contextlib.contextmanager
 def crowded(node: int) -> Iterator[None]:
-    spin = ["taskset", "--cpu-list", str(*os.sched_getaffinity(node)), "sh", "-c", "while :; do :; done"]
+    spin = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(node))), "sh", "-c", "while :; do :; done"]
     others = [subprocess.Popen(spin, start_new_session=True) for _ in range(9)]
     try:
         yield
@@ -93,13 +93,14 @@ def pin(fleet: Fleet) -> None:
                 os.sched_setaffinity(int(thread), {core})
 
 
-def run(harm: str, job: Shuffle, at: float) -> dict:
+def run(harm: str, job: Shuffle, args: argparse.Namespace) -> dict:
     with Fleet(networked=True, object_store_memory="3GiB") as fleet:
         home, *_ = fleet.start(NODES)
-        pin(fleet)
+        if not args.unpinned:
+            pin(fleet)
         job.run(home)
         with job.running(home) as running:
-            time.sleep(at)
+            time.sleep(args.at)
             with harmed(harm, fleet):
                 wall_s = running.finish()
         counts = [node.metrics() for node in fleet.answering()]
@@ -113,12 +114,13 @@ def main() -> None:
     parser.add_argument("--size", type=int, default=2000)
     parser.add_argument("--at", type=float, default=2.5)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--unpinned", action="store_true", help="let every node use any core")
     args = parser.parse_args()
     times: dict[str, list[float]] = {harm: [] for harm in args.harms}
     for _ in range(args.rounds):
         job = Shuffle(args.size, random.randrange(2**32))
         for harm in args.harms:
-            report = run(harm, job, args.at)
+            report = run(harm, job, args)
             times[harm].append(report["wall_s"])
             print(json.dumps(report), flush=True)
     print(json.dumps(times))

@@ -101,6 +101,8 @@ def of_nodes(rounds: Rounds) -> dict:
         "heartbeats_missed": growth(rounds, MISSED),
         "troubled_at_s": troubled_seconds(rounds),
         "peers_suspected": growth(rounds, "treadle_peers_suspected_total"),
+        "found_slow": growth(rounds, "treadle_found_slow_total"),
+        "transfers_hedged": growth(rounds, "treadle_transfers_hedged_total"),
         "peers_given_up": growth(rounds, GIVEN_UP),
         "connections": len(far_ends),
         "peers": len(set(far_ends)),

@@ -94,6 +94,7 @@ def of_nodes(lines: list[dict]) -> dict:
         return {}
     counts = ["peers_suspected", "peers_given_up", "heartbeats_answered", "heartbeats_slow", "heartbeats_missed"]
     counts += ["heartbeats_handled", "heartbeats_handled_late", "heartbeats_dropped", "failed_scrapes"]
+    counts += ["found_slow", "transfers_hedged"]
     summary = {name: sum(it[name] for it in lines) for name in counts if name in lines[0]}
     summary["stood_still"] = sum(it["stood_still"]["ms"] > HEARTBEAT_LIMIT_MS for it in lines if "stood_still" in it)
     for name in ("connections", "peers"):

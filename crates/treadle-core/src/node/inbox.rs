@@ -75,7 +75,7 @@ impl Node {
             Befriend => self.gossip.befriended_by(node),
             Unfriend => self.gossip.unfriended_by(node),
             Rumours(rumours) => self.on_rumours(node, rumours),
-            AskSpeed => self.speed.on_asked(node),
+            AskSpeed => self.speed.on_asked(self.now, node),
             Speed(speed) => self.speed.on_control_answered(self.now, node, speed),
 
             Push { id, version, job, indices, segment, origin } => {

@@ -21,14 +21,14 @@ use super::inbox::Inbox;
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 pub struct SpeedTest {
-    /// How many CPUs the node could keep busy on a healthy machine.
+    /// How many CPUs the node's workers and its daemon could keep busy, if the machine has so many.
     cpus: u32,
     inbox: Inbox,
 }
 
 impl SpeedTest {
     pub fn new(member: &Member, inbox: Inbox) -> Self {
-        Self { cpus: (member.resources.cpu / UNIT).clamp(1, treadle_net::cores() as u64) as u32, inbox }
+        Self { cpus: (member.resources.cpu / UNIT) as u32 + 1, inbox }
     }
 
     /// The result comes through the inbox. A test that cannot be made finds nothing wrong.
@@ -46,15 +46,17 @@ impl SpeedTest {
 fn measure(enough: Speed, cpus: u32) -> Option<(Speed, Duration)> {
     // Without the kernel's lists of children, the workers' CPU time would be missed, and a busy node would seem starved.
     fs::metadata("/proc/thread-self/children").ok()?;
+    let cpus = cpus.min(treadle_net::cores() as u32);
     let before = thread_cpu_time();
     let mut speed = speed_during(cpus, || thread::sleep(SPEED_TEST_WATCHES_FOR));
     if speed < enough {
-        speed = speed_during(cpus, || {
+        let under_load = speed_during(cpus, || {
             let (started_at, before) = (Instant::now(), thread_cpu_time());
             while started_at.elapsed() < SPEED_TEST_LOADS_FOR
                 && Speed::of(thread_cpu_time() - before, SPEED_TEST_LOADS_FOR) <= enough
             {}
         });
+        speed = speed.max(under_load);
     }
     Some((speed, thread_cpu_time() - before))
 }

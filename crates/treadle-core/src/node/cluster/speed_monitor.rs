@@ -7,7 +7,7 @@
 //! A node that has work, and whose timers fire late, tests its speed. If it is starved, it asks a few other nodes, the
 //! control group, to test themselves, and if they are far faster it tests itself again. The monitor guarantees that:
 //!
-//! - The node is slow only if it was starved both before and after most of the control group was [`SLOWER_BY`] times as
+//! - The node is slow only if it was starved both before and after most of the control group was over [`SLOWER_BY`] times as
 //!   fast. A single pause, a machine of half the speed, and a cluster in which every machine is overloaded, or has just
 //!   stopped being so, therefore do not make it so.
 //! - A slow node keeps testing itself, and recovers once it is no longer starved, or no longer slower than its peers. A
@@ -30,12 +30,14 @@ use crate::timing::{
 };
 
 /// A node that gets less than this is starved.
-const STARVED_BELOW: Speed = Speed::percent(20);
+const STARVED_BELOW: Speed = Speed::percent(16);
 /// A slow node that gets this much has recovered, whatever its peers get.
 const RECOVERED_FROM: Speed = Speed::percent(40);
 const SLOWER_BY: u8 = 3;
-/// No node is starved and yet within that factor of this, so a control need not show more.
-const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.0 * SLOWER_BY);
+/// A control must be ahead by this much more. On a machine with ten nodes to a core, chance alone gives that factor.
+const MARGIN: u8 = 15;
+/// This is far faster than any starved node, so a control need not show more.
+const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.0 * SLOWER_BY + MARGIN);
 pub(super) const CONTROL_GROUP_SIZE: usize = 3;
 /// After a test that found nothing, the node rests for this many times the CPU time that the test burned.
 const REST_PER_BURN: u32 = 50;
@@ -74,7 +76,11 @@ pub(crate) struct SpeedMonitor {
     /// The node begins no test for its own sake, and no comparison, before these times.
     next_test_at: Time,
     next_comparison_at: Time,
+    /// The gap that followed the last comparison.
+    backoff: Duration,
     comparison: Option<Comparison>,
+    /// Its latest test found it starved, and is believed until then.
+    starved_until: Time,
     /// The nodes that wait to hear this node's speed.
     askers: Vec<NodeId>,
     is_slow: bool,
@@ -98,8 +104,8 @@ struct Comparison {
 impl Comparison {
     /// Whether a node of this speed is starved, and far slower than most controls. One that has not answered is not fast.
     fn is_far_behind(&self, own: Speed) -> bool {
-        let faster = self.controls.values().flatten().filter(|speed| speed.0 / SLOWER_BY >= own.0.max(1)).count();
-        own < STARVED_BELOW && 2 * faster > self.controls.len()
+        let is_far_faster = |speed: &&Speed| speed.0.saturating_sub(MARGIN) / SLOWER_BY >= own.0;
+        own < STARVED_BELOW && 2 * self.controls.values().flatten().filter(is_far_faster).count() > self.controls.len()
     }
 }
 
@@ -127,6 +133,7 @@ impl SpeedMonitor {
         if enough == ENOUGH_FOR_A_CONTROL || speed < enough {
             self.actions.extend(self.askers.drain(..).map(|node| Action::Answer { node, speed }));
         }
+        self.starved_until = if speed < STARVED_BELOW { now + COMPARE_SPEEDS_EVERY } else { now };
         let rest = if self.is_slow { Duration::ZERO } else { burned.min(SPEED_TEST_LASTS) * REST_PER_BURN };
         self.next_test_at = self.next_test_at.max(now + rest.max(RETEST_SPEED_AFTER));
         if let Some(comparison) = self.comparison.take_if(|comparison| comparison.is_confirming) {
@@ -161,12 +168,15 @@ impl SpeedMonitor {
         }
     }
 
-    /// Another node has this one in its control group. An old result will not do, since both may just have slowed.
-    pub fn on_asked(&mut self, node: NodeId) {
-        if !self.askers.contains(&node) {
+    /// Another node has this one in its control group. An old result cannot show that this one is fast, since both may just
+    /// have slowed. But one that was lately starved says so at once, which spares an overloaded cluster most of its tests.
+    pub fn on_asked(&mut self, now: Time, node: NodeId) {
+        if now < self.starved_until {
+            self.actions.push(Action::Answer { node, speed: Speed::percent(0) });
+        } else if !self.askers.contains(&node) {
             self.askers.push(node);
+            self.test(ENOUGH_FOR_A_CONTROL);
         }
-        self.test(ENOUGH_FOR_A_CONTROL);
     }
 
     fn advance_comparison(&mut self, now: Time) {
@@ -183,7 +193,11 @@ impl SpeedMonitor {
 
     /// Ends a comparison that leaves this node starved, whether or not its peers are too.
     fn conclude(&mut self, now: Time, is_slow: bool) {
-        self.next_comparison_at = now + COMPARE_SPEEDS_EVERY;
+        // Controls may be slow by chance, so a node that was not found slow asks again soon, and then less and less often.
+        let is_repeat = now - self.next_comparison_at < COMPARE_SPEEDS_EVERY;
+        let doubled = if is_repeat { 2 * self.backoff } else { Duration::ZERO };
+        self.backoff = doubled.clamp(2 * RETEST_SPEED_AFTER, COMPARE_SPEEDS_EVERY);
+        self.next_comparison_at = now + if is_slow { COMPARE_SPEEDS_EVERY } else { self.backoff };
         match (self.is_slow, is_slow) {
             (false, true) => {
                 let is_relapse = now - self.changed_at < LONGEST_SLOW_HOLD_DOWN;
@@ -281,9 +295,22 @@ mod tests {
             let mut bench = Bench::default();
             bench.run(10, controls, 5 * COMPARE_SPEEDS_EVERY);
             assert_eq!(bench.times_found_slow, 0, "{controls:?}");
-            assert!(bench.comparisons <= 5 && bench.tests <= 5, "an overloaded cluster must not be loaded further");
+            assert!(bench.comparisons <= 8 && bench.tests <= 8, "an overloaded cluster must not be loaded further");
         }
         assert!(Bench::default().run(10, [Some(60), Some(60), None], 2 * SECOND));
+    }
+
+    #[test]
+    fn small_shares_of_a_crowded_machine_differ_by_chance() {
+        assert!(!Bench::default().run(4, [Some(20); 3], 2 * COMPARE_SPEEDS_EVERY));
+        assert!(Bench::default().run(3, [Some(30); 3], 2 * SECOND));
+    }
+
+    #[test]
+    fn controls_that_were_slow_by_chance_are_soon_asked_again() {
+        let mut bench = Bench::default();
+        assert!(!bench.run(10, [Some(30); 3], SECOND));
+        assert!(bench.run(10, FAST, 3 * SECOND));
     }
 
     #[test]
@@ -326,7 +353,7 @@ mod tests {
     fn a_control_does_not_answer_from_a_test_that_stopped_early() {
         let (mut monitor, node) = (SpeedMonitor::default(), NodeId::from_bits(1));
         (0..2).for_each(|_| monitor.tick(Time(0), SECOND, true));
-        monitor.on_asked(node);
+        monitor.on_asked(Time(0), node);
         monitor.on_measured(Time(1), STARVED_BELOW, Duration::ZERO);
         monitor.on_measured(Time(2), ENOUGH_FOR_A_CONTROL, Duration::ZERO);
         let tests = [STARVED_BELOW, ENOUGH_FOR_A_CONTROL].map(|enough| Action::Test { enough });
