@@ -1,0 +1,59 @@
+# A slow machine must not set the job's time
+
+## The problem
+
+A machine that runs at a tenth of its speed answers every heartbeat and loses no packet, so nothing noticed it. Placement
+already gave it few tasks. But every map pushes a stripe to it, and a result is reported only when all its stripes are kept, so
+all ten nodes of a job went at its pace. A long task that had landed there also took ten times as long.
+
+These are two questions, and they need different evidence. Sending a copy elsewhere is harmless, so a weak sign will do.
+Running a task twice may repeat its effects, so that needs proof that the machine is at fault.
+
+## The options
+
+| Evidence | For | Against |
+|---|---|---|
+| A task has run far longer than its siblings, as in MapReduce and Spark | It sees any cause | It is no evidence about the machine. A hot reducer takes twenty times as long anywhere. Not built. |
+| Several tasks in a row were slow on one node | It sees a lower clock frequency too | Readers are placed by key, so one node can get all the long ones. One long task shows nothing. Not built. |
+| The kernel's figures for pressure, throttling and stolen time | No load is added | Each cause has its own file, stop signals have none, and a node's own workers raise the pressure. Not built. |
+| **The node measures the CPU time that it can get, and compares that with three peers** (`speed_monitor.rs`) | It is independent of the tasks | It sees neither a slow link nor a lower clock frequency |
+| **Each node compares its peers' pushes and fetches** (`outliers.rs`) | It sees any cause, and needs no messages | A peer that is busy for a good reason looks the same, so it may move only transfers |
+
+Both of the last two are kept. A node that finds itself slow lists itself as degraded, as one that loses packets does, and
+the existing rules do the rest. The budget for backups follows from that: one for each attempt on that node, never a third
+attempt, and only while most nodes are far faster.
+
+## What we got wrong
+
+- **We first hedged a transfer once it was a second overdue.** With a link of 150 Mbit/s, six of nine nodes never did so. An
+  owner keeps only a few tasks out on a node, so their pushes took 0.7 s each while the job ran at a sixth of its pace. A peer
+  is now ejected when it has been eight times as slow as the others for a second, however short each transfer is.
+- **Hedging was one more amplifier** (crossings.md has five others). A reader that was cut off blamed its whole column, whose
+  fetches were slower than its earlier pushes, and dialled all 255 other nodes. A staged test caught it. No more than a quarter of the peers may now
+  be ejected, and with more outliers than that none is.
+- **A factor of three happens by chance.** With 80 nodes on 8 cores, tests gave from 1 to 63% with a median of 8%, and one node
+  was listed as slow in each of two runs. A control must now be ahead by 15 points more, and no node has been listed since.
+- **The sum of a node's threads hid a slow node.** Where cores are spare, a worker and its daemon that are both stopped nine
+  tenths of the time got 21% of one CPU. The node was found only at its third try, and the job took 16 s where it now takes 5 to 6.
+  The daemon now counts as one more CPU if the machine has one.
+- **The second test ran beside the controls' tests.** If a general overload ended between them, the node seemed slow alone. It
+  now runs after they have answered.
+
+## What is left
+
+- A lower clock frequency, swapping, or a machine at a quarter of its speed gets no task started elsewhere. Only transfers avoid it.
+- A node with a slow link is not listed, so it still runs a few tasks, and their results cross that link. A link that is a hundred
+  times as slow can therefore still set a job's time.
+- On a machine with five or more busy nodes to a core, every node is starved, and the tests take up to 4% of its CPU time.
+- A slow machine that hosts the driver still slows the driver.
+
+## How it is checked
+
+Simulator seeds from 7,000,000,000 slow one node, every node, or one node's links, alone and among other faults. In every seed
+whose only faults are the last two, or that has none, any backup is a failure. The simulator does not model the measurement itself.
+`tests/test_slow_machines.py` does that with real processes.
+
+```sh
+python bench/slow_node.py                  # as root; the harms are listed at its top
+night --start $START --peak 5 many many_death many_slow    # see bench/night/README.md
+```
