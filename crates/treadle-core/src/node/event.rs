@@ -102,11 +102,18 @@ pub struct FileId(pub u64);
 #[derive(Debug)]
 pub enum IoJob {
     /// Writes a new file that holds the extents back to back. It gives one empty result. A failure leaves no file.
-    Spill { file: FileId, extents: Vec<Extent> },
+    Spill { file: FileId, extents: Vec<Extent>, caching: Caching },
     /// Gives one result for each extent.
     Load(Vec<Extent>),
     /// Gives one result: a new buffer that holds the extents back to back.
     Pack(Vec<Extent>),
+}
+
+/// Which bytes of a new file are worth keeping in the kernel's cache. It affects only speed.
+#[derive(Debug)]
+pub enum Caching {
+    All,
+    Only(Range<u64>),
 }
 
 #[derive(Clone, Debug)]

@@ -8,9 +8,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use treadle_core::Map;
-use treadle_core::node::{Extent, FileId, IoError, IoJob, IoResult};
+use treadle_core::node::{Caching, Extent, FileId, IoError, IoJob, IoResult};
 use treadle_core::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
+
+use super::direct_io;
 
 const MOST_OPEN_FILES: usize = 256;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
@@ -36,8 +38,14 @@ impl Disk {
     /// Calls `on_progress` after each step that it reads or writes.
     pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
         match job {
-            IoJob::Spill { file, extents } => {
-                vec![self.write(file, &extents, on_progress).map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
+            IoJob::Spill { file, extents, caching } => {
+                let written = match (&extents[..], caching) {
+                    ([Extent::Memory(bytes)], Caching::Only(cached)) => {
+                        direct_io::write(&self.path(file), bytes, cached, STEP_BYTES, on_progress).map_err(transient)
+                    }
+                    _ => self.write(file, &extents, on_progress),
+                };
+                vec![written.map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
             }
             IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run, on_progress)).collect(),
             IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
@@ -185,7 +193,10 @@ mod tests {
     }
 
     fn spill(disk: &Disk, file: FileId, text: &'static str) {
-        assert_eq!(disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
+        assert_eq!(
+            disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())], caching: Caching::All }),
+            [Ok(Bytes::new())]
+        );
     }
 
     #[test]

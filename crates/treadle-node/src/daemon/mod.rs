@@ -8,6 +8,7 @@ pub mod admin;
 mod attachment;
 mod config;
 mod core_loop;
+mod direct_io;
 mod disk;
 mod housekeeping;
 mod http;

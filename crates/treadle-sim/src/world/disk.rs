@@ -40,7 +40,7 @@ impl Disk {
             }
             _ if now < self.failing_until && Self::is_touched_by(&job) => vec![Err(IoError::Transient)],
             IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
-            IoJob::Spill { file, extents } => vec![self.pack(&extents).map(|data| {
+            IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()
             })],

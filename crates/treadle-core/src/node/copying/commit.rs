@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::message::{Body, Ended, Fate, NodeToOwner, Product, SavedRecord};
 use crate::node::Node;
-use crate::node::storing::store::Priority;
+use crate::node::storing::store::Role;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::{Holders, Row, Seal};
 use crate::segment::Segment;
@@ -114,14 +114,16 @@ impl Node {
         let seal = Seal { attempt: version.attempt, pieces, bytes, home: self.me.id, row, moved: Vec::new() };
         let destined = |stripe| Some((stripe, seal.indices_of(stripe), seal.second_holder(stripe)?));
         let stripes: Vec<_> = (0..seal.stripes()).filter_map(destined).collect();
-        let priority = if stripes.len() > 1 { Priority::Backup } else { Priority::Normal };
+        let own_stripe = (0..).zip(seal.row.iter()).find(|(_, node)| **node == self.me.id);
+        let read_here = own_stripe.map_or(0..0, |(stripe, _)| seal.indices_of(stripe));
+        let role = if stripes.len() > 1 { Role::Backup { read_here } } else { Role::Primary };
 
         self.count_uncommitted(storage.job, bytes as i64);
         let (copies_awaited, unplaced_first_copy) = (1 + stripes.len() as u32, Some(segment.clone()));
         let Storage { second_copy, job, .. } = storage;
         let commit = Commit { seal, copies_awaited, unplaced_first_copy, no_room: false, second_copy, job };
         self.commits.under_way.insert(version, commit);
-        self.deposit(version, 0..pieces, segment.clone(), priority, Depositor::Ourselves);
+        self.deposit(version, 0..pieces, segment.clone(), role, Depositor::Ourselves);
         if stripes.is_empty() {
             self.track_replica(StripeId { version, indices: 0..pieces }, ReplicaSet::new([], storage.second_copy));
         }

@@ -14,7 +14,7 @@ use crate::message::{NodeToNode, PushOrigin, Reception, RepairOrigin, RequestId}
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::cluster::outliers::Transfer;
-use crate::node::storing::store::Priority;
+use crate::node::storing::store::Role;
 use crate::node::storing::upkeep::Depositor;
 use crate::seal::Holders;
 use crate::segment::Segment;
@@ -260,7 +260,7 @@ impl Node {
         if is_held_already {
             self.answer_push(from, id, true);
         } else {
-            self.deposit(stripe.version, stripe.indices, data, Priority::Normal, Depositor::Peer(from, id));
+            self.deposit(stripe.version, stripe.indices, data, Role::Primary, Depositor::Peer(from, id));
         }
     }
 

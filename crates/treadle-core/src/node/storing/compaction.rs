@@ -7,7 +7,7 @@ use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Part, Place};
 use crate::BUDGET;
 use crate::ids::Version;
-use crate::node::{Effect, Extent, FileId, IoError, IoJob, IoResult, Node};
+use crate::node::{Caching, Effect, Extent, FileId, IoError, IoJob, IoResult, Node};
 use crate::segment::Contents;
 use crate::time::Time;
 use crate::timing::RETRY_COMPACTION_AFTER;
@@ -67,7 +67,7 @@ impl Node {
         let stays_on_disk = compacting.from.is_some() && contents.bytes() > MOST_LOADED_BYTES;
         compacting.to = stays_on_disk.then(|| FileId(self.new_id()));
         let job = match compacting.to {
-            Some(file) => IoJob::Spill { file, extents },
+            Some(file) => IoJob::Spill { file, extents, caching: Caching::All },
             None => IoJob::Pack(extents),
         };
         self.compaction.running += 1;

@@ -19,13 +19,28 @@ pub(crate) type Stamp = u64;
 
 /// How likely a part is to be read soon, least first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
+enum Priority {
     /// Its job's driver is silent.
     #[default]
     Dormant,
-    /// Readers are placed by the other copy, so most of this one is read only if that is lost.
     Backup,
     Normal,
+}
+
+/// Who is expected to read a part.
+#[derive(Clone, Debug)]
+pub(crate) enum Role {
+    Primary,
+    /// Readers are placed by the other copy. So this one is read only if that is lost, except for these pieces.
+    Backup {
+        read_here: Range<u32>,
+    },
+}
+
+impl Role {
+    fn priority(&self) -> Priority {
+        if matches!(self, Self::Backup { .. }) { Priority::Backup } else { Priority::Normal }
+    }
 }
 
 /// The order in which parts are spilled: by priority, and then the oldest.
@@ -54,8 +69,7 @@ pub(crate) struct Store {
 pub(crate) struct Part {
     pub stamp: Stamp,
     pub stored_at: Time,
-    /// Its priority while its job is not dormant.
-    priority: Priority,
+    pub role: Role,
     /// What it was given. After compaction, `contents` has fewer.
     pub indices: Range<u32>,
     pub contents: Contents,
@@ -95,18 +109,11 @@ impl Store {
         self.last_stamp
     }
 
-    pub fn insert(
-        &mut self,
-        now: Time,
-        version: Version,
-        indices: Range<u32>,
-        segment: Segment,
-        priority: Priority,
-    ) -> Stamp {
+    pub fn insert(&mut self, now: Time, version: Version, indices: Range<u32>, segment: Segment, role: Role) -> Stamp {
         self.last_stamp += 1;
         let Segment { contents, data } = segment;
         let part =
-            Part { stamp: self.last_stamp, stored_at: now, priority, indices, contents, place: Place::Memory(data.0) };
+            Part { stamp: self.last_stamp, stored_at: now, role, indices, contents, place: Place::Memory(data.0) };
         self.put(version, part);
         self.last_stamp
     }
@@ -133,7 +140,7 @@ impl Store {
     pub fn spill_first(&mut self, is_picked: impl Fn(OwnerId) -> bool) {
         let rerank = |(&rank, &version): (&SpillRank, &Version)| {
             let part = self.part(version, rank.stamp).expect("only parts that exist are ranked");
-            let priority = if is_picked(version.record.owner) { Priority::Dormant } else { part.priority };
+            let priority = if is_picked(version.record.owner) { Priority::Dormant } else { part.role.priority() };
             (SpillRank { priority, ..rank }, version)
         };
         self.in_memory = self.in_memory.iter().map(rerank).collect();
@@ -194,7 +201,7 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes += part.contents.bytes();
-                self.in_memory.insert(SpillRank { priority: part.priority, stamp: part.stamp }, version);
+                self.in_memory.insert(SpillRank { priority: part.role.priority(), stamp: part.stamp }, version);
             }
             Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
         }
@@ -216,7 +223,7 @@ impl Store {
         match part.place {
             Place::Memory(_) => {
                 self.memory_bytes -= part.contents.bytes();
-                for priority in [part.priority, Priority::Dormant] {
+                for priority in [part.role.priority(), Priority::Dormant] {
                     self.in_memory.remove(&SpillRank { priority, stamp });
                 }
             }
@@ -248,11 +255,11 @@ mod tests {
 
     #[test]
     fn backups_spill_before_older_copies_and_a_dormant_job_spills_before_both() {
-        let mut store = Store::default();
-        let parts = [(0, Priority::Normal), (0, Priority::Backup), (1, Priority::Normal), (0, Priority::Backup)];
-        for (serial, (job, priority)) in (0..).zip(parts) {
+        let (mut store, backup) = (Store::default(), Role::Backup { read_here: 0..0 });
+        let parts = [(0, Role::Primary), (0, backup.clone()), (1, Role::Primary), (0, backup)];
+        for (serial, (job, role)) in (0..).zip(parts) {
             let version = Version { record: RecordId { owner: driver(job), serial, item: 0 }, attempt: Attempt(0) };
-            store.insert(Time(0), version, 0..1, Segment::single("piece".into()), priority);
+            store.insert(Time(0), version, 0..1, Segment::single("piece".into()), role);
         }
         assert_eq!(spill_order(&store), [1, 3, 0, 2]);
         store.spill_first(|owner| owner == driver(1));

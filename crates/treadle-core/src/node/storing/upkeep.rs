@@ -2,19 +2,28 @@
 //!
 //! A new copy is already in memory when we hear of it. If that overfills the store, it is not acknowledged until
 //! spilling has made room, which slows whoever made it; and if the disk cannot help, it is refused.
+//!
+//! Backups are spilled earlier, while there is still room. Each new copy then takes the pages that one of them has left,
+//! which costs several times less than touching fresh ones. Nobody waits for such a write, so a slow disk only does fewer.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
-use super::store::{Place, Priority, SpillRank, Stamp};
+use super::store::{Part, Place, Role, SpillRank, Stamp};
 use crate::ids::{NodeId, Version};
 use crate::message::RequestId;
-use crate::node::{Effect, Extent, FileId, Incident, IoJob, Node};
+use crate::node::{Caching, Effect, Extent, FileId, Incident, IoJob, Node};
 use crate::segment::Segment;
+
+/// Few enough that the disk stays free for reads.
+const EARLY_SPILLS_AT_ONCE: usize = 3;
+/// A file for anything smaller costs more than its pages.
+const EARLY_SPILL_FROM_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Upkeep {
+    spills_early: bool,
     spills: usize,
     spilling_bytes: u64,
     /// Parts up to this one are being spilled, or have been.
@@ -30,16 +39,21 @@ pub(crate) enum Depositor {
 }
 
 impl Node {
+    pub fn with_early_spills(mut self, spills_early: bool) -> Self {
+        self.upkeep.spills_early = spills_early;
+        self
+    }
+
     pub(crate) fn deposit(
         &mut self,
         version: Version,
         indices: Range<u32>,
         segment: Segment,
-        priority: Priority,
+        role: Role,
         from: Depositor,
     ) {
         self.make_contact(self.responsible_for(version));
-        let stamp = self.store.insert(self.now, version, indices, segment, priority);
+        let stamp = self.store.insert(self.now, version, indices, segment, role);
         self.upkeep.awaiting_room.push_back((version, stamp, from));
     }
 
@@ -72,8 +86,8 @@ impl Node {
     }
 
     fn start_spills(&mut self) {
-        let comfortable = self.me.store_bytes / 5 * 4;
-        while self.store.memory_bytes.saturating_sub(self.upkeep.spilling_bytes) > comfortable
+        let resident = |node: &Self| node.store.memory_bytes.saturating_sub(node.upkeep.spilling_bytes);
+        while resident(self) > self.me.store_bytes / 2
             && self.upkeep.spills < IO_JOBS_AT_ONCE
             && self.disk.may_write(self.now)
         {
@@ -81,15 +95,29 @@ impl Node {
                 self.upkeep.spilled_up_to = SpillRank::default();
             }
             let Some((rank, version, part)) = self.store.next_to_spill(self.upkeep.spilled_up_to) else { break };
+            let is_urgent = resident(self) > self.me.store_bytes / 5 * 4;
+            let Some(caching) = (if is_urgent { Some(Caching::All) } else { self.early_spill(part) }) else { break };
             let Place::Memory(data) = &part.place else { unreachable!("it is listed as in memory") };
             let (stamp, contents, data) = (part.stamp, part.contents.clone(), data.clone());
             let file = FileId(self.new_id());
             self.upkeep.spilled_up_to = rank;
             self.upkeep.spills += 1;
             self.upkeep.spilling_bytes += contents.bytes();
-            let job = IoJob::Spill { file, extents: vec![Extent::Memory(data)] };
+            let job = IoJob::Spill { file, extents: vec![Extent::Memory(data)], caching };
             self.start_io(job, Pending::Spill(Rewrite { version, stamp, contents }, file));
         }
+    }
+
+    /// How to write this part, if it is to be spilled now although there is room for it. A disk that several nodes share
+    /// would not keep up with them all.
+    fn early_spill(&self, part: &Part) -> Option<Caching> {
+        let Role::Backup { read_here } = &part.role else { return None };
+        let is_worthwhile = self.upkeep.spills_early
+            && self.upkeep.spills < EARLY_SPILLS_AT_ONCE
+            && part.contents.bytes() >= EARLY_SPILL_FROM_BYTES
+            && self.roster.others().all(|node| node.machine() != self.me.id.machine());
+        let offset = |index| part.contents.bytes_within(0..index);
+        is_worthwhile.then(|| Caching::Only(offset(read_here.start)..offset(read_here.end)))
     }
 
     /// `file` is `None` if the disk refused.
