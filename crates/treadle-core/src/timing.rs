@@ -299,3 +299,10 @@ const _: () = assert!(fit_within(&[LONG_TASK, LONG_TASK], SHORT_TASK_LIMIT));
 /// How long an idle worker is kept if the node has room for it, and how long it is kept otherwise.
 pub const KEEP_IDLE_WORKER: Duration = Duration::from_secs(60);
 pub const KEEP_SURPLUS_WORKER: Duration = Duration::from_secs(2);
+
+// Memory.
+
+/// How long a driver or a worker keeps the pages of freed buffers for reuse.
+pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
+/// The same for a node, whose next job will want as many, unless memory is short. An idle node is small within 10 s.
+pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);

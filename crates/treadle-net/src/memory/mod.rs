@@ -4,6 +4,7 @@
 mod blocks;
 mod forks;
 mod hatch;
+mod huge_pages;
 mod mapping;
 mod pool;
 mod ranges;
@@ -24,6 +25,7 @@ pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub(crate) use hatch::FarHatch;
 pub use hatch::{Hatch, to_keep};
+pub use pool::{has_freed_pages, keep_freed_pages_for};
 pub use shared::raise_descriptor_limit;
 pub(crate) use shared::{Place, locate, map};
 

@@ -7,19 +7,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::mm::Advice;
 use rustix::param::page_size;
+use treadle_core::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
 
 use super::mapping::{Mapping, advise, pointer};
 use super::ranges::Ranges;
-use super::sweeper;
+use super::{huge_pages, sweeper};
 
 const SLAB_BYTES: usize = 64 << 20;
-const KEEP_WARM: Duration = Duration::from_secs(2);
-/// A trickle of small leases keeps the whole of a long range looking used. So this often, all that is free goes cold.
-const COOL_ALL_EVERY: Duration = Duration::from_secs(20);
+const SMALL_PAGE_SLABS: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -48,8 +47,7 @@ impl Drop for Lease {
         let mut pool = pool();
         pool.warm.add(self.addresses.clone());
         if !pool.sweeping {
-            let mut all_cooled_at = Instant::now();
-            pool.sweeping = sweeper::enlist(move || sweep(&mut all_cooled_at));
+            pool.sweeping = sweeper::enlist(sweep);
         }
     }
 }
@@ -59,12 +57,18 @@ pub(super) struct Pool {
     slabs: BTreeMap<(usize, usize), Mapping>,
     warm: Ranges,
     cold: Ranges,
+    keep_warm: Duration,
     sweeping: bool,
 }
 
 pub(super) fn pool() -> MutexGuard<'static, Pool> {
-    static POOL: Mutex<Pool> =
-        Mutex::new(Pool { slabs: BTreeMap::new(), warm: Ranges::new(), cold: Ranges::new(), sweeping: false });
+    static POOL: Mutex<Pool> = Mutex::new(Pool {
+        slabs: BTreeMap::new(),
+        warm: Ranges::new(),
+        cold: Ranges::new(),
+        keep_warm: PROCESS_KEEPS_FREED_PAGES_FOR,
+        sweeping: false,
+    });
     POOL.lock().expect("nothing panics with the pool locked")
 }
 
@@ -73,14 +77,20 @@ impl Pool {
         if let Some(range) = self.cold.take(len) {
             return Ok(range);
         }
-        let slab = Mapping::anonymous(len.max(SLAB_BYTES) + page_size())?;
-        // A huge page is kept whole for the sake of any part of it, and in a virtual machine it may be slower too.
+        let slab = Mapping::anonymous((len + page_size()).max(SLAB_BYTES))?;
+        // A huge page is kept whole for the sake of any part of it, so a small pool has none.
+        let is_huge = self.slabs.len() >= SMALL_PAGE_SLABS && huge_pages::are_cheaper(SLAB_BYTES);
         // SAFETY: just mapped, and this advice changes no contents.
-        unsafe { advise(&slab.addresses, Advice::LinuxNoHugepage) };
+        unsafe { advise(&slab.addresses, if is_huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage }) };
         let (start, end) = (slab.addresses.start, slab.addresses.end - page_size());
         self.slabs.insert((start, end), slab);
         self.cold.add(start..end);
         Ok(self.cold.take(len).expect("the slab is long enough"))
+    }
+
+    fn slab_of(&self, address: usize) -> Range<usize> {
+        let (_, slab) = self.slabs.range(..=(address, usize::MAX)).next_back().expect("every range lies in a slab");
+        slab.addresses.clone()
     }
 
     /// Returns the range's slab, if all of that is now cold.
@@ -92,13 +102,23 @@ impl Pool {
     }
 }
 
-fn sweep(all_cooled_at: &mut Instant) -> bool {
-    let cools_all = all_cooled_at.elapsed() >= COOL_ALL_EVERY;
-    if cools_all {
-        *all_cooled_at = Instant::now();
-    }
-    let unused = pool().warm.take_unchanged(|since| cools_all || since.elapsed() >= KEEP_WARM);
+/// Sets how long freed pages are kept for reuse. It applies to those that are being kept already too.
+pub fn keep_freed_pages_for(duration: Duration) {
+    pool().keep_warm = duration;
+}
+
+pub fn has_freed_pages() -> bool {
+    !pool().warm.is_empty()
+}
+
+fn sweep() -> bool {
+    let keep_warm = pool().keep_warm;
+    let unused = pool().warm.take_older_than(keep_warm);
     for range in unused {
+        // The kernel would otherwise fill the hole again, to make a huge page of it and its neighbours.
+        let slab = pool().slab_of(range.start);
+        // SAFETY: the slab stays mapped until the range is cold, and this advice changes no contents.
+        unsafe { advise(&slab, Advice::LinuxNoHugepage) };
         // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
         unsafe { advise(&range, Advice::LinuxDontNeed) };
         let emptied = pool().add_cold(range);

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 #[derive(Debug)]
 pub(super) struct Ranges {
-    /// For the start of each range: its end, and when it last changed.
+    /// For the start of each range: its end, and the mean time at which its bytes were freed. So a trickle of small
+    /// leases does not make the whole of a long range look used.
     by_start: BTreeMap<usize, (usize, Instant)>,
     /// The same ranges, as (length, start).
     by_length: BTreeSet<(usize, usize)>,
@@ -22,30 +23,43 @@ impl Ranges {
     }
 
     /// Returns the range that it has become part of.
-    pub fn add(&mut self, Range { mut start, mut end }: Range<usize>) -> Range<usize> {
-        if let Some((&before, _)) = self.by_start.range(..start).next_back().filter(|(_, (until, _))| *until == start) {
-            start = self.remove(before).start;
+    pub fn add(&mut self, range: Range<usize>) -> Range<usize> {
+        self.add_at(range, Instant::now())
+    }
+
+    fn add_at(&mut self, mut range: Range<usize>, now: Instant) -> Range<usize> {
+        let before = self.by_start.range(..range.start).next_back().filter(|(_, (end, _))| *end == range.start);
+        let after = self.by_start.get_key_value(&range.end);
+        let mut byte_seconds = 0.0;
+        for (start, (end, freed_at)) in
+            [before, after].map(|it| it.map(|(&start, &rest)| (start, rest))).into_iter().flatten()
+        {
+            self.remove(start);
+            byte_seconds += (end - start) as f64 * (now - freed_at).as_secs_f64();
+            range = range.start.min(start)..range.end.max(end);
         }
-        if self.by_start.contains_key(&end) {
-            end = self.remove(end).end;
-        }
-        self.by_start.insert(start, (end, Instant::now()));
-        self.by_length.insert((end - start, start));
-        start..end
+        self.insert(range.clone(), now - Duration::from_secs_f64(byte_seconds / range.len() as f64));
+        range
+    }
+
+    fn insert(&mut self, range: Range<usize>, freed_at: Instant) {
+        self.by_start.insert(range.start, (range.end, freed_at));
+        self.by_length.insert((range.len(), range.start));
     }
 
     /// Cuts `len` bytes from the shortest range that has them.
     pub fn take(&mut self, len: usize) -> Option<Range<usize>> {
         let &(_, start) = self.by_length.range((len, 0)..).next()?;
+        let (_, freed_at) = self.by_start[&start];
         let rest = start + len..self.remove(start).end;
         if !rest.is_empty() {
-            self.add(rest);
+            self.insert(rest, freed_at);
         }
         Some(start..start + len)
     }
 
-    pub fn take_unchanged(&mut self, is_old: impl Fn(Instant) -> bool) -> Vec<Range<usize>> {
-        let old = self.by_start.iter().filter(|(_, (_, changed))| is_old(*changed));
+    pub fn take_older_than(&mut self, age: Duration) -> Vec<Range<usize>> {
+        let old = self.by_start.iter().filter(|(_, (_, freed_at))| freed_at.elapsed() >= age);
         let starts: Vec<usize> = old.map(|(&start, _)| start).collect();
         starts.into_iter().map(|start| self.remove(start)).collect()
     }
@@ -54,5 +68,23 @@ impl Ranges {
         let (end, _) = self.by_start.remove(&start).expect("a range starts there");
         self.by_length.remove(&(end - start, start));
         start..end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_grows_younger_by_the_share_of_it_that_was_used() {
+        let (mut ranges, start) = (Ranges::new(), Instant::now());
+        let mut age_after_a_lease = |len, seconds| {
+            let (now, lease) = (start + Duration::from_secs(seconds), ranges.take(len).unwrap_or(0..len));
+            assert_eq!(ranges.add_at(lease, now), 0..1000);
+            (now - ranges.by_start[&0].1).as_secs_f64().round()
+        };
+        assert_eq!(age_after_a_lease(1000, 0), 0.0);
+        assert_eq!(age_after_a_lease(1, 100), 100.0);
+        assert_eq!(age_after_a_lease(750, 100), 25.0);
     }
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use treadle_core::node::Event;
 use treadle_core::time::Time;
+use treadle_core::timing::NODE_KEEPS_FREED_PAGES_FOR;
+use treadle_net::memory;
 
 use crate::memory_limits;
 
@@ -31,6 +33,8 @@ impl Housekeeping {
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
             mimalloc::collect(true); // It keeps free pages until it is next busy, or is asked for them.
         }
-        (has_workers && memory_limits::any_is_near()).then_some(Event::MemoryPressure)
+        let is_short = (has_workers || memory::has_freed_pages()) && memory_limits::any_is_near();
+        memory::keep_freed_pages_for(if is_short { Duration::ZERO } else { NODE_KEEPS_FREED_PAGES_FOR });
+        is_short.then_some(Event::MemoryPressure)
     }
 }
