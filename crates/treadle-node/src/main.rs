@@ -21,10 +21,6 @@ fn share_one_c_heap() {
 
 fn main() -> ExitCode {
     share_one_c_heap();
-    if std::env::var_os("TREADLE_HUGE_PAGES").is_some() {
-        // SAFETY: this only sets a flag of the process, which allows huge pages where they are asked for.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 2_u64, 0_u64, 0_u64) };
-    }
     match cli::Command::parse().run() {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever was reading, such as `head`, has seen enough.

@@ -4,7 +4,6 @@
 mod blocks;
 mod forks;
 mod hatch;
-mod huge_pages;
 mod mapping;
 mod pool;
 mod ranges;

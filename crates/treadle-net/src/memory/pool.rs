@@ -15,10 +15,9 @@ use treadle_core::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
 
 use super::mapping::{Mapping, advise, pointer};
 use super::ranges::Ranges;
-use super::{huge_pages, sweeper};
+use super::sweeper;
 
 const SLAB_BYTES: usize = 64 << 20;
-const SMALL_PAGE_SLABS: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -77,20 +76,14 @@ impl Pool {
         if let Some(range) = self.cold.take(len) {
             return Ok(range);
         }
-        let slab = Mapping::anonymous((len + page_size()).max(SLAB_BYTES))?;
-        // A huge page is kept whole for the sake of any part of it, so a small pool has none.
-        let is_huge = self.slabs.len() >= SMALL_PAGE_SLABS && huge_pages::are_cheaper(SLAB_BYTES);
+        let slab = Mapping::anonymous(len.max(SLAB_BYTES) + page_size())?;
+        // A huge page is kept whole for the sake of any part of it, and in a virtual machine it may be slower too.
         // SAFETY: just mapped, and this advice changes no contents.
-        unsafe { advise(&slab.addresses, if is_huge { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage }) };
+        unsafe { advise(&slab.addresses, Advice::LinuxNoHugepage) };
         let (start, end) = (slab.addresses.start, slab.addresses.end - page_size());
         self.slabs.insert((start, end), slab);
         self.cold.add(start..end);
         Ok(self.cold.take(len).expect("the slab is long enough"))
-    }
-
-    fn slab_of(&self, address: usize) -> Range<usize> {
-        let (_, slab) = self.slabs.range(..=(address, usize::MAX)).next_back().expect("every range lies in a slab");
-        slab.addresses.clone()
     }
 
     /// Returns the range's slab, if all of that is now cold.
@@ -115,10 +108,6 @@ fn sweep() -> bool {
     let keep_warm = pool().keep_warm;
     let unused = pool().warm.take_older_than(keep_warm);
     for range in unused {
-        // The kernel would otherwise fill the hole again, to make a huge page of it and its neighbours.
-        let slab = pool().slab_of(range.start);
-        // SAFETY: the slab stays mapped until the range is cold, and this advice changes no contents.
-        unsafe { advise(&slab, Advice::LinuxNoHugepage) };
         // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
         unsafe { advise(&range, Advice::LinuxDontNeed) };
         let emptied = pool().add_cold(range);
