@@ -110,7 +110,7 @@ pub enum IoJob {
 }
 
 /// Which bytes of a new file are worth keeping in the kernel's cache. It affects only speed.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Caching {
     All,
     Only(Range<u64>),

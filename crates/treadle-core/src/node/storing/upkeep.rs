@@ -23,7 +23,6 @@ const EARLY_SPILL_FROM_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Upkeep {
-    spills_early: bool,
     spills: usize,
     spilling_bytes: u64,
     /// Parts up to this one are being spilled, or have been.
@@ -39,11 +38,6 @@ pub(crate) enum Depositor {
 }
 
 impl Node {
-    pub fn with_early_spills(mut self, spills_early: bool) -> Self {
-        self.upkeep.spills_early = spills_early;
-        self
-    }
-
     pub(crate) fn deposit(
         &mut self,
         version: Version,
@@ -112,8 +106,7 @@ impl Node {
     /// would not keep up with them all.
     fn early_spill(&self, part: &Part) -> Option<Caching> {
         let Role::Backup { read_here } = &part.role else { return None };
-        let is_worthwhile = self.upkeep.spills_early
-            && self.upkeep.spills < EARLY_SPILLS_AT_ONCE
+        let is_worthwhile = self.upkeep.spills < EARLY_SPILLS_AT_ONCE
             && part.contents.bytes() >= EARLY_SPILL_FROM_BYTES
             && self.roster.others().all(|node| node.machine() != self.me.id.machine());
         let offset = |index| part.contents.bytes_within(0..index);
@@ -139,5 +132,65 @@ impl Node {
         self.cache.expire(self.now);
         self.store.resolved_inputs.remove_unused();
         self.audit_copies();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::ids::{Attempt, OwnerId, RecordId};
+    use crate::member::Member;
+    use crate::node::Event;
+    use crate::time::Time;
+
+    const MIB: u64 = 1 << 20;
+    const BACKUP: Role = Role::Backup { read_here: 1..2 };
+
+    fn member(id: NodeId) -> Arc<Member> {
+        let (host, port, http_port, pid, resources, memory_limit_bytes, python) = Default::default();
+        Arc::new(Member {
+            id,
+            host,
+            port,
+            http_port,
+            pid,
+            resources,
+            store_bytes: 100 * MIB,
+            memory_limit_bytes,
+            python,
+        })
+    }
+
+    /// What a store of 100 MiB starts to write once it has this many parts of two pieces, each of 1 MiB.
+    fn spills(parts: u64, role: Role, peers_machine: u32) -> Vec<Caching> {
+        let mut node = Node::new(Arc::unwrap_or_clone(member(NodeId::new(0, 0))), 0, Time(0));
+        node.handle(Time(0), Event::Met(member(NodeId::new(peers_machine, 1))));
+        let segment = Segment::new([MIB, 2 * MIB], vec![0; 2 << 20].into());
+        for serial in 0..parts {
+            let record = RecordId { owner: OwnerId::driver(node.me.id, 0), serial, item: 0 };
+            node.store.insert(Time(0), Version { record, attempt: Attempt(0) }, 0..2, segment.clone(), role.clone());
+        }
+        node.start_spills();
+        let caching = |effect| match effect {
+            Effect::Io { job: IoJob::Spill { caching, .. }, .. } => Some(caching),
+            _ => None,
+        };
+        node.effects.into_iter().filter_map(caching).collect()
+    }
+
+    #[test]
+    fn a_half_full_store_spills_a_few_backups_and_caches_only_what_is_read_here() {
+        assert_eq!(spills(25, BACKUP, 1), []);
+        assert_eq!(spills(40, BACKUP, 1), vec![Caching::Only(MIB..2 * MIB); EARLY_SPILLS_AT_ONCE]);
+    }
+
+    #[test]
+    fn other_copies_and_shared_disks_wait_until_room_is_short() {
+        for (role, peers_machine) in [(Role::Primary, 1), (BACKUP, 0)] {
+            assert_eq!(spills(40, role.clone(), peers_machine), []);
+            assert_eq!(spills(41, role, peers_machine), [Caching::All]);
+        }
     }
 }
