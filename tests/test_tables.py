@@ -285,6 +285,13 @@ def test_another_process_with_another_history_writes_the_same_bytes(library):
     check()
 
 
+def test_a_pickled_array_is_stored_alike_whether_or_not_its_nulls_have_been_counted():
+    array = pa.array([[1], None, [None]], pa.list_view(pa.int8()))[1:]
+    before = stored(array)
+    assert array.null_count == 1
+    assert stored(array) == before
+
+
 def test_polars_categories_are_stored_alike_whatever_the_process_has_seen():
     def make():
         return stored(pl.Series(["weft", None, "warp", "weft"], dtype=pl.Categorical))

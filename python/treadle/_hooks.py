@@ -9,7 +9,7 @@ from treadle._current import ambient_task
 from treadle._failures import failure_error, lost_error
 from treadle._pickling import pickle_parts
 from treadle._session import ensure_connected
-from treadle._tables import polars_survives_arrow, polars_writes_to_foreign_memory
+from treadle._tables import polars_frame_maker, polars_survives_arrow, polars_writes_to_foreign_memory
 from treadle._worker import encode_error
 
 if TYPE_CHECKING:
@@ -25,6 +25,7 @@ __all__ = [
     "failure_error",
     "lost_error",
     "pickle_parts",
+    "polars_frame_maker",
     "polars_survives_arrow",
     "polars_writes_to_foreign_memory",
     "problem_error",

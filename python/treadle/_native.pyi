@@ -45,6 +45,9 @@ class Hooks(Protocol):
     def pickle_parts(self, value: object, /) -> list[bytes | pickle.PickleBuffer]:
         """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers."""
 
+    def polars_frame_maker(self) -> Callable[[Any], Any]:
+        """A function that makes a Polars frame from an object with `__arrow_c_stream__`."""
+
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
 

@@ -7,6 +7,7 @@ library only when it is given one of that library's values.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from pickle import PickleBuffer
 from typing import TYPE_CHECKING, Any
 
@@ -64,7 +65,17 @@ def _reduce_pyarrow(value: Any) -> Any:
             value = value.take(pa.array(range(len(value)), pa.int64()))  # Only this trims a dense union.
     except (pa.ArrowException, NotImplementedError):
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
-    return value.__reduce__()
+    restore, arguments = value.__reduce__()
+    return restore, tuple(map(_without_null_counts, arguments))
+
+
+def _without_null_counts(data: Any) -> Any:
+    """pyarrow counts an array's nulls when it first needs them, and until then pickles -1. This always gives -1."""
+    match data:
+        case (kind, rows, int(), offset, buffers, list(children), dictionary):
+            children = list(map(_without_null_counts, children))
+            return kind, rows, -1, offset, buffers, children, _without_null_counts(dictionary)
+    return data
 
 
 def _wrap_storage(extension_type: Any, storage: Any) -> Any:
@@ -78,6 +89,18 @@ def _reduce_polars(value: Any) -> Any:
     if type(value) is pl.DataFrame and value.width > 0:
         return pl.DataFrame, ({column.name: column.alias("") for column in value},)
     return NotImplemented
+
+
+def polars_frame_maker() -> Callable[[Any], Any]:
+    """What makes a frame from an Arrow stream. `DataFrame` itself first tries ten other kinds of input."""
+    import polars as pl
+
+    try:
+        series_class = type(pl.Series()._s)
+        read, unnest, wrap = series_class.from_arrow_c_stream, series_class.struct_unnest, pl.DataFrame._from_pydf
+    except AttributeError:
+        return pl.DataFrame
+    return lambda stream: wrap(unnest(read(stream)))
 
 
 def polars_writes_to_foreign_memory() -> bool:

@@ -142,4 +142,5 @@ def pandas_values(draw):
     value.index = draw(_pandas_indexes(rows))
     if draw(st.integers(0, 9)) == 9:
         value.attrs["unit"] = "metres"
-    return value.iloc[draw(st.slices(rows))]
+    ends = st.none() | st.integers(0, rows)
+    return value.iloc[draw(ends) : draw(ends) : draw(st.sampled_from([1, 1, 2, -1]))]

@@ -40,6 +40,11 @@ pub fn writes_to_foreign_memory(py: Python<'_>) -> PyResult<bool> {
 pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {
     static FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     static SERIES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let (class, name) = if schema.class == Class::PolarsFrame { (&FRAME, "DataFrame") } else { (&SERIES, "Series") };
-    interpreter::call(class.import(py, "polars", name)?, (StreamSource::new(schema.root.clone(), batches),), None)
+    let make = match schema.class {
+        Class::PolarsFrame => {
+            FRAME.get_or_try_init(py, || hooks::call(py, "polars_frame_maker", ()).map(Bound::unbind))?.bind(py)
+        }
+        _ => SERIES.import(py, "polars", "Series")?,
+    };
+    interpreter::call(make, (StreamSource::new(schema.root.clone(), batches),), None)
 }
