@@ -20,7 +20,7 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
     };
     let own_schema = (&names, &types).into_pyobject(py)?.into_any();
     let describe = || {
-        // This comes first because Polars aborts the process when it is asked to export some schemas.
+        // This comes first because Polars panics, inside a C callback, when it is asked to export some schemas.
         if !hooks::call(py, "polars_survives_arrow", (&names, &types))?.is_truthy()? {
             return Ok(None);
         }
