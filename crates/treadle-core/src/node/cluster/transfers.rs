@@ -87,11 +87,12 @@ impl Node {
     }
 
     /// Controls are nodes that are watched anyway, so that choosing them does not spread the trouble to new links.
+    /// A sound link within this machine says nothing of the network, but a failing one points to this node.
     fn choose_controls(&mut self) {
-        let is_failing_or_heard = |node: NodeId| {
-            self.transfers.health(node) != Health::Healthy || self.liveness.health(node.into()) == Health::Healthy
+        let is_heard_afar = |node: NodeId| {
+            node.machine() != self.me.id.machine() && self.liveness.health(node.into()) == Health::Healthy
         };
-        let is_suitable = |&node: &NodeId| node.machine() != self.me.id.machine() && is_failing_or_heard(node);
+        let is_suitable = |&node: &NodeId| self.transfers.health(node) != Health::Healthy || is_heard_afar(node);
         let mut candidates: Vec<NodeId> = self.liveness.watched_nodes().filter(is_suitable).collect();
         candidates.retain(|&node| self.is_addressable(node));
         self.rng.shuffle(&mut candidates);
