@@ -75,6 +75,26 @@ def test_a_drain_does_not_wait_out_its_timeout_for_a_paused_driver_to_take_a_res
         assert waiting.hear() == "42"
 
 
+def test_a_drain_does_not_wait_for_a_paused_driver_that_already_has_what_a_worker_returned(fleet):
+    first, second, _ = fleet.start(3)
+    program = f"""
+        from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as On
+        treadle.init(address={first.address!r})
+        there = treadle.remote(scheduling_strategy=On({second.node_id!r}, False))
+        refs = treadle.get(there(lambda: [treadle.put(bytes(size)) for size in (5, 200_000)]).remote())
+        treadle.get(there(lambda refs: treadle.get(refs)).remote(refs))
+        say("ready")
+        input()
+        say([len(value) for value in treadle.get(refs)])
+    """
+    with driver(program) as holder:
+        assert holder.hear() == "ready"
+        with repair.paused(holder):
+            assert repair.drain(second, "--timeout=600", within_s=30).returncode == 0
+        holder.resume()
+        assert holder.hear() == "[5, 200000]"
+
+
 def test_a_rolling_restart_that_waits_for_status_loses_nothing():
     need(networked=True)
     with Fleet(networked=True) as fleet:

@@ -129,6 +129,8 @@ pub enum Retire {
     WhenUnneeded,
     /// When the tasks that it submitted have ended. The driver inherits what others still borrow from it.
     WhenItsTasksEnd,
+    /// The same, but its node is leaving, so it cannot stay on to serve its objects while the driver is silent.
+    BeforeItsNodeLeaves,
     /// Without waiting for the tasks that it submitted. The driver inherits those of its records that are saved.
     WhenIdle,
 }

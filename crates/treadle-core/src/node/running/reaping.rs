@@ -66,7 +66,7 @@ impl Node {
 
     pub(crate) fn retire_idle_workers(&mut self) {
         let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied());
-        let when = if self.is_leaving() { Retire::WhenItsTasksEnd } else { Retire::WhenUnneeded };
+        let when = if self.is_leaving() { Retire::BeforeItsNodeLeaves } else { Retire::WhenUnneeded };
         for id in idle.filter(|id| self.workers.all[id].attached).collect::<Vec<_>>() {
             self.retire(id, when);
         }
@@ -76,7 +76,7 @@ impl Node {
     pub(crate) fn hurry_retiring_workers(&mut self) {
         let retiring = self.workers.all.iter().filter(|(_, worker)| worker.retiring && worker.attached);
         for id in retiring.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.retire(id, Retire::WhenItsTasksEnd);
+            self.retire(id, Retire::BeforeItsNodeLeaves);
         }
     }
 

@@ -220,6 +220,12 @@ impl Owner {
         self.records.get(&id).filter(is_held).filter(|_| !self.actors.is_alive(id))
     }
 
+    /// Whether the driver is sure to have a standby copy of one of our records, as that record is now.
+    pub(super) fn driver_has_accepted(&self, id: RecordId) -> bool {
+        self.bequests.heirs.get(&id).is_some_and(|heirs| heirs.contains(&self.driver_id()))
+            && self.inheritable(id).is_some_and(|record| record.rare.as_ref().is_none_or(|it| !it.changed_since_saved))
+    }
+
     /// `None` if the record is pending.
     fn saved_record(&self, id: RecordId) -> Option<SavedRecord> {
         let record = &self.records[&id];

@@ -13,10 +13,12 @@ pub(crate) enum Handover {
     #[default]
     NotBegun,
     /// Values that were only in this process's memory are on their way to the store.
-    Storing {
-        no_other_borrowers: bool,
+    Storing { no_other_borrowers: bool },
+    Sent {
+        id: RequestId,
+        /// The driver had accepted every one of the records before, as the caller of the tasks that returned them.
+        is_redundant: bool,
     },
-    Sent(RequestId),
     /// The driver has the records.
     Received,
     /// There was nothing to hand over.
@@ -32,15 +34,19 @@ impl Handover {
 }
 
 impl Owner {
-    /// Begins the handover if it has not begun, and returns whether it is over. It is not while the driver seems
-    /// silent, since the readers on this node could then turn to nobody.
-    pub(crate) fn hand_over(&mut self) -> bool {
+    /// Begins the handover if it has not begun, and returns whether it is over. A worker that `may_stay` does so while
+    /// the driver seems silent, since the readers on its node could then turn to nobody. Any other waits for a silent
+    /// driver only if that lacks one of its records.
+    pub(crate) fn hand_over(&mut self, may_stay: bool) -> bool {
         if !self.handover.has_begun() {
             self.begin_handover();
         }
+        let driver_answers = || self.health(self.driver_id()) == Health::Healthy;
         match self.handover {
-            Handover::Received => self.health(self.driver_id()) == Health::Healthy,
-            handover => handover == Handover::Needless,
+            Handover::NotBegun | Handover::Storing { .. } => false,
+            Handover::Sent { is_redundant, .. } => is_redundant && !may_stay && !driver_answers(),
+            Handover::Received => !may_stay || driver_answers(),
+            Handover::Needless => true,
         }
     }
 
@@ -64,8 +70,8 @@ impl Owner {
         for creator in self.standby.creators().collect::<Vec<OwnerId>>() {
             saved.extend(self.standby.take_records_of(creator));
         }
-        let id = self.new_request();
-        self.handover = Handover::Sent(id);
+        let (id, is_redundant) = (self.new_request(), saved.iter().all(|record| self.driver_has_accepted(record.id)));
+        self.handover = Handover::Sent { id, is_redundant };
         self.tell_about_inheritance(self.driver_id(), Inheritance::HandOver { id, saved, no_other_borrowers });
         self.tend_standby();
     }
@@ -82,7 +88,7 @@ impl Owner {
 
     pub(super) fn on_handed_over(&mut self, id: RequestId) {
         self.holds.confirm(id);
-        if self.handover == Handover::Sent(id) {
+        if matches!(self.handover, Handover::Sent { id: sent, .. } if sent == id) {
             self.handover = Handover::Received;
             self.tend_retirement();
         }

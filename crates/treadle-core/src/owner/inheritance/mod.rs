@@ -78,7 +78,8 @@ impl Owner {
 
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
     pub(crate) fn inheritance_watch_list(&self) -> impl Iterator<Item = Party> {
-        let driver = self.job.as_ref().filter(|_| self.lookups.relies_on_driver()).map(|job| job.id.driver);
+        let needs_driver = self.lookups.relies_on_driver() || self.handover.has_begun();
+        let driver = self.job.as_ref().filter(|_| needs_driver).map(|job| job.id.driver);
         self.standby.creators().chain(self.succession.awaited()).chain(driver).map(Party::Owner)
     }
 

@@ -48,12 +48,13 @@ impl Owner {
             // A worker that has begun its handover confirms no more holds, so it must not stay on for a late borrower.
             Retirement::Asked(_) if self.handover.has_begun() => true,
             Retirement::Asked(Retire::WhenUnneeded) => !self.is_needed(),
-            Retirement::Asked(Retire::WhenItsTasksEnd) => !self.has_tasks_or_loans(),
+            Retirement::Asked(Retire::WhenItsTasksEnd | Retire::BeforeItsNodeLeaves) => !self.has_tasks_or_loans(),
             Retirement::Asked(Retire::WhenIdle) => true,
             Retirement::No | Retirement::Exiting => false,
         };
         let has_saved_its_values = self.puts.is_idle() && self.bequests.is_idle();
-        if may_exit && self.work.is_idle() && has_saved_its_values && self.hand_over() {
+        let may_stay = self.retirement < Retirement::Asked(Retire::BeforeItsNodeLeaves);
+        if may_exit && self.work.is_idle() && has_saved_its_values && self.hand_over(may_stay) {
             self.retirement = Retirement::Exiting;
             self.effects.push(Effect::Exit);
         }
@@ -87,7 +88,7 @@ mod tests {
         let span = worker.put(Bytes::from("warp"), Vec::new(), true).span();
         worker.on_inheritance_message(worker.driver_id(), Inheritance::Accepted(Runs::of(&[span.record])));
         worker.on_retire(Retire::WhenUnneeded);
-        let Handover::Sent(id) = worker.handover else { panic!("the record has an heir, so it is handed over") };
+        let Handover::Sent { id, .. } = worker.handover else { panic!("the record has an heir, so it is handed over") };
         (worker, span, id)
     }
 
@@ -117,5 +118,21 @@ mod tests {
         worker.on_verdicts(Vec::new());
         worker.tend_retirement();
         assert_eq!(worker.retirement, Retirement::Exiting);
+    }
+
+    #[test]
+    fn a_worker_whose_node_is_leaving_waits_for_a_silent_driver_only_if_that_lacks_a_record() {
+        for driver_is_heir in [false, true] {
+            let mut worker = Owner::sample_worker();
+            let (driver, span) = (worker.driver_id(), worker.put(Bytes::from("warp"), Vec::new(), true).span());
+            worker.on_hold(driver, RequestId(1), &[span]);
+            if driver_is_heir {
+                worker.on_inheritance_message(driver, Inheritance::Accepted(Runs::of(&[span.record])));
+            }
+            let silent_for = GIVE_UP_AFTER;
+            worker.on_verdicts(vec![Verdict { party: driver.into(), health: Health::GivenUp, silent_for }]);
+            worker.on_retire(Retire::BeforeItsNodeLeaves);
+            assert_eq!(worker.retirement == Retirement::Exiting, driver_is_heir);
+        }
     }
 }
