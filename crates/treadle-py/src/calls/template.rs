@@ -187,7 +187,7 @@ impl Template {
 
     fn submission(&self, py: Python<'_>, session: &Session, arguments: &mut Arguments) -> PyResult<Submission> {
         let template = Arc::clone(&self.prepared.template);
-        let mut nested: Vec<_> = arguments.nested().collect();
+        let mut nested = arguments.nested();
         let target = match (&self.prepared.function, &self.actor) {
             (Some(function), _) => {
                 let Function { code, captured, shared } = function.get();

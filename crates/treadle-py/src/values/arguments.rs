@@ -86,8 +86,11 @@ impl Arguments {
         pack::pieces(py, &self.row)
     }
 
-    pub fn nested(&self) -> impl Iterator<Item = Span> {
-        self.row.iter().flat_map(|encoded| &encoded.nested.spans).copied()
+    /// The refs inside the arguments.
+    pub fn nested(&self) -> Vec<Span> {
+        let mut spans = Vec::new();
+        self.row.iter().for_each(|encoded| spans.extend_from_slice(&encoded.nested.spans));
+        spans
     }
 }
 

@@ -14,6 +14,7 @@ use treadle_core::ids::Span;
 use treadle_core::piece::{self, ALIGNMENT, IdHash};
 use treadle_core::wire;
 
+use super::pack::Unfrozen;
 use super::table::{self, LastSchema};
 use super::{Envelope, Tag, array, frame, pack};
 use crate::refs::{ObjectRef, pickling};
@@ -24,6 +25,8 @@ const PICKLE_PROTOCOL: u8 = 5;
 /// Past these, cloudpickle's cost of starting no longer shows, so it is not worth looking further.
 const PLAIN_ITEMS: usize = 256;
 const PLAIN_DEPTH: usize = 8;
+/// A put this small is written while the owner is locked, in memory that the owner provides. That takes microseconds.
+const WRITE_UNDER_LOCK_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(super) enum Part {
@@ -85,6 +88,18 @@ impl Nested {
         }
         Ok(Self { spans, refs })
     }
+
+    /// If the value is a list of nothing but refs. Each is visited once, since in a column every visit is a cache miss.
+    fn of_list(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
+        let Ok(list) = value.cast_exact::<PyList>() else { return Ok(None) };
+        let mut nested = Self::default();
+        for item in list {
+            let Ok(reference) = item.cast_into_exact::<ObjectRef>() else { return Ok(None) };
+            Span::push(&mut nested.spans, reference.get().id()?);
+            nested.refs.push(reference.unbind());
+        }
+        Ok((!nested.refs.is_empty()).then_some(nested))
+    }
 }
 
 impl Encoded {
@@ -113,8 +128,8 @@ impl Encoded {
         if let Some(scalar) = Self::scalar(value) {
             return Ok(scalar);
         }
-        if let Some(refs) = list_of_refs(value) {
-            return Self::enveloped(Tag::Refs, Vec::new(), refs, hints_from);
+        if let Some(nested) = Nested::of_list(value)? {
+            return Self::enveloped(Tag::Refs, Vec::new(), nested, hints_from);
         }
         if is_plain(value, PLAIN_DEPTH, &mut { PLAIN_ITEMS }) {
             static DUMPS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
@@ -150,7 +165,7 @@ impl Encoded {
         if parts.len() == 1 && refs.is_empty() {
             return Ok(Self::simple(Tag::Pickle, parts.remove(0)));
         }
-        Self::enveloped(Tag::Parcel, parts, refs, hints_from)
+        Self::enveloped(Tag::Parcel, parts, Nested::of(refs)?, hints_from)
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {
@@ -176,8 +191,7 @@ impl Encoded {
         Some(Self::simple(tag, body))
     }
 
-    fn enveloped(tag: Tag, parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
-        let nested = Nested::of(refs)?;
+    fn enveloped(tag: Tag, parts: Vec<Part>, nested: Nested, hints_from: Option<&Session>) -> PyResult<Self> {
         let hints = match hints_from {
             Some(session) if !nested.spans.is_empty() => session.hints(&nested.spans)?,
             _ => Vec::new(),
@@ -197,10 +211,12 @@ impl Encoded {
 
     /// Makes it an object. Does not wait for a large one to be stored.
     pub fn put(mut self, py: Python<'_>, session: &Session, second_copy: bool) -> PyResult<ObjectRef> {
-        let mut piece = pack::Unfrozen::write(py, slice::from_ref(&self), None)?;
-        let nested = mem::take(&mut self.nested.spans);
+        let (nested, length) = (mem::take(&mut self.nested.spans), pack::piece_bytes(&self));
+        let written = (length > WRITE_UNDER_LOCK_BYTES).then(|| Unfrozen::write(py, slice::from_ref(&self), None));
+        let written = written.transpose()?;
         let object = session.with(|owner| {
-            let object = owner.next_put_id(piece.bytes().len(), !nested.is_empty());
+            let object = owner.next_put_id(length, !nested.is_empty());
+            let mut piece = written.unwrap_or_else(|| Unfrozen::write_in(owner.buffer_for_put(object, length), &self));
             piece::bind(piece.bytes(), IdHash::of(object));
             owner.put(piece.freeze(), nested, second_copy)
         })?;
@@ -220,11 +236,6 @@ impl Encoded {
     pub fn body_bytes(&self) -> usize {
         self.layout().last().map_or(0, |(start, part)| start + part.len())
     }
-}
-
-fn list_of_refs(value: &Bound<'_, PyAny>) -> Option<Vec<Py<ObjectRef>>> {
-    let list = value.cast_exact::<PyList>().ok().filter(|list| !list.is_empty())?;
-    list.iter().map(|item| item.cast_into_exact::<ObjectRef>().ok().map(Bound::unbind)).collect()
 }
 
 /// Whether the value is made only of builtin containers and scalars, which the C pickler can take directly.

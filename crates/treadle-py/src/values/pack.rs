@@ -2,7 +2,7 @@
 
 use std::{io, mem};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use pyo3::prelude::*;
 use smallvec::SmallVec;
 use treadle_core::ids::RecordId;
@@ -20,7 +20,7 @@ const BARE_UNDER_BYTES: usize = 512;
 /// Pieces that have been written, and can still be bound to their objects' ids.
 #[derive(Debug)]
 pub enum Unfrozen {
-    Bare(Vec<u8>),
+    Bare(BytesMut),
     Buffer(Buffer),
 }
 
@@ -28,13 +28,19 @@ impl Unfrozen {
     pub fn write(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Self> {
         Ok(match values.iter().map(piece_bytes).sum() {
             total @ ..BARE_UNDER_BYTES => {
-                let mut bytes = vec![0; total];
+                let mut bytes = BytesMut::zeroed(total);
                 write_each(values, &mut bytes);
                 Self::Bare(bytes)
             }
             total @ ..DETACH_FROM_BYTES => Self::Buffer(write_all(values, total, hatch)?),
             total => Self::Buffer(py.detach(|| write_all(values, total, hatch))?),
         })
+    }
+
+    /// `buffer` must be as long as [`piece_bytes`] says.
+    pub fn write_in(mut buffer: BytesMut, value: &Encoded) -> Self {
+        write(value, &mut buffer);
+        Self::Bare(buffer)
     }
 
     pub fn bytes(&mut self) -> &mut [u8] {
@@ -46,7 +52,7 @@ impl Unfrozen {
 
     pub fn freeze(self) -> Bytes {
         match self {
-            Self::Bare(bytes) => bytes.into(),
+            Self::Bare(bytes) => bytes.freeze(),
             Self::Buffer(buffer) => buffer.freeze(),
         }
     }
@@ -69,7 +75,7 @@ pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], hatch: Opti
     Ok(Segment::new(ends, pieces.freeze()))
 }
 
-fn piece_bytes(value: &Encoded) -> usize {
+pub fn piece_bytes(value: &Encoded) -> usize {
     piece::padded_len(value.body_bytes())
 }
 

@@ -1,7 +1,7 @@
 //! `put`. A small value stays in its owner's memory, which is as safe as anything can be, since it is lost only with
 //! its owner; and a run of them shares one record. A large one goes to the store, like a task's result.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::record::{Record, State};
 use crate::Map;
@@ -16,11 +16,15 @@ const SMALL_BYTES: usize = 64 << 10;
 pub(crate) const HELD_BYTES: usize = 512 << 20;
 const RUN_PIECES: usize = 2048;
 const RUN_BYTES: usize = 4 << 20;
+/// The pieces of a run are cut from blocks of up to this size, since allocating each one cost more than writing it.
+const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Puts {
     /// The record that the next small value joins, and its bytes so far.
     run: Option<(RecordId, usize)>,
+    /// What is left of the block that the latest run's last pieces were cut from. No two runs share a block.
+    rest_of_block: BytesMut,
     storing: Map<RecordId, Storing>,
 }
 
@@ -39,6 +43,18 @@ impl Puts {
     /// Whether no value is on its way to the store.
     pub fn is_idle(&self) -> bool {
         self.storing.is_empty()
+    }
+
+    /// A block is never larger than the run before it, so a short run wastes little.
+    fn buffer(&mut self, object: ObjectId, piece_bytes: usize) -> BytesMut {
+        let run_bytes = self.run.filter(|_| object.index > 0).map_or(0, |(_, bytes)| bytes);
+        if run_bytes == 0 || piece_bytes > BLOCK_BYTES / 4 {
+            return BytesMut::zeroed(piece_bytes);
+        }
+        if self.rest_of_block.len() < piece_bytes {
+            self.rest_of_block = BytesMut::zeroed(run_bytes.clamp(piece_bytes, BLOCK_BYTES));
+        }
+        self.rest_of_block.split_to(piece_bytes)
     }
 
     /// Lets no more values join this record.
@@ -69,6 +85,11 @@ impl Owner {
         RecordId { item: RecordId::RUN_OF_PUTS, ..new }.object(0)
     }
 
+    /// Memory to write a small piece in, whose id `next_put_id` has just given.
+    pub fn buffer_for_put(&mut self, object: ObjectId, piece_bytes: usize) -> BytesMut {
+        self.puts.buffer(object, piece_bytes)
+    }
+
     fn may_keep_in_memory(&self, piece_bytes: usize) -> bool {
         piece_bytes <= SMALL_BYTES && self.lifetimes.held_bytes < HELD_BYTES
     }
@@ -84,7 +105,7 @@ impl Owner {
             self.last_serial = id.serial;
             self.create(id, 1);
             if id.is_run_of_puts() {
-                self.puts.run = Some((id, piece.len()));
+                (self.puts.run, self.puts.rest_of_block) = (Some((id, piece.len())), BytesMut::new());
                 self.set_state(id, State::Pieces(vec![piece]));
             } else if self.may_keep_in_memory(piece.len()) {
                 self.set_state(id, State::Value(piece));
@@ -147,5 +168,24 @@ impl Owner {
         let piece = |object: &ObjectId| self.records.get(&object.record)?.piece(object.index).cloned();
         let pieces = Blobs(objects.iter().map(|object| piece(object).unwrap_or_default()).collect());
         self.tell_node(node, OwnerToNode::Fetched { id, pieces });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::OwnerId;
+
+    #[test]
+    fn a_run_holds_little_more_memory_than_its_pieces_need() {
+        let record =
+            RecordId { owner: OwnerId::worker(NodeId::from_bits(0), 1), serial: 1, item: RecordId::RUN_OF_PUTS };
+        let (mut puts, mut run_bytes) = (Puts::default(), 0);
+        for (index, bytes) in (0..500).zip([48, 2048, 16, BLOCK_BYTES / 4, SMALL_BYTES].into_iter().cycle()) {
+            assert_eq!(puts.buffer(record.object(index), bytes).len(), bytes);
+            run_bytes += bytes;
+            puts.run = Some((record, run_bytes));
+            assert!(puts.rest_of_block.len() <= run_bytes.min(BLOCK_BYTES));
+        }
     }
 }
