@@ -131,11 +131,17 @@ impl Owner {
         let mut versions = Vec::new();
         for (version, indices) in replicas {
             let is_on_standby = self.standby.add_holder(node, version, indices.clone());
-            if self.seal_of(version).is_some() {
+            let is_wanted = if self.seal_of(version).is_some() {
                 self.list_holder(node, version, indices);
+                // The driver may know where a dead worker's copies are only because it once read them as a borrower.
+                self.owns(version.record) || !self.transport.is_dead(version.record.owner.into())
             } else if self.is_expected(version) {
                 self.repairs.early_reports.insert((node, version, indices));
-            } else if !is_on_standby && !self.defer_unclaimed_copy(node, stamp, version) {
+                true
+            } else {
+                false
+            };
+            if !is_wanted && !is_on_standby && !self.defer_unclaimed_copy(node, stamp, version) {
                 versions.push(version);
             }
         }
