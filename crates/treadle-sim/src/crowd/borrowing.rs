@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use treadle_core::failure::{Failure, Loss};
 use treadle_core::ids::Span;
+use treadle_core::link_quality::StallNotice;
 use treadle_core::member::Standing;
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Hints, Status, Step};
@@ -284,4 +285,14 @@ fn news_spreads_within_a_partition_that_has_cut_every_gossip_link() {
             crowd.hosts[second].node.roster().iter().any(|it| it.member.id == dead && it.standing == Standing::Dead)
         );
     }
+}
+
+#[test]
+fn a_second_copy_goes_to_a_degraded_machine_rather_than_stay_on_the_first_copys() {
+    let mut crowd = Crowd::gather_on_machines_of(3, 4);
+    let notice = StallNotice { is_sending_stalled: false, degraded_edition: Some(1) };
+    crowd.hosts[0].inbox.push(Event::StallNotice(crowd.members[3].id, notice));
+    crowd.hosts[0].driver(crowd.now).put(vec![0; LARGE_BYTES].into(), Vec::new(), true);
+    crowd.run_for(SUSPECT_AFTER);
+    assert_eq!(crowd.hosts[3].node.report().stored_parts, 1);
 }

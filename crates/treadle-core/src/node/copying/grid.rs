@@ -136,19 +136,16 @@ impl Node {
         if candidates.is_empty() && self.local_health() < LocalHealth::Isolated {
             candidates = self.roster.others().filter(is_ideal).collect();
         }
+        // A machine that is slow still outlives this one.
+        if candidates.is_empty() {
+            candidates = self.last_resort_targets().filter(|node| is_apart(node) && !except.contains(node)).collect();
+        }
         if candidates.is_empty() {
             let is_near = |node: &NodeId| !is_apart(node) || node.machine() == self.me.id.machine();
             candidates = self.roster.others().filter(|node| is_near(node) && is_eligible(node)).collect();
         }
         if candidates.is_empty() {
             candidates = self.last_resort_targets().filter(|node| !except.contains(node)).collect();
-        }
-        if candidates.is_empty() {
-            // A degraded node whose link to us works is better than no second copy.
-            let is_last_resort = |node: &NodeId| {
-                self.roster.standing(*node) == Standing::Degraded && self.health((*node).into()) == Health::Healthy
-            };
-            candidates = self.roster.others().filter(|node| is_last_resort(node) && !except.contains(node)).collect();
         }
         self.rng.choice(candidates)
     }
