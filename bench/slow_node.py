@@ -1,9 +1,9 @@
-"""What one bad machine costs the main job, on ten networked nodes with a core each. It needs root.
+"""What one bad machine costs the main job, on ten networked nodes for each job, with a core each. It needs root.
 
-    python slow_node.py [--size 2000] [--rounds 3] [HARM ...]
+    python slow_node.py [--jobs 1] [--size 2000] [--rounds 3] [HARM ...]
 
-Each run has a fresh cluster, which first runs the job unharmed to warm up. The harm comes `--at` seconds into the
-second job, to a node that is not the driver's, and lasts until that job ends:
+Each run has a fresh cluster, which first runs the jobs unharmed to warm up. The harm comes `--at` seconds into their
+second round, to a node that has no driver, and lasts until they end. The time is that of the slowest job.
 
     none        nothing happens
     stopped     the node and its workers are stopped for 90 ms in every 100
@@ -34,7 +34,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from drills.shuffle import Shuffle
 from faultkit import Fleet
 
-NODES = 10
+NODES_A_JOB = 10
 ALL_SLOW_FOR_S = 5
 SLOW_LINK_MBIT_S = 150
 CPU_GROUPS = Path("/sys/fs/cgroup/cpu")
@@ -87,7 +87,8 @@ def harmed(harm: str, fleet: Fleet) -> contextlib.AbstractContextManager[None]:
 
 def pin(fleet: Fleet) -> None:
     """Confines each node and its workers to one core, for which they then compete as on a small machine."""
-    for node, core in zip(fleet.members, random.sample(sorted(os.sched_getaffinity(0)), NODES), strict=True):
+    cores = random.sample(sorted(os.sched_getaffinity(0)), len(fleet.members))
+    for node, core in zip(fleet.members, cores, strict=True):
         for pid in with_descendants([node.pid]):
             for thread in os.listdir(f"/proc/{pid}/task"):
                 os.sched_setaffinity(int(thread), {core})
@@ -95,14 +96,15 @@ def pin(fleet: Fleet) -> None:
 
 def run(harm: str, job: Shuffle, args: argparse.Namespace) -> dict:
     with Fleet(networked=True, object_store_memory="3GiB") as fleet:
-        home, *_ = fleet.start(NODES)
+        homes = fleet.start(NODES_A_JOB * args.jobs)[: args.jobs]
         if not args.unpinned:
             pin(fleet)
-        job.run(home)
-        with job.running(home) as running:
-            time.sleep(args.at)
-            with harmed(harm, fleet):
-                wall_s = running.finish()
+        for this_round in "none", harm:
+            with contextlib.ExitStack() as stack:
+                runs = [stack.enter_context(job.running(home)) for home in homes]
+                time.sleep(args.at)
+                with harmed(this_round, fleet):
+                    wall_s = max(it.finish() for it in runs)
         counts = [node.metrics() for node in fleet.answering()]
     names = ["found_slow", "transfers_hedged"]
     return {"harm": harm, "wall_s": wall_s} | {name: sum(it.get(f"{name}_total", 0) for it in counts) for name in names}
@@ -111,6 +113,7 @@ def run(harm: str, job: Shuffle, args: argparse.Namespace) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("harms", nargs="*", default=HARMS)
+    parser.add_argument("--jobs", type=int, default=1, help="how many run at once")
     parser.add_argument("--size", type=int, default=2000)
     parser.add_argument("--at", type=float, default=2.5)
     parser.add_argument("--rounds", type=int, default=3)
