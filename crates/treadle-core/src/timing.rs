@@ -120,6 +120,8 @@ const _: () = assert!(fit_within(&[SPEED_TEST_LASTS, SPEED_TEST_LASTS, TICK, TIC
 const _: () = assert!(fit_within(&[TICK, TICK, SPEED_TEST_LASTS, SPEED_TEST_LASTS, SPEED_TEST_LASTS], SUSPECT_AFTER));
 /// A push or a fetch that has taken less than this is not slow, however much faster those with other peers are.
 pub const LEAST_SLOW_TRANSFER: Duration = Duration::from_millis(100);
+/// How long a mebibyte takes on the slowest network that a node assumes until it has timed some transfers.
+pub const MODEST_TRANSFER_TAKES: Duration = Duration::from_millis(200);
 /// A peer is passed over once its transfers have been far slower than the others' for this long.
 pub const EJECT_AFTER: Duration = Duration::from_millis(750);
 /// How long the time that a transfer took is used to judge other peers' transfers.

@@ -6,7 +6,7 @@
 //!
 //! - A peer is ejected only if, at every tick for [`EJECT_AFTER`], a transfer with it has been under way for [`SLOWER_BY`]
 //!   times as long as transfers take with three quarters of the other peers. So nobody is ejected for a hiccup, or when
-//!   all are slow, or when it is this node that is slow.
+//!   all are slow, or when it is this node that is slow. With no others to go by, only a transfer that crawls counts.
 //! - A transfer that is merely large is not slow, because the others' times are scaled up to its size.
 //! - An ejection ends by itself, and lasts twice as long each time that it is soon repeated.
 
@@ -16,7 +16,9 @@ use std::time::Duration;
 use crate::Map;
 use crate::ids::NodeId;
 use crate::time::Time;
-use crate::timing::{EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION};
+use crate::timing::{
+    EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION, MODEST_TRANSFER_TAKES,
+};
 
 const SLOWER_BY: f64 = 8.0;
 /// A mean moves by one part in this many towards each new value, as TCP's smoothed round trip does.
@@ -26,6 +28,8 @@ const EJECT_ONE_IN: usize = 4;
 /// A peer is compared with this many others at the least, and at the most.
 const FEWEST_PEERS: usize = 2;
 const MOST_PEERS: usize = 16;
+/// What a peer is compared with when too few others have been timed lately, as happens to a lone read.
+const MODEST: Transfer = Transfer { took: MODEST_TRANSFER_TAKES, bytes: 1 << 20 };
 
 /// A push or a fetch, and how long it took or has taken so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +105,9 @@ impl OutlierDetector {
             peers += 1;
             faster += usize::from(transfer.is_far_slower_than(slowest));
         }
-        transfer.took >= LEAST_SLOW_TRANSFER && peers >= FEWEST_PEERS && 4 * faster >= 3 * peers
+        let is_far_slower =
+            if peers < FEWEST_PEERS { transfer.is_far_slower_than(MODEST) } else { 4 * faster >= 3 * peers };
+        is_far_slower && transfer.took >= LEAST_SLOW_TRANSFER
     }
 
     pub fn is_ejected(&self, now: Time, node: NodeId) -> bool {
@@ -162,6 +168,17 @@ mod tests {
     #[test]
     fn old_times_are_no_evidence() {
         assert_eq!(ejected(QUICK, SLOW, |now| u64::from(now - Time(0) >= KEEP_TRANSFER_TIMES_FOR)), 0);
+    }
+
+    #[test]
+    fn a_lone_transfer_is_waited_for_unless_it_crawls() {
+        let is_ejected = |seconds| {
+            let (mut detector, lone) =
+                (OutlierDetector::default(), Transfer { took: Duration::from_secs(seconds), bytes: 4 * MIB });
+            ticks(8).for_each(|now| detector.tick(now, [(node(0), lone)].into_iter()));
+            !detector.ejections.is_empty()
+        };
+        assert_eq!([4, 8].map(is_ejected), [false, true]);
     }
 
     #[test]

@@ -269,6 +269,7 @@ impl Node {
         for Batch { source, options, requests, .. } in hedged {
             self.counters.transfers_hedged += 1;
             for mut request in requests {
+                request.is_hedged = true;
                 // The slow holder has not failed, so it is asked again if the others do.
                 if let Source::Holder(node) = source
                     && options.redirect != Redirect::Followed

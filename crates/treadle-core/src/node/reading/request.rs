@@ -38,6 +38,8 @@ pub(crate) struct PullRequest {
     /// A holder was passed over though it is only suspect. A miss will then not count against the reader, and so it need
     /// not be avoided at any price.
     pub(super) has_suspect_holder: bool,
+    /// It has been withdrawn from a slow holder. That is done only once, since the bytes that were asked for still come.
+    pub(super) is_hedged: bool,
     pub(super) redirect: Redirect,
     /// The spill file that is being read for it.
     pub(super) file: Option<FileId>,
@@ -104,6 +106,7 @@ impl PullRequest {
             next: Next::Store,
             holders,
             has_suspect_holder: false,
+            is_hedged: false,
             redirect: Redirect::Refused,
             file: None,
             rare: None,

@@ -45,7 +45,7 @@ impl Node {
 
     /// Whether these requests, which wait for a slow holder, should turn to their other holders.
     pub(super) fn should_hedge_pull(&self, source: Source, requests: &VecDeque<PullRequest>) -> bool {
-        matches!(source, Source::Holder(node) if requests.iter().all(|it| self.has_better_holder(node, &it.holders)))
+        matches!(source, Source::Holder(node) if requests.iter().all(|it| !it.is_hedged && self.has_better_holder(node, &it.holders)))
     }
 
     pub(super) fn owner_as_source(&self, request: &PullRequest) -> Option<Source> {
