@@ -19,6 +19,8 @@ mod replicas;
 mod retries;
 mod silences;
 mod tasks;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::ops::AddAssign;
