@@ -114,11 +114,11 @@ impl Ledger {
             }
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
-                // A worker that has let go of all that it owned is retired, and then it is its death that is reported.
+                // What was rightly freed may be reported by what followed: its copies went, or its owner was retired.
                 let was_retired =
                     self.lives[&named.record.owner.into()].ended.is_some_and(|(_, end)| end == End::Requested);
                 let freed = || {
-                    (cause == Loss::Freed || cause == Loss::OwnerDied && was_retired)
+                    (matches!(cause, Loss::Freed | Loss::NoCopy) || was_retired)
                         .then(|| self.justify_freeing(reader, named))?
                 };
                 // An error that calls itself final needs an exception that is final.

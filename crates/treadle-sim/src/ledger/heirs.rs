@@ -26,9 +26,10 @@ impl Ledger {
 
     pub(super) fn read_returned_ref(&mut self, result: ObjectId, stamp: u64, object: ObjectId) {
         let all = self.returned.get_mut(&object).into_iter().flatten();
-        // Attempts that are deterministic have the same stamp, but each returns only refs that the others do too.
-        for returned in all.filter(|returned| returned.result == result && returned.stamp == stamp) {
-            returned.read_at.get_or_insert(self.now);
+        let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
+        // Attempts that are deterministic have the same stamp, so the value does not say which worker's was accepted.
+        if alike.iter().all(|returned| returned.worker == alike[0].worker) {
+            alike.into_iter().for_each(|returned| _ = returned.read_at.get_or_insert(self.now));
         }
     }
 

@@ -145,13 +145,15 @@ impl Ledger {
             || replica.on_disk && !self.could_read_its_disk(replica.node, time)
     }
 
-    /// The object's creator while it lived. If it returned the ref, then afterwards its callers and the job's driver.
+    /// The object's creator while it lived. If it has since ended, also its callers and the job's driver, provided that
+    /// it returned the ref or handed its records over as it retired.
     fn owners(&self, object: ObjectId, time: Time) -> impl Iterator<Item = OwnerId> {
         let creator = object.record.owner;
-        let creator_lived = self.was_alive(creator.into(), time);
-        let with_driver = |caller: OwnerId| [Some(caller), self.lives[&caller.into()].driver].into_iter().flatten();
-        let heirs = self.callers_given(object).flat_map(with_driver).filter(move |_| !creator_lived);
-        heirs.chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
+        let end = self.lives[&creator.into()].ended.map(|(_, end)| end);
+        let with_driver = |caller: OwnerId| [Some(caller), self.driver_of(caller)].into_iter().flatten();
+        let heirs = self.callers_given(object).flat_map(with_driver).filter(move |_| end.is_some());
+        let by_handover = self.driver_of(creator).filter(|_| end == Some(End::Requested));
+        heirs.chain(by_handover).chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
     }
 
     /// A process takes its node's verdicts. So if it came to that node only during `period`, the node counts too.
