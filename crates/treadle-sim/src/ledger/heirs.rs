@@ -44,12 +44,15 @@ impl Ledger {
         let died = self.lives[&creator.into()].ended.map_or(self.now, |(time, _)| time);
         let is_acknowledged = move |returned: &&ReturnedRef| {
             let caller = returned.result.record.owner;
-            // A record that was saved after the result needs a message of its own, and a clear way for it.
+            // A record that was saved after the result needs a message of its own, a clear way for it, and a node for a copy.
             let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
+            let is_alone = |time| self.nodes.len() > 1 && self.nodes_with_room(creator.into(), time).count() < 2;
             let followed = |read_at| {
                 read_at <= last.from
                     && self.was_saved(object.record, last.from)
-                    && !self.moments(last).any(|time| self.obstructed(creator.into(), caller.into(), time))
+                    && !self
+                        .moments(last)
+                        .any(|time| self.obstructed(creator.into(), caller.into(), time) || is_alone(time))
             };
             returned.worker == creator && returned.read_at.is_some_and(|at| returned.was_saved || followed(at))
         };

@@ -10,7 +10,7 @@ use treadle_core::time::Time;
 use super::exceptions::Exception;
 use super::reach::Period;
 use super::replicas::Replica;
-use super::tasks::Run;
+use super::tasks::{Dispatch, Run};
 use super::{End, Ledger};
 
 /// The world looks at owners once a second, so it may see a failure this much after it was recorded.
@@ -61,9 +61,16 @@ impl Ledger {
             let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
             let mut parties = self.parties_reading(reader, period, time).into_iter().chain([actor.owner.into()]);
             self.actor_was_frozen(actor, time)
+                || host.is_some_and(|host| self.may_wait_for_frozen_worker(actor, host, time))
                 || host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
         };
         self.moments(period).any(is_silent).then_some(Exception::CopiesOutOfReach)
+    }
+
+    /// Until a worker takes a constructor up, the ledger does not know which of its node's workers was given it.
+    fn may_wait_for_frozen_worker(&self, actor: RecordId, attempt: &Dispatch, time: Time) -> bool {
+        let is_taken_up = self.tasks[&actor].runs.iter().any(|run| attempt.sent_at <= run.since && run.since <= time);
+        !is_taken_up && self.has_frozen_worker(attempt.node, time)
     }
 
     /// The exception under which a task could not run because one of its inputs was lost.
@@ -156,13 +163,15 @@ impl Ledger {
         heirs.chain(by_handover).chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
     }
 
-    /// A process takes its node's verdicts. So if it came to that node only during `period`, the node counts too.
+    /// A process or an attempt takes its node's verdicts. So a node that it came to later in `period` counts too.
     fn parties_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Party> {
         let (process, sent_to) = match reader {
-            Reader::Process(process) => (process, None),
+            Reader::Process(process) => (process, Vec::new()),
             Reader::Task(id) => {
-                let latest = self.tasks[&id].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
-                (id.owner, latest.map(|attempt| attempt.node))
+                let attempts = &self.tasks[&id].attempts;
+                let latest = attempts.iter().rfind(|attempt| attempt.sent_at <= time);
+                let later = attempts.iter().filter(|attempt| time < attempt.sent_at && attempt.sent_at <= period.until);
+                (id.owner, latest.into_iter().chain(later).map(|attempt| attempt.node).collect())
             }
         };
         let new_node =

@@ -79,6 +79,11 @@ impl Ledger {
         self.outages_at(time).any(|outage| matches!(outage, Outage::Pause(parties) if parties.contains(&party)))
     }
 
+    pub(super) fn has_frozen_worker(&self, node: NodeId, time: Time) -> bool {
+        let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
+        self.outages_at(time).any(|it| matches!(it, Outage::Pause(parties) if parties.iter().any(is_its_worker)))
+    }
+
     pub(super) fn was_running(&self, party: Party, time: Time) -> bool {
         self.was_alive(party, time) && !self.was_paused(party, time)
     }

@@ -65,9 +65,6 @@ impl Ledger {
 
     /// Whether this node, or one of its workers, was silent to the observer for long enough to be given up on.
     pub(super) fn may_have_been_given_up_on(&self, observer: OwnerId, node: NodeId, period: Period) -> bool {
-        let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
-        let has_frozen_worker =
-            |outage: &Outage| matches!(outage, Outage::Pause(parties) if parties.iter().any(is_its_worker));
         // A process takes its node's verdicts, even those from before it came to that node or while it was paused.
         let its_nodes: Set<NodeId> = self.moments(period).map(|time| self.node_of(observer, time)).collect();
         let is_silent = |time| {
@@ -75,7 +72,7 @@ impl Ledger {
                 |&its: &NodeId| self.was_alive(its.into(), time) && self.obstructed(its.into(), node.into(), time);
             let is_cut = its_nodes.iter().any(is_cut_from)
                 || self.was_running(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
-            self.was_alive(node.into(), time) && (is_cut || self.outages_at(time).any(has_frozen_worker))
+            self.was_alive(node.into(), time) && (is_cut || self.has_frozen_worker(node, time))
         };
         // The node may have been silent for some time already when the attempt was sent.
         self.moments(period).any(is_silent)

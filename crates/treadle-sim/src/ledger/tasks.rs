@@ -8,7 +8,7 @@ use treadle_core::task::{Kind, Template};
 use treadle_core::time::Time;
 use treadle_core::timing::HOLD_GRACE;
 
-use super::{End, HEALING_TIME, Ledger};
+use super::{End, Ledger};
 use crate::python::{Call, CallEnd};
 
 #[derive(Debug)]
@@ -96,10 +96,6 @@ impl Ledger {
     /// A packet may be sent more than once, so the same attempt may be reported again.
     pub fn dispatched(&mut self, id: RecordId, attempt: Attempt, node: NodeId) {
         let sent_at = self.now;
-        // Which node has the latest attempt matters to an error only during a fault, or while that heals.
-        if self.calm_for() <= HEALING_TIME {
-            self.changes.insert(sent_at);
-        }
         let attempts = &mut self.task_mut(id).attempts;
         if !attempts.iter().any(|earlier| earlier.attempt == attempt && earlier.node == node) {
             attempts.push(Dispatch { attempt, node, sent_at });
