@@ -1,12 +1,15 @@
 """A node that answers heartbeats but cannot move data is found out, avoided, and used again once it can."""
 
 import contextlib
+import time
 
 import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
+from support.signals import Gate
+from support.tasks import Keeper
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -14,8 +17,9 @@ if ON_RAY:
 from drills import packet_loss
 from drills.losses import value
 from drills.shuffle import Shuffle
-from drills.waiters import pinned
+from drills.waiters import PROMISE_S, pinned, timed
 from faultkit import Fleet
+from treadle.exceptions import ObjectLostError
 
 
 @contextlib.contextmanager
@@ -42,6 +46,27 @@ def test_a_job_goes_round_a_node_that_loses_packets(loss, way, victim):
 def test_every_waiter_is_told_of_an_only_copy_behind_packet_loss(loss, way):
     with driving(4) as fleet:
         packet_loss.lose_only_copy(loss, way, fleet)
+
+
+def test_a_reply_that_could_not_be_copied_past_packet_loss_is_kept_until_that_heals(tmp_path):
+    with driving(3) as fleet:
+        bad = fleet.members[-1]
+        actor = pinned(Keeper, bad).remote()
+        assert bad.metrics()["under_replicated_bytes"] == 0
+        gate = Gate(tmp_path / "gate")
+        reply = actor.call.remote(lambda _: gate.hold() or value(MIB, MIB))
+        gate.wait_for()
+        packet_loss.lose_packets(fleet, bad, "large", "both")
+        gate.open()
+        with pytest.raises(ObjectLostError) as raised:
+            treadle.get(reply, timeout=PROMISE_S)
+        assert not raised.value.is_final
+        eventually(lambda: bad.metrics()["under_replicated_bytes"], PROMISE_S)
+        time.sleep(3)  # So that the owner hears of the result while the node is still in trouble.
+        fleet.heal()
+        eventually(lambda: not isinstance(timed(lambda: treadle.get(reply))[0], ObjectLostError))
+        assert treadle.get(reply) == value(MIB, MIB)
+        eventually(lambda: fleet.total("stored_parts") > 1 and not fleet.total("under_replicated_bytes"))
 
 
 def test_a_driver_on_the_machine_that_loses_packets_finishes_its_job_there():

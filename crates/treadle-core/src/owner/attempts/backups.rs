@@ -4,7 +4,8 @@ use crate::failure::Failure;
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Listing, Standing};
 use crate::message::{Body, Fate, Message, OwnerToNode, Product};
-use crate::owner::{Owner, Target};
+use crate::owner::Owner;
+use crate::owner::tasks::task::Task;
 use crate::task::Kind;
 use crate::timing::GIVE_UP_AFTER;
 
@@ -106,18 +107,16 @@ impl Owner {
     }
 
     /// With no backup, such a result is a failed attempt: its node found nobody to take a copy, and is silent itself.
+    /// It is accepted if it cannot be made again, since that node makes a second copy as soon as it can reach another.
     pub(super) fn refuse_if_unsaved(&mut self, version: Version, fate: Fate) -> Fate {
         let Fate::Made(Product { body: Body::Stored(seal), .. }) = &fate else { return fate };
         let (node, alone) = (seal.home, seal.moved.iter().any(|(_, holders)| holders[..] == [seal.home]));
-        if !alone || self.health(node) == Health::Healthy || !self.flights.is_out(version) {
+        let may_run_again = |task: &Task| task.template.kind == Kind::Function && task.retries_left > 0;
+        let is_unsaved = alone && self.health(node) != Health::Healthy && self.flights.is_out(version);
+        if !is_unsaved || !self.task(version.record.task()).is_some_and(may_run_again) {
             return fate;
         }
         self.discard(version, fate);
-        match self.task_mut(version.record.task()).target {
-            Target::Actor(actor) => {
-                Fate::failed(Failure::ActorUnavailable { actor, reason: "its node was cut off".to_owned() })
-            }
-            Target::Function(_) => Fate::Failed { failure: Failure::NodeDied(node), retryable: true },
-        }
+        Fate::Failed { failure: Failure::NodeDied(node), retryable: true }
     }
 }
