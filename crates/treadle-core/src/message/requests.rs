@@ -80,7 +80,7 @@ pub enum OwnerToNode {
     },
     /// Answered at once by `ReportsFlushed`, which the channel delivers after any earlier report of a replica.
     FlushReports(RequestId),
-    /// From an heir. Answered by `Replicas`, if the node has any of these.
+    /// From an owner or an heir that can reach no holder. Answered by `Replicas`, if the node has any of these.
     FindReplicas(Vec<Version>),
     /// Answers `Subscribe`.
     Outcomes(Sources),

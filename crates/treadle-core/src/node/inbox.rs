@@ -36,7 +36,7 @@ impl Node {
             Keep { version, live, must_delete } => self.compact(version, Live { indices: live, must_delete }),
             Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
             Copy { version, indices } => self.on_copy(version, indices),
-            FindReplicas(versions) => self.report_replicas_to_heir(owner, &versions),
+            FindReplicas(versions) => self.report_sought_replicas(owner, &versions),
             FlushReports(id) => self.tell_owner(owner, NodeToOwner::ReportsFlushed(id)),
             Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
             Fetched { id, pieces } => self.on_fetched(id, pieces, FetchStatus::Whole),

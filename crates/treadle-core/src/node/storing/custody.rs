@@ -64,11 +64,11 @@ impl Node {
         }
     }
 
-    pub(crate) fn report_replicas_to_heir(&mut self, heir: OwnerId, versions: &[Version]) {
+    pub(crate) fn report_sought_replicas(&mut self, owner: OwnerId, versions: &[Version]) {
         let of = |&version: &Version| self.store.parts_of(version).iter().map(move |it| (version, it.indices.clone()));
         let replicas: Vec<_> = versions.iter().flat_map(of).collect();
         if !replicas.is_empty() {
-            self.tell_owner(heir, NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas });
+            self.tell_owner(owner, NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas });
         }
     }
 

@@ -6,7 +6,8 @@
 //!
 //! Reports can lag behind the news of a death, above all when the owner has been paused. So before the owner concludes
 //! that a record has no holder left, it makes one round trip to every node, which flushes out any reports on their way.
-//! An heir has missed the reports that went to a record's creator, so its round trip also asks who has those replicas.
+//! The round trip also asks who has those replicas: an heir has missed the reports that went to a record's creator, and
+//! a push that was given up for a faster one may have arrived after all.
 //!
 //! A node that does not answer may have a replica too. The loss is final only once every node has answered or is dead.
 
@@ -265,7 +266,9 @@ impl Owner {
             }
             return;
         }
-        let sought: Vec<Version> = flush.records.iter().filter_map(|&id| self.version_as_heir(id)).collect();
+        let own_version = |id: RecordId| Some(self.records.get(&id)?.seal()?.version(id));
+        let sought: Vec<Version> =
+            flush.records.iter().filter_map(|&id| self.version_as_heir(id).or_else(|| own_version(id))).collect();
         for node in awaited.into_iter().filter(|&node| flush.asked.insert(node)) {
             for versions in sought.chunks(LIST_LIMIT) {
                 self.tell_node(node, OwnerToNode::FindReplicas(versions.to_vec()));
