@@ -152,3 +152,57 @@ class TestReusedPicklers:
         with ThreadPoolExecutor(4) as pool:
             pickles = list(pool.map(dumps, [[number, Slow(number)] for number in range(8)]))
         assert list(map(cloudpickle.loads, pickles)) == [[number, number] for number in range(8)]
+
+
+def test_returns_of_a_class_that_travels_by_value_are_each_complete_and_keep_what_they_share_with_it():
+    @treadle.remote(num_returns=6)
+    def make():
+        class Row:
+            missing, weights, text = object(), np.arange(3), "long" * 50_000
+
+            def __init__(self, number):
+                self.number, self.note, self.array = number, Row.missing, np.full(2, number)
+
+            def describe(self):
+                return self.note is self.missing, int(self.weights.sum() + self.array.sum()), len(self.text)
+
+        return [Row(0), Row(1), [Row(2), Row(3)], {"row": Row(4)}, (), {5}]
+
+    refs = make.remote()
+    in_new_worker = treadle.remote(max_calls=1)(lambda pick, value: pick(value).describe())
+    picks = [lambda row: row, lambda row: row, lambda rows: rows[0], lambda rows: rows["row"]]
+    described = treadle.get([in_new_worker.remote(*pair) for pair in zip(picks, refs, strict=False)])
+    assert described == [(True, 3 + 2 * number, 200_000) for number in (0, 1, 2, 4)]
+    assert treadle.get(refs[4:]) == [(), {5}]
+
+
+@pytest.mark.treadle_only("it calls our own pickler")
+def test_a_class_is_pickled_once_for_many_values_unless_it_holds_a_ref_or_they_may_not_need_it():
+    from treadle._pickling import pickle_parts
+
+    pickled = []
+
+    class Counted:
+        def __reduce__(self):
+            pickled.append(self)
+            return int, ()
+
+    def times_pickled(**attributes):
+        kind, classes = type("Local", (), {"counted": Counted(), **attributes}), {}
+        pickled.clear()
+        assert len({pickle_parts(kind(), classes)[0] for _ in range(10)}) == 1
+        return len(pickled)
+
+    assert times_pickled() == 1
+    assert times_pickled(ref=treadle.put(1)) > 10
+    assert times_pickled(__reduce__=lambda _self: (int, ())) == 0
+
+
+def test_a_generator_may_change_a_class_between_its_returns():
+    @treadle.remote(num_returns=2)
+    def make():
+        kind = type("Local", (), {})
+        for kind.version in (1, 2):
+            yield kind()
+
+    assert treadle.get(make.remote()[1]).version == 2

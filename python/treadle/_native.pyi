@@ -42,8 +42,11 @@ class Hooks(Protocol):
     def ensure_connected(self) -> None:
         """Called when something that needs a session finds none. Connects, or raises."""
 
-    def pickle_parts(self, value: object, /) -> list[bytes | pickle.PickleBuffer]:
-        """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers."""
+    def pickle_parts(self, value: object, classes: dict[type, Any] | None, /) -> list[bytes | pickle.PickleBuffer]:
+        """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers.
+
+        `classes` starts empty, and is the same dict for all the items of a list or a tuple that a task has returned.
+        """
 
     def polars_frame_maker(self) -> Callable[[Any], Any]:
         """A function that makes a Polars frame from an object with `__arrow_c_stream__`."""

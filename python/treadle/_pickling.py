@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle import _tables
+from treadle._native import ObjectRef
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -74,11 +75,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "used, or call treadle.util.register_serializer."
             ) from error
         finally:
-            self.memo: dict[int, Any] = {}  # `clear_memo` would keep the largest table, and wipe all of it each time.
-            self.globals_ref.clear()
-            self._chunks.clear()
-            self._buffers.clear()
-            self._tables = None
+            self._forget()
+
+    def _forget(self) -> None:
+        self.memo: Any = {}  # `clear_memo` would keep the largest table, and wipe all of it each time.
+        self.globals_ref.clear()
+        self._chunks.clear()
+        self._buffers.clear()
+        self._tables = None
+
+    def continue_from(self, start: PickledClass) -> None:
+        """Makes the next pickle define a class first, and then refer to that definition as if it had written it."""
+        self.memo = start.memo
+        self.globals_ref.update(start.globals_ref)
+        self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
+        self._buffers += start._buffers
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -93,6 +104,30 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._tables = self._tables or _tables.Reducer()
             return self._tables.reduce(obj)
         return NotImplemented
+
+
+class PickledClass(_Pickler):
+    """A pickler that has written one class, such as a script's dataclass, and has kept its output and its memo."""
+
+    def _forget(self) -> None:
+        """Other picklers continue from what this one has written."""
+
+    @staticmethod
+    def of(kind: type) -> PickledClass | None:
+        """Only for a class that may travel by value, and that is sure to be in the pickle of each of its instances."""
+        reduces_itself = any(
+            getattr(kind, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
+        )
+        has_reducer = kind in serializers or kind in cloudpickle.Pickler.dispatch_table
+        if reduces_itself or has_reducer or issubclass(kind, type | FunctionType) or _is_importable(kind):
+            return None
+        pickled = PickledClass(out_of_band=True)
+        try:
+            pickled.parts(kind)
+        except SerializationError:
+            return None  # The error that the instance itself causes says more.
+        # The extension learns of the refs inside a value as they are pickled, so those must be pickled for each value.
+        return None if any(type(each) is ObjectRef for _, each in pickled.memo.copy().values()) else pickled
 
 
 class DefinitionPickler(_Pickler):
@@ -132,13 +167,25 @@ def _is_importable(definition: type | FunctionType) -> bool:
 _idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
 
 
-def pickle_parts(value: object, out_of_band: bool = True) -> list[Any]:
-    """The pickle as `bytes`, and then a `PickleBuffer` for each buffer that was left out of it."""
+def pickle_parts(
+    value: object, classes: dict[type, PickledClass | None] | None = None, out_of_band: bool = True
+) -> list[Any]:
+    """The pickle as `bytes`, and then a `PickleBuffer` for each buffer that was left out of it.
+
+    `classes` is shared by values between which no class can change. A script's class then is pickled once for all of
+    them, if each is an instance of it or a list or tuple that starts with one. Each pickle still has a copy of it.
+    """
     idle = _idle_picklers[out_of_band]
     try:
         pickler = idle.pop()
     except IndexError:
         pickler = _Pickler(out_of_band)
+    if classes is not None:
+        kind = type(value[0] if (type(value) is list or type(value) is tuple) and value else value)
+        if kind not in classes:
+            classes[kind] = PickledClass.of(kind)
+        if (start := classes[kind]) is not None:
+            pickler.continue_from(start)
     parts = pickler.parts(value)
     idle.append(pickler)
     return parts

@@ -41,13 +41,22 @@ pub(super) enum Part {
 
 pub(super) type Parts = SmallVec<[Part; 1]>;
 
-/// What has been learned about the schemas of a task's earlier returns. It costs nothing until a table is met.
+/// What has been learned about the schemas and the classes of a task's earlier returns.
 #[derive(Debug, Default)]
 pub struct Schemas {
+    /// The classes that the pickler has written for them. `None` if the task's code may change a class between returns.
+    pickled_classes: Option<Py<PyDict>>,
     /// For the values of pyarrow and Polars.
     last: LastSchema,
     /// The `split` method of a `treadle._pandas.Splitter`.
     pub(super) split_pandas: Option<Py<PyAny>>,
+}
+
+impl Schemas {
+    /// For returns that all exist before the first is encoded.
+    pub fn of_finished_returns(py: Python<'_>) -> Self {
+        Self { pickled_classes: Some(PyDict::new(py).unbind()), ..Self::default() }
+    }
 }
 
 impl Part {
@@ -137,7 +146,7 @@ impl Encoded {
             return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
         }
         if has_serializer(value)? {
-            return Self::general(value, hints_from);
+            return Self::general(value, hints_from, schemas);
         }
         let (tag, parts) = if let Some(parts) = array::encode(value) {
             (Tag::Array, parts.into_iter().collect())
@@ -146,14 +155,14 @@ impl Encoded {
         } else if let Some(parts) = frame::encode(value, schemas)? {
             (Tag::Frame, parts)
         } else {
-            return Self::general(value, hints_from);
+            return Self::general(value, hints_from, schemas);
         };
         Ok(Self { tag, parts, nested: Nested::default() })
     }
 
     /// The encoding that can take any value.
-    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>) -> PyResult<Self> {
-        let (parts, refs) = pickling::collecting(|| cloudpickle(value));
+    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, schemas: &Schemas) -> PyResult<Self> {
+        let (parts, refs) = pickling::collecting(|| cloudpickle(value, schemas.pickled_classes.as_ref()));
         Self::pickled(parts?, refs, hints_from)
     }
 
@@ -269,9 +278,9 @@ fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
 }
 
 /// The pickle, and then its out-of-band buffers.
-fn cloudpickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<Part>> {
+fn cloudpickle(value: &Bound<'_, PyAny>, classes: Option<&Py<PyDict>>) -> PyResult<Vec<Part>> {
     let py = value.py();
-    let pickled = hooks::call(py, "pickle_parts", (value,))?.cast_into::<PyList>()?;
+    let pickled = hooks::call(py, "pickle_parts", (value, classes))?.cast_into::<PyList>()?;
     let mut parts = vec![Part::Bytes(pickled.get_item(0)?.extract()?)];
     for buffer in pickled.iter().skip(1) {
         parts.push(Part::Buffer(PyUntypedBuffer::get(&buffer.call_method0(intern!(py, "raw"))?)?));

@@ -131,7 +131,8 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
         PyValueError::new_err(format!("{} has num_returns={count}, but it returned {found}.", template.name))
     };
     let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
-    let (mut values, mut schemas) = (Values::with_capacity(count), Schemas::default());
+    let mut values = Values::with_capacity(count);
+    let mut schemas = if is_lazy(value) { Schemas::default() } else { Schemas::of_finished_returns(value.py()) };
     for item in items.by_ref().take(count) {
         let mut encoded = Encoded::repeatable_among(&item?, &mut schemas)?;
         if is_lazy(value) {
