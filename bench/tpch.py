@@ -98,17 +98,20 @@ def on_treadle(args: argparse.Namespace) -> Iterator[Answer]:
 
 
 def with_a_node_killed(answer: Answer, cluster: Any, add_node: Callable[[], object], number: int) -> Any:
-    """Runs the query undisturbed to see how long it takes, and then again with any one node killed and replaced."""
-    started = time.perf_counter()
-    answer(number)
-    undisturbed = time.perf_counter() - started
+    """Runs the query with any one node killed and replaced, after undisturbed runs that show how long it takes."""
+    times = []
+    for _ in range(2):  # The first is slower, since the last replacement's workers are new.
+        started = time.perf_counter()
+        answer(number)
+        times.append(time.perf_counter() - started)
     victim = random.choice(cluster.list_all_nodes())
-    killer = threading.Timer(random.uniform(0.3, 0.6) * undisturbed, cluster.remove_node, (victim, False))
+    killer = threading.Timer(random.uniform(0.3, 0.6) * min(times), cluster.remove_node, (victim, False))
+    started = time.perf_counter()
     killer.start()
     result = answer(number)
     if victim.is_running():
         sys.exit(f"Query {number} ended before a node was killed.")
-    print(f"Q{number}: {undisturbed:.1f} s, or {time.perf_counter() - started - undisturbed:.1f} with a kill")
+    print(f"Q{number}: {min(times):.1f} s, or {time.perf_counter() - started:.1f} with a kill")
     killer.join()
     add_node()
     return result
@@ -161,7 +164,7 @@ def main() -> None:
     parser.add_argument("--merge-files", action="store_true", help="let Dask choose fewer partitions than files")
     parser.add_argument("--nodes", type=int, default=4, help="for treadle")
     parser.add_argument("--stores", type=float, help="for treadle: their total size, as a share of the files' size")
-    parser.add_argument("--kill", action="store_true", help="for treadle: the seconds then include an undisturbed run")
+    parser.add_argument("--kill", action="store_true", help="for treadle: the seconds then include undisturbed runs")
     args = parser.parse_args()
     make(args) if args.engine == "make" else measure(args)
 

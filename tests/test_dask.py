@@ -74,6 +74,7 @@ def test_arrays_and_bags(enabled):
     result = (chunked @ chunked.T - chunked.mean(axis=0)).compute()
     np.testing.assert_allclose(result, matrix @ matrix.T - matrix.mean(axis=0))
     result[0] = 0
+    da.assert_eq(chunked + 1, matrix + 1, scheduler=get)
 
     groups = dask.bag.range(100, npartitions=5).groupby(lambda number: number % 3).compute()
     assert {key: sorted(numbers) for key, numbers in groups} == {key: list(range(key, 100, 3)) for key in range(3)}

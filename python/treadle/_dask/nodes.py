@@ -71,8 +71,12 @@ class Persisted(GraphNode):  # type: ignore[misc]
     def __init__(self, key: Key, object_ref: ObjectRef[Any]) -> None:
         self.key, self.object_ref, self._dependencies = key, object_ref, frozenset[Key]()
 
-    def __call__(self, _values: object = ()) -> Any:
+    def result(self) -> Any:
+        """The chunk. `dask.array.assert_eq` looks for this method, which the futures of dask.distributed have."""
         return treadle.get(self.object_ref)
+
+    def __call__(self, _values: object = ()) -> Any:
+        return self.result()
 
     def copy(self) -> Persisted:
         return Persisted(self.key, self.object_ref)
