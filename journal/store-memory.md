@@ -41,6 +41,8 @@ again.
 The pool lends a freed range again for two seconds, which is what makes a worker's second task, or a job that follows
 another, several times cheaper. Then the pages go back to the kernel, from a thread that exists only until they have.
 
+A node now keeps them for seven seconds: see [fresh-pages.md](fresh-pages.md).
+
 No allocator helps with memory that the host has taken back. There the only remedy is to touch less of it.
 
 ## Shared buffers

@@ -56,8 +56,8 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 /// How long a relayed packet with no messages is held on each hop, so that those of many channels share one write.
 pub const HOLD_ACKNOWLEDGEMENTS_FOR: Duration = Duration::from_millis(100);
-/// About what one small packet costs a virtual machine's core, from its network to the process.
-pub const PACKET_COST: Duration = Duration::from_micros(100);
+/// About what one small packet and its answer cost a virtual machine's core, from its network to the process.
+pub const PACKET_COST: Duration = Duration::from_micros(200);
 /// The longest that a packet with messages is held on one hop, for a process that deals with many parties at once.
 pub const LONGEST_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a link stays in use after the last reason for it, and a relay is avoided after it has failed.

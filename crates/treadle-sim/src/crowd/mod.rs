@@ -53,6 +53,8 @@ struct Crowd {
     steps: usize,
     /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
     weigh_all: bool,
+    /// How often a link of the first host has carried anything in a step, in either direction.
+    first_hosts_writes: usize,
 }
 
 impl Crowd {
@@ -130,6 +132,9 @@ impl Crowd {
             host.linked.extend(host.outbox.iter().map(|(to, _)| *to));
             under_way.extend(host.outbox.drain(..).map(|(to, frame)| (from, to, frame)));
         }
+        let ends = under_way.iter().map(|(from, to, _)| (*from, place(*to, nodes_a_machine)));
+        self.first_hosts_writes +=
+            ends.filter(|&(from, to)| from == 0 || to == 0).collect::<treadle_core::Set<_>>().len();
         under_way.retain(|(from, to, _)| !is_cut(*from, place(*to, nodes_a_machine)));
         for (from, to, frame) in under_way {
             if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }

@@ -174,6 +174,16 @@ mod tests {
     }
 
     #[test]
+    fn the_packets_of_a_driver_that_feeds_the_whole_grid_share_writes() {
+        let mut crowd = Crowd::gather(NODES);
+        crowd.run_for(SETTLE_FOR);
+        (0..).zip(&mut crowd.hosts).for_each(|(nth, host)| host.task_takes = Duration::from_millis(20 + nth * 7 % 40));
+        crowd.first_hosts_writes = 0;
+        let shuffled = crowd.shuffle(SIZE, |_| {});
+        assert!(crowd.first_hosts_writes < 3 * SIZE as usize / 2, "{} writes: {shuffled:?}", crowd.first_hosts_writes);
+    }
+
+    #[test]
     fn the_drivers_node_takes_its_share_of_long_tasks() {
         let mut crowd = Crowd::gather(100);
         crowd.hosts.iter_mut().for_each(|host| host.task_takes = PATIENCE);

@@ -3,7 +3,7 @@
 //! A driver that keeps hundreds of nodes busy exchanges a small packet with one of them for every task, and its machine
 //! pays for each. They cross only a few dozen links, so they can share writes. The interval between writes is about the
 //! time that the machine needs to handle one packet from each of those parties, which is how long a round with all of them
-//! takes anyway. So it is zero for a process that waits for each answer before it goes on, and on a machine with many cores.
+//! takes anyway. So it is zero for a process that waits for each answer before it goes on, and small on a large machine.
 //!
 //! The process's own node works the interval out, and sends it along with each packet. The relays apply it on the way back.
 
@@ -119,8 +119,9 @@ mod tests {
 
     #[test]
     fn the_interval_is_a_round_of_all_parties_on_all_cpus() {
-        assert_eq!(after_a_scatter(1).interval_from(driver(0).into()), PACKET_COST * 400);
-        assert_eq!(after_a_scatter(64).interval_from(driver(0).into()), Duration::ZERO);
+        assert_eq!(after_a_scatter(1).interval_from(driver(0).into()), LONGEST_WRITE_INTERVAL);
+        assert_eq!(after_a_scatter(4).interval_from(driver(0).into()), PACKET_COST * 100);
+        assert_eq!(after_a_scatter(128).interval_from(driver(0).into()), Duration::ZERO);
     }
 
     #[test]
