@@ -57,7 +57,10 @@ impl CoreLoop {
             node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()).with_sharing_method(
                 match std::env::var("TREADLE_SHARING").as_deref() {
                     Ok("off") => treadle_core::node::SharingMethod::Off,
-                    Ok("ranges") => treadle_core::node::SharingMethod::Ranges,
+                    Ok("ranges") => treadle_core::node::SharingMethod::Ranges(1),
+                    Ok("ranges2") => treadle_core::node::SharingMethod::Ranges(2),
+                    Ok("ranges3") => treadle_core::node::SharingMethod::Ranges(3),
+                    Ok("ranges5") => treadle_core::node::SharingMethod::Ranges(5),
                     Ok("plain") => treadle_core::node::SharingMethod::PlainRendezvous,
                     _ => treadle_core::node::SharingMethod::BoundedRendezvous,
                 },

@@ -16,7 +16,7 @@ pub enum Method {
     #[default]
     BoundedRendezvous,
     PlainRendezvous,
-    Ranges,
+    Ranges(usize),
     Off,
 }
 
@@ -75,11 +75,15 @@ pub(super) fn assign(method: Method, mut nodes: Vec<Capacity>, mut requests: Vec
             };
             requests.iter().zip(&quotas).map(best).collect()
         }
-        Method::Ranges => {
+        Method::Ranges(overlap) => {
             let mut order: Vec<usize> = (0..requests.len()).collect();
             order.sort_by_key(|&job| requests[job].job);
-            let (mut ring, mut sets) = (ids.iter().copied().cycle(), vec![Vec::new(); requests.len()]);
-            order.into_iter().for_each(|job| sets[job] = ring.by_ref().take(quotas[job]).collect());
+            let (mut start, mut sets) = (0, vec![Vec::new(); requests.len()]);
+            for job in order {
+                let width = (quotas[job] * overlap).min(crate::node::ONE_ROW_UP_TO).max(quotas[job]).min(ids.len());
+                sets[job] = ids.iter().copied().cycle().skip(start).take(width).collect();
+                start = (start + quotas[job]) % ids.len();
+            }
             sets
         }
     };
