@@ -6,7 +6,8 @@ import pytest
 
 import treadle
 from support.processes import driver
-from support.tasks import echo, stays_pending
+from support.signals import Gate
+from support.tasks import after, echo, stays_pending
 
 pytestmark = pytest.mark.treadle_only("Ray has no extra slots")
 
@@ -53,3 +54,19 @@ def test_long_tasks_of_many_jobs_are_bounded_and_a_short_function_gets_past_them
         gate.open()
         assert [job.hear() for job in jobs] == ["[None, None]"] * JOBS
         assert treadle.get(untried) == "turn"
+
+
+def test_a_job_that_holds_an_extra_slot_does_not_also_take_every_regular_one(cluster, gate, tmp_path):
+    cluster.add_node(num_cpus=CPUS)
+    cluster.connect()
+    with driver(LONG_JOB.format(address=cluster.address, gate=str(gate.path), short_runs=0)) as other:
+        other.resume()
+        gate.wait_for(CPUS)
+        own_gate = Gate(tmp_path / "own")
+        narrow = after.remote(own_gate)
+        own_gate.wait_for(1)
+        wide = echo.options(num_cpus=CPUS).remote("wide")
+        gate.open()
+        assert stays_pending(wide)
+        own_gate.open()
+        assert treadle.get([narrow, wide]) == [None, "wide"]

@@ -105,7 +105,9 @@ impl Node {
         }
         let mut can_start = |demand: &Resources, task: &Task| {
             let has_worker = job.has_idle_worker_for(&task.batch.template) || self.may_start_worker();
-            if !has_worker || !self.admits(task, inputs_claimant) {
+            // The job's extra slots count too, so a free regular slot does not show that it is within the node's CPUs.
+            let is_within_cpus = demand.cpu == 0 || job.cpu_used + demand.cpu <= self.me.resources.cpu;
+            if !has_worker || !is_within_cpus || !self.admits(task, inputs_claimant) {
                 return false;
             }
             if self.slots.fits(demand) {
