@@ -155,3 +155,19 @@ def test_a_waiter_is_told_in_time_when_tcp_is_dropped_and_heartbeats_pass(tmp_pa
                 fleet.network.drop_tcp(holder.host)
             with pytest.raises(ObjectLostError):
                 treadle.get(ref, timeout=PROMISE_S - SLACK_S)
+
+
+def test_a_firewall_that_resets_a_nodes_links_for_a_few_seconds_costs_no_error(gate):
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, _, victim = fleet.start(3)
+        with treadle.init(address=first.address):
+            tied = NodeAffinitySchedulingStrategy(victim.node_id, soft=False)
+            running = pid_after.options(scheduling_strategy=tied, max_retries=0).remote(gate)
+            [pid] = gate.wait_for()
+            fleet.network.reset_tcp(victim.host)
+            time.sleep(4)
+            fleet.heal()
+            gate.open()
+            assert treadle.get(running) == pid
+            assert fleet.total("peers_given_up_total") == 0

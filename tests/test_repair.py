@@ -125,6 +125,18 @@ def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_sta
             assert repair.count_lost(holder) == 0
 
 
+def test_a_replacement_at_a_new_address_waits_for_the_copies_of_a_machine_that_has_only_just_vanished():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        first, _, third = fleet.start(3)
+        with repair.holding(fleet, count=30) as holder:
+            fleet.power_off(third.host)
+            [replacement] = fleet.start()
+            eventually(lambda: readiness(repair.status(replacement)[replacement.node_id]) == 200, within_s=45)
+            fleet.power_off(first.host)
+            assert repair.count_lost(holder) == 0
+
+
 def test_a_restarted_node_does_not_wait_for_copies_that_it_has_no_room_for():
     need(disk=True)
     with Fleet() as fleet:

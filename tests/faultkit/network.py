@@ -140,6 +140,11 @@ class Network:
         """Until `heal`, loses this host's TCP packets. UDP, and so every heartbeat, still passes."""
         self._drop(host, way, "meta l4proto tcp")
 
+    def reset_tcp(self, host: Host) -> None:
+        """Until `heal`, answers every TCP packet to or from this host with a reset, as a misconfigured firewall would."""
+        rule = "add rule ip faults losses ip {} {} meta l4proto tcp reject with tcp reset"
+        self._router.run("nft -f -", "\n".join(rule.format(field, host.ip) for field in ("saddr", "daddr")))
+
     def heal(self) -> None:
         """Ends every cut and all packet loss. A host that is unplugged stays so."""
         self._router.run("nft -f -", "flush set ip faults cuts\nflush chain ip faults losses")

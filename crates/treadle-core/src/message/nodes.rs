@@ -157,6 +157,8 @@ pub enum Rumour {
     Node(Listing),
     Driver(DriverState),
     Demand(super::Demand),
+    /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
+    ReplicasExist,
 }
 
 /// What the membership says of a driver. One that has never moved or fallen silent is not listed.

@@ -116,8 +116,7 @@ impl WatchedNode {
         // Worsening local health must not clear a node that is already suspect.
         let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
         let health = match health_after(now - self.last_good) {
-            _ if self.refused => Health::GivenUp,
-            Health::Healthy if now - self.heard_at() >= suspect_after => Health::Suspect,
+            Health::Healthy if self.refused || now - self.heard_at() >= suspect_after => Health::Suspect,
             health => health,
         };
         if !is_healthy {
@@ -300,7 +299,8 @@ impl FailureDetector {
         self.update_node(now, node, |watched| watched.heartbeat_at = Some(now));
     }
 
-    /// Nothing listens at the node's address. It is given up on at once, until it makes a round trip.
+    /// Nothing listens at the node's address. A firewall can say that of a healthy node, so the node is only
+    /// suspect until it makes a round trip, and is given up on no sooner than any other silent node.
     pub fn refused(&mut self, now: Time, node: NodeId) {
         self.watch(now, node.into());
         self.update_node(now, node, |watched| watched.refused = true);

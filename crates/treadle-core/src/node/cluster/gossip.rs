@@ -121,7 +121,7 @@ impl Node {
     }
 
     fn finish_joining(&mut self) {
-        self.catch_up_if_a_node_was_lost();
+        self.catch_up_if_a_replica_may_be_lost();
         self.effects.push(Effect::Joined);
     }
 
@@ -171,6 +171,7 @@ impl Node {
             }
             Rumour::Demand(demand) => self.hear_demand(demand, from),
             _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
+            Rumour::ReplicasExist => {}
             Rumour::Node(listing) => {
                 self.grid.invalidate(self.now);
                 self.catch_up_if_predecessor(&listing);

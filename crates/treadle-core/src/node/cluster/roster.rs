@@ -25,6 +25,7 @@ enum Subject {
     Node(NodeId),
     Driver(OwnerId),
     Demand(OwnerId),
+    ReplicasExist,
 }
 
 #[derive(Debug)]
@@ -48,6 +49,7 @@ impl Roster {
             Rumour::Node(listing) => Subject::Node(listing.member.id),
             Rumour::Driver(state) => Subject::Driver(state.owner),
             Rumour::Demand(demand) => Subject::Demand(demand.owner),
+            Rumour::ReplicasExist => Subject::ReplicasExist,
         };
         if let Some(known) = self.entries.get(&subject) {
             match (&rumour, &known.rumour) {
@@ -124,6 +126,10 @@ impl Roster {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.rumour.demand())
     }
 
+    pub fn replicas_exist(&self) -> bool {
+        self.entries.contains_key(&Subject::ReplicasExist)
+    }
+
     pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
         self.driver_state(owner).is_some_and(|state| state.moves > moves)
     }
@@ -150,6 +156,7 @@ impl Roster {
                 Rumour::Node(listing) => listing.standing >= Standing::Expired && *subject != Subject::Node(self.me),
                 Rumour::Driver(state) => state.node().is_none(),
                 Rumour::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
+                Rumour::ReplicasExist => false,
             };
             is_over && now - entry.heard_at > FORGET_AFTER
         };

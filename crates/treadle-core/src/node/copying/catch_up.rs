@@ -1,7 +1,7 @@
 //! Holding a restarted node back as "catching up" until the replicas that were lost with its predecessor are replaced.
 //!
 //! A rolling restart that went on to the next node any sooner could destroy the last replica of an object. A node that
-//! joins a cluster which has lost a member therefore asks every other node to answer once its repairs are done. It
+//! joins a cluster which has ever stored a replica therefore asks every other node to answer once its repairs are done. It
 //! takes work and replicas like any other node meanwhile: only its report, which `treadle up` and the readiness probe
 //! wait on, says that it is catching up.
 //!
@@ -58,10 +58,11 @@ impl CatchUp {
 }
 
 impl Node {
-    /// Call this when the roster has arrived. A cluster that has lost no node is not asked anything, so a thousand
-    /// nodes can start together without each talking to all the others.
-    pub(crate) fn catch_up_if_a_node_was_lost(&mut self) {
-        if self.roster.listings().any(|listing| !listing.standing.is_running()) {
+    /// Call this when the roster has arrived. The machine that this node replaces may have vanished too lately to be
+    /// listed as lost. A new cluster is not asked anything, so a thousand nodes can start together without each talking
+    /// to all the others.
+    pub(crate) fn catch_up_if_a_replica_may_be_lost(&mut self) {
+        if self.roster.replicas_exist() || self.roster.listings().any(|listing| !listing.standing.is_running()) {
             self.catch_up.start();
         }
     }

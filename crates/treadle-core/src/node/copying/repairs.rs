@@ -11,7 +11,7 @@ use super::replica_table::{ReplicaSet, StripeId};
 use super::replicator::{ClusterView, Goal, Sibling};
 use crate::ids::{NodeId, Version};
 use crate::member::{Health, Standing};
-use crate::message::{NodeToNode, NodeToOwner};
+use crate::message::{NodeToNode, NodeToOwner, Rumour};
 use crate::node::storing::io::Pending;
 use crate::node::storing::store::{Part, Store};
 use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
@@ -35,6 +35,7 @@ impl Node {
     pub(super) fn track_replica(&mut self, stripe: StripeId, set: ReplicaSet) {
         let bytes = stored_bytes(&self.store, stripe.version, stripe.indices.clone());
         self.replicas.insert(stripe, bytes, set);
+        self.hear(Rumour::ReplicasExist, None);
     }
 
     /// Brings the replica table up to date with what the store has dropped or compacted.

@@ -127,8 +127,9 @@ fn a_driver_outlives_a_node_that_refuses_connections_and_is_followed_when_it_mov
     let mut scene = Scene::watching([driver.into()]);
     (scene.beating, scene.replying) = (vec![node(2)], vec![node(2)]);
     scene.detector.refused(scene.now, node(1));
+    assert_eq!(scene.detector.health(node(1).into()), Health::Suspect);
     scene.run_for(HARMLESS_PAUSE);
-    assert_eq!(scene.detector.health(node(1).into()), Health::GivenUp);
+    assert_eq!(scene.detector.health(node(1).into()), Health::Suspect);
     assert_eq!(scene.detector.health(driver.into()), Health::Suspect);
     scene.moved = Some((driver, node(2)));
     assert!(scene.time_until(driver, Health::Healthy) <= BEAT + TICK);
