@@ -329,9 +329,10 @@ impl Node {
         }
     }
 
-    /// Every piece in the store, with its index and where its bytes are. The simulator checks its ledger against this.
+    /// Every piece that the store has kept, with its index and where its bytes are. The simulator checks its ledger against this.
     pub fn stored_pieces(&self) -> impl Iterator<Item = (Version, u32, Extent)> {
-        self.store.iter().flat_map(|(version, part)| {
+        let kept = self.store.iter().filter(|(version, part)| !self.upkeep.is_awaiting_room(*version, part.stamp));
+        kept.flat_map(|(version, part)| {
             part.contents.iter().map(move |(index, range)| (version, index, part.extent(range)))
         })
     }

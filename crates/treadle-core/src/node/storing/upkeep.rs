@@ -30,6 +30,13 @@ pub(crate) struct Upkeep {
     awaiting_room: VecDeque<(Version, Stamp, Depositor)>,
 }
 
+impl Upkeep {
+    /// Whether this part has arrived, but may yet be refused for lack of room.
+    pub fn is_awaiting_room(&self, version: Version, stamp: Stamp) -> bool {
+        self.awaiting_room.iter().any(|&(its_version, its_stamp, _)| (its_version, its_stamp) == (version, stamp))
+    }
+}
+
 /// Who is told whether a new copy is kept.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Depositor {
