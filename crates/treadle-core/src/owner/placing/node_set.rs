@@ -91,7 +91,7 @@ impl Sharing {
                     0 => (cluster_size, nodes.len()),
                     size => (size, self.row.iter().filter(|node| nodes.contains(node)).count()),
                 };
-                let still_fits = 3 * kept >= 2 * size.max(nodes.len());
+                let still_fits = kept >= size.max(nodes.len());
                 if still_fits { self.row.clone() } else { nodes.clone() }
             }
             NodeSet::Only(_) | NodeSet::All => Row::default(),
