@@ -1,4 +1,4 @@
-"""Busy jobs divide a cluster between them, and a job that is left alone gets all of it back."""
+"""Busy jobs that start together divide a cluster between them, and a job that is left alone gets all of it back."""
 
 import contextlib
 import signal
@@ -10,18 +10,21 @@ from support.processes import Driver, driver
 
 pytestmark = pytest.mark.treadle_only("Ray spreads every job over every node")
 
-NODES = 6
+NODES, JOBS, JOBS_PER_NODE = 16, 8, 2
 # The job keeps a backlog of tasks for ever. Each time that it is resumed, it says where its next tasks ran.
 BUSY_JOB = """
     import collections, select, sys, time
 
     @treadle.remote
     def work():
-        time.sleep(0.02)
+        time.sleep(0.05)
         return treadle.get_runtime_context().get_node_id()
 
     treadle.init(address={address!r})
+    say("ready")
+    input()
     backlog = collections.deque(work.remote() for _ in range(100))
+    say("started")
 
     def next_node():
         backlog.append(work.remote())
@@ -31,29 +34,34 @@ BUSY_JOB = """
         next_node()
         if select.select([sys.stdin], [], [], 0)[0]:
             input()
-            say(*{{next_node() for _ in range(60)}})
+            say(*{{next_node() for _ in range(40)}})
 """
 
 
-def nodes_of(job: Driver) -> set[str]:
-    job.resume()
-    return set(job.hear().split())
+def tell_all(jobs: list[Driver]) -> None:
+    for job in jobs:
+        job.resume()
 
 
-def have_equal_parts(*jobs: Driver) -> bool:
-    parts = [nodes_of(job) for job in jobs]
-    return all(len(part) == NODES // len(jobs) for part in parts) and len(set().union(*parts)) == NODES
+def have_equal_sets(jobs: list[Driver]) -> bool:
+    tell_all(jobs)
+    sets = [job.hear().split() for job in jobs]
+    size = min(NODES, JOBS_PER_NODE * NODES // len(jobs))
+    return all(len(nodes) == size for nodes in sets) and len(set().union(*sets)) == NODES
 
 
-def test_node_sets_shrink_as_jobs_arrive_and_grow_as_they_end_or_fall_silent(cluster):
+def test_node_sets_are_equal_and_grow_as_other_jobs_end_or_fall_silent(cluster):
     for _ in range(NODES):
         cluster.add_node(num_cpus=1)
     with contextlib.ExitStack() as stack:
-        jobs = []
-        for _ in range(3):
-            jobs.append(stack.enter_context(driver(BUSY_JOB.format(address=cluster.address))))
-            eventually(lambda: have_equal_parts(*jobs))
-        jobs.pop().process.kill()
-        eventually(lambda: have_equal_parts(*jobs))
-        jobs.pop().process.send_signal(signal.SIGSTOP)
-        eventually(lambda: have_equal_parts(*jobs))
+        jobs = [stack.enter_context(driver(BUSY_JOB.format(address=cluster.address))) for _ in range(JOBS)]
+        assert [job.hear() for job in jobs] == ["ready"] * JOBS
+        tell_all(jobs)
+        assert [job.hear() for job in jobs] == ["started"] * JOBS
+        eventually(lambda: have_equal_sets(jobs))
+        while len(jobs) > JOBS // 2:
+            jobs.pop().process.kill()
+        eventually(lambda: have_equal_sets(jobs))
+        while len(jobs) > 1:
+            jobs.pop().process.send_signal(signal.SIGSTOP)
+        eventually(lambda: have_equal_sets(jobs))

@@ -141,7 +141,7 @@ class Network:
         self._drop(host, way, "meta l4proto tcp")
 
     def reset_tcp(self, host: Host) -> None:
-        """Until `heal`, answers every TCP packet to or from this host with a reset, as a misconfigured firewall would."""
+        """Until `heal`, answers every TCP packet to or from this host with a reset, as a firewall may."""
         rule = "add rule ip faults losses ip {} {} meta l4proto tcp reject with tcp reset"
         self._router.run("nft -f -", "\n".join(rule.format(field, host.ip) for field in ("saddr", "daddr")))
 

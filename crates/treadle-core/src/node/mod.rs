@@ -38,7 +38,6 @@ pub use self::cluster::speed_monitor::Speed;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
-pub use self::sharing::Method as SharingMethod;
 use crate::Map;
 use crate::ids::{JobId, NodeId, OwnerId, Version};
 use crate::link_quality::StallNotice;

@@ -54,17 +54,7 @@ impl CoreLoop {
         let (joined, has_joined) = oneshot::channel();
         let core_loop = Self {
             io_pool: IoPool::new(&config.spill, context.inbox.clone())?,
-            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()).with_sharing_method(
-                match std::env::var("TREADLE_SHARING").as_deref() {
-                    Ok("off") => treadle_core::node::SharingMethod::Off,
-                    Ok("ranges") => treadle_core::node::SharingMethod::Ranges(1),
-                    Ok("ranges2") => treadle_core::node::SharingMethod::Ranges(2),
-                    Ok("ranges3") => treadle_core::node::SharingMethod::Ranges(3),
-                    Ok("ranges5") => treadle_core::node::SharingMethod::Ranges(5),
-                    Ok("plain") => treadle_core::node::SharingMethod::PlainRendezvous,
-                    _ => treadle_core::node::SharingMethod::BoundedRendezvous,
-                },
-            ),
+            node: Node::new(context.member.clone(), u64::from_le_bytes(random()), now()),
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),

@@ -1,19 +1,27 @@
 //! Keeps this node's owners informed of their node sets.
 //!
-//! Nightly jobs start in the same second, and each would at first scatter its results over a share that it is about to
-//! lose. So a job that has only just declared its demand, and wants more than its share, is told to wait while other jobs
-//! are still arriving. That wait is bounded, and a job that is alone or small never meets it.
+//! A set pays only if it stays much the same while the job runs, or if so many jobs compete that a node could not serve
+//! them all well. So a job is confined only if it started together with several others, as nightly jobs do, or has very
+//! many competitors. A few jobs that come and go are faster if each uses every node (journal/node-sets.md).
+//!
+//! Jobs that start together would at first scatter their results over shares that they are about to lose. So a job that
+//! has only just declared its demand, and wants more than its share, is told to wait while other jobs are still arriving.
+//! That wait is bounded, and a job that is alone or small never meets it.
 
-use super::assignment::{Capacity, Method, Request, assign};
+use super::assignment::{Capacity, Request, assign};
 use crate::Map;
 use crate::ids::{JobId, OwnerId};
 use crate::message::{Demand, NodeSet};
 use crate::time::Time;
-use crate::timing::{ARRIVALS_SETTLE_IN, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY};
+use crate::timing::{ARRIVALS_SETTLE_IN, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY, TOGETHER_WITHIN};
+
+/// Jobs are confined if this many start together.
+const CONFINE_FROM_STARTING_TOGETHER: usize = 8;
+/// Jobs are confined if this many compete, whenever they started.
+const CONFINE_FROM_COMPETING: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Advisor {
-    pub method: Method,
     /// The local owners that have a demand.
     owners: Map<OwnerId, Advised>,
     /// The jobs that have lately declared a demand after having none, and when.
@@ -26,6 +34,8 @@ pub(crate) struct Advisor {
 struct Advised {
     job: JobId,
     since: Time,
+    /// Once set, this stays until the owner withdraws its demand, so that its set grows gradually as other jobs end.
+    is_confined: bool,
     /// `None` until the owner has had its first answer, for which it waits.
     told: Option<NodeSet>,
 }
@@ -47,7 +57,7 @@ impl Advisor {
         if demand.cpu == 0 {
             self.owners.remove(&demand.owner);
         } else if !self.advises(demand.owner) {
-            self.owners.insert(demand.owner, Advised { job: demand.job, since: now, told: None });
+            self.owners.insert(demand.owner, Advised { job: demand.job, since: now, is_confined: false, told: None });
             self.due_at = Some(now);
         }
     }
@@ -55,7 +65,7 @@ impl Advisor {
     /// Call this for each piece of news about any owner's demand, with the demand that it replaces.
     pub fn on_news(&mut self, now: Time, demand: &Demand, had_demand: bool) {
         if demand.cpu > 0 && !had_demand {
-            self.arrivals.retain(|_, at| now - *at < ARRIVALS_SETTLE_IN);
+            self.arrivals.retain(|_, at| now - *at < 2 * TOGETHER_WITHIN);
             self.arrivals.insert(demand.job, now);
         }
         self.mark_dirty();
@@ -87,19 +97,23 @@ impl Advisor {
         requests: Vec<Request>,
     ) -> Vec<(OwnerId, NodeSet)> {
         (self.due_at, self.advised_at) = (None, now);
-        let shares = assign(self.method, nodes, requests);
+        let shares = assign(nodes, requests);
         let (mut news, mut waits) = (Vec::new(), Vec::new());
         for (&owner, advised) in &mut self.owners {
             let last_arrival = self.arrivals.iter().filter(|(job, _)| **job != advised.job).map(|(_, at)| *at).max();
             let settled_at =
                 last_arrival.map(|at| (at + ARRIVALS_SETTLE_IN).min(advised.since + LONGEST_WAIT_FOR_ARRIVALS));
+            let is_together = |&&at: &&Time| at.max(advised.since) - at.min(advised.since) <= TOGETHER_WITHIN;
+            advised.is_confined |= shares.len() >= CONFINE_FROM_COMPETING
+                || self.arrivals.values().filter(is_together).count() >= CONFINE_FROM_STARTING_TOGETHER;
             let set = match shares.iter().find(|share| share.job == advised.job) {
                 None => NodeSet::All,
                 Some(share) if share.is_capped && settled_at > Some(now) => {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }
-                Some(share) => NodeSet::Only(share.nodes[..].into()),
+                Some(share) if advised.is_confined => NodeSet::Only(share.nodes[..].into()),
+                Some(_) => NodeSet::All,
             };
             if advised.told.as_ref() != Some(&set) {
                 advised.told = Some(set.clone());
@@ -113,6 +127,8 @@ impl Advisor {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::ids::NodeId;
 
@@ -121,31 +137,43 @@ mod tests {
         Demand { owner, job: JobId { driver: owner }, sequence: 1, cpu: 100, stored_bytes: 0 }
     }
 
-    /// Job 0 is local. Returns what it is told now that `jobs` jobs have arrived, the last of them just now or not.
-    fn advice(advisor: &mut Advisor, now: Time, jobs: u32, has_just_arrived: bool) -> Option<NodeSet> {
-        if has_just_arrived {
-            advisor.on_news(now, &demand(jobs - 1), false);
+    /// Job 0 is local and arrives first. The others follow, `gap` apart. Returns the advisor and the last arrival's time.
+    fn after_arrivals(jobs: u32, gap: Duration) -> (Advisor, Time) {
+        let mut advisor = Advisor::default();
+        advisor.on_local_demand(Time(0), &demand(0));
+        for nth in 0..jobs {
+            advisor.on_news(Time(0) + gap * nth, &demand(nth), false);
+            advise(&mut advisor, Time(0) + gap * nth, nth + 1);
         }
-        let nodes = (0..12).map(|nth| Capacity { node: NodeId::new(nth, 0), cpu: 1, store_bytes: 1 });
+        (advisor, Time(0) + gap * (jobs - 1))
+    }
+
+    /// Returns what job 0 has been told once the cluster of 96 nodes is divided between this many jobs.
+    fn advise(advisor: &mut Advisor, now: Time, jobs: u32) -> NodeSet {
+        let nodes = (0..96).map(|nth| Capacity { node: NodeId::new(nth, 0), cpu: 1, store_bytes: 1 });
         let requests = (0..jobs).map(|nth| Request { job: demand(nth).job, cpu: 100, stored_bytes: 0 });
-        advisor.advise(now, nodes.collect(), requests.collect()).pop().map(|(_, set)| set)
+        advisor.advise(now, nodes.collect(), requests.collect());
+        advisor.owners[&demand(0).owner].told.clone().expect("every owner is answered")
+    }
+
+    fn has_nodes(set: NodeSet, count: usize) -> bool {
+        matches!(set, NodeSet::Only(nodes) if nodes.len() == count)
     }
 
     #[test]
-    fn a_new_job_waits_only_while_others_are_arriving() {
-        let mut advisor = Advisor::default();
-        advisor.on_local_demand(Time(0), &demand(0));
-        assert_eq!(advice(&mut advisor, Time(0), 1, true), Some(NodeSet::All));
-        assert_eq!(advice(&mut advisor, Time(1), 2, true), Some(NodeSet::Undecided));
+    fn jobs_that_start_together_wait_for_each_other_and_their_sets_grow_as_others_end() {
+        let (mut advisor, now) = after_arrivals(8, Duration::from_millis(10));
+        assert_eq!(advise(&mut advisor, now, 8), NodeSet::Undecided);
         let settled = advisor.next_due().expect("the wait must end by itself");
-        assert!(matches!(advice(&mut advisor, settled, 2, false), Some(NodeSet::Only(nodes)) if nodes.len() == 6));
+        assert!(has_nodes(advise(&mut advisor, settled, 8), 24));
+        assert!(has_nodes(advise(&mut advisor, settled, 4), 48));
+        assert_eq!(advise(&mut advisor, settled, 1), NodeSet::All);
     }
 
     #[test]
-    fn a_job_that_is_no_longer_new_never_waits() {
-        let mut advisor = Advisor::default();
-        advisor.on_local_demand(Time(0), &demand(0));
-        let set = advice(&mut advisor, Time(0) + LONGEST_WAIT_FOR_ARRIVALS, 3, true);
-        assert!(matches!(set, Some(NodeSet::Only(nodes)) if nodes.len() == 4));
+    fn jobs_that_arrive_one_by_one_are_confined_only_when_they_are_very_many() {
+        let (mut advisor, now) = after_arrivals(15, LONGEST_WAIT_FOR_ARRIVALS);
+        assert_eq!(advise(&mut advisor, now, 15), NodeSet::All);
+        assert!(has_nodes(advise(&mut advisor, now, 16), 12));
     }
 }

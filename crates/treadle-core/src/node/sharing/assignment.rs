@@ -1,24 +1,17 @@
 //! Divides the nodes among the jobs. It is a pure function of the two lists, whatever their order, so all who have the
 //! same lists reach the same division.
 //!
-//! Shares are max-min fair: no job is given more than it asks for, and the rest is divided equally. Nodes are matched to
-//! jobs by rendezvous hashing with bounded loads, so few nodes change hands when a job or a node comes or goes.
+//! Shares are max-min fair: no job is given more than it asks for, and the rest is divided equally. The shares are laid
+//! end to end round the ring of nodes, and each job's set begins at its share and is twice as long. So every node serves
+//! two jobs, and has one to work for while the other waits for a slower node.
 
 use crate::ids::{JobId, NodeId};
 use crate::member::Member;
-use crate::piece::block_sum;
+use crate::node::ONE_ROW_UP_TO;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Method {
-    #[default]
-    BoundedRendezvous,
-    PlainRendezvous,
-    Ranges(usize),
-    Off,
-}
+const JOBS_PER_NODE: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Capacity {
@@ -51,7 +44,7 @@ pub(super) struct Share {
 }
 
 /// Returns nothing if the jobs do not compete, in which case each may use every node.
-pub(super) fn assign(method: Method, mut nodes: Vec<Capacity>, mut requests: Vec<Request>) -> Vec<Share> {
+pub(super) fn assign(mut nodes: Vec<Capacity>, mut requests: Vec<Request>) -> Vec<Share> {
     let all_cpu: u64 = nodes.iter().map(|node| node.cpu).sum();
     if requests.len() < 2 || nodes.len() <= LEAST_NODES || requests.iter().map(|it| it.cpu).sum::<u64>() <= all_cpu {
         return Vec::new();
@@ -62,38 +55,35 @@ pub(super) fn assign(method: Method, mut nodes: Vec<Capacity>, mut requests: Vec
         requests.iter().map(|it| (it.cpu.min(all_cpu) * nodes.len() as u64).div_ceil(all_cpu) as usize).collect();
     let mut quotas = fair_quotas(nodes.len(), &wanted);
     raise_quotas_for_storage(&nodes, &requests, &mut quotas);
-    let ids: Vec<NodeId> = nodes.iter().map(|capacity| capacity.node).collect();
-    let mut sets = match method {
-        Method::Off => return Vec::new(),
-        Method::BoundedRendezvous => match_by_rendezvous(&ids, &requests, &quotas),
-        Method::PlainRendezvous => {
-            let best = |(request, &quota): (&Request, &usize)| {
-                let mut ranked = ids.clone();
-                ranked.sort_by_cached_key(|&node| score(request.job, node));
-                ranked.truncate(quota);
-                ranked
-            };
-            requests.iter().zip(&quotas).map(best).collect()
-        }
-        Method::Ranges(overlap) => {
-            let mut order: Vec<usize> = (0..requests.len()).collect();
-            order.sort_by_key(|&job| requests[job].job);
-            let (mut start, mut sets) = (0, vec![Vec::new(); requests.len()]);
-            for job in order {
-                let width = (quotas[job] * overlap).min(crate::node::ONE_ROW_UP_TO).max(quotas[job]).min(ids.len());
-                sets[job] = ids.iter().copied().cycle().skip(start).take(width).collect();
-                start = (start + quotas[job]) % ids.len();
-            }
-            sets
-        }
-    };
+    let ids = interleave_machines(&nodes);
+    let mut jobs: Vec<usize> = (0..requests.len()).collect();
+    jobs.sort_unstable_by_key(|&job| requests[job].job);
+    let mut start = 0;
     let share = |job: usize| {
-        let mut set = std::mem::take(&mut sets[job]);
-        set.extend(node_on_a_second_machine(requests[job].job, &set, &ids));
+        // A set is not widened beyond one row, within which a stripe goes straight to its reader.
+        let size = (quotas[job] * JOBS_PER_NODE).min(ONE_ROW_UP_TO).max(quotas[job]);
+        let mut ring = ids[start..].iter().chain(&ids[..start]).copied();
+        let mut set: Vec<NodeId> = ring.by_ref().take(size).collect();
+        if set.iter().all(|node| node.machine() == set[0].machine()) {
+            set.extend(ring.find(|node| node.machine() != set[0].machine()));
+        }
+        start = (start + quotas[job]) % ids.len();
         set.sort_unstable();
         Share { job: requests[job].job, nodes: set, is_capped: wanted[job] > quotas[job] }
     };
-    (0..requests.len()).map(share).collect()
+    jobs.into_iter().map(share).collect()
+}
+
+/// The ring of nodes, in which each machine's nodes are evenly spaced so that any stretch spans as many machines as it
+/// can. `nodes` is in ascending order.
+fn interleave_machines(nodes: &[Capacity]) -> Vec<NodeId> {
+    let machines = nodes.chunk_by(|one, next| one.node.machine() == next.node.machine());
+    let mut ring: Vec<(usize, NodeId)> = Vec::with_capacity(nodes.len());
+    for machine in machines {
+        ring.extend(machine.iter().enumerate().map(|(nth, it)| (nth * nodes.len() / machine.len(), it.node)));
+    }
+    ring.sort_unstable();
+    ring.into_iter().map(|(_, node)| node).collect()
 }
 
 /// How many nodes each job gets. `wanted` is in ascending order.
@@ -119,41 +109,6 @@ fn raise_quotas_for_storage(nodes: &[Capacity], requests: &[Request], quotas: &m
     }
 }
 
-/// Goes through all pairs of a job and a node, best score first, and matches each pair in which both still have room. A
-/// node is given a second job only once every node has one, and so on.
-fn match_by_rendezvous(nodes: &[NodeId], requests: &[Request], quotas: &[usize]) -> Vec<Vec<NodeId>> {
-    let mut pairs: Vec<(u64, u32, u32)> = Vec::with_capacity(nodes.len() * requests.len());
-    for (job, request) in (0..).zip(requests) {
-        pairs.extend((0..).zip(nodes).map(|(node, &id)| (score(request.job, id), job, node)));
-    }
-    pairs.sort_unstable();
-    let (mut sets, mut loads) = (vec![Vec::new(); requests.len()], vec![0; nodes.len()]);
-    for most_jobs_a_node in 1..=requests.len() {
-        pairs.retain(|&(_, job, node)| {
-            let (set, load) = (&mut sets[job as usize], &mut loads[node as usize]);
-            let wants_more = set.len() < quotas[job as usize];
-            let is_matched = wants_more && *load < most_jobs_a_node;
-            if is_matched {
-                set.push(nodes[node as usize]);
-                *load += 1;
-            }
-            wants_more && !is_matched
-        });
-    }
-    sets
-}
-
-fn node_on_a_second_machine(job: JobId, set: &[NodeId], nodes: &[NodeId]) -> Option<NodeId> {
-    let is_elsewhere = |node: &&NodeId| node.machine() != set[0].machine();
-    let lacks_one = !set.iter().any(|node| is_elsewhere(&node));
-    nodes.iter().filter(|_| lacks_one).filter(is_elsewhere).copied().min_by_key(|&node| score(job, node))
-}
-
-/// Lower is better.
-fn score(job: JobId, node: NodeId) -> u64 {
-    block_sum([job.driver.home.bits(), job.driver.number.into(), node.bits()].map(u64::to_le_bytes).as_flattened())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -173,7 +128,7 @@ mod tests {
     }
 
     fn sets(nodes: Vec<Capacity>, requests: Vec<Request>) -> Vec<Vec<NodeId>> {
-        let mut shares = assign(Method::default(), nodes, requests);
+        let mut shares = assign(nodes, requests);
         shares.sort_by_key(|share| share.job);
         shares.into_iter().map(|share| share.nodes).collect()
     }
@@ -192,28 +147,21 @@ mod tests {
     fn equal_jobs_divide_the_cluster_whatever_the_order_of_the_lists() {
         let (nodes, requests) = (cluster(400, 1), jobs(&[2000; 40]));
         let divided = sets(nodes.clone(), requests.clone());
-        assert!(divided.iter().all(|set| set.len() == 10));
-        assert_eq!(divided.iter().flatten().collect::<Set<_>>().len(), 400);
+        assert!(divided.iter().all(|set| set.len() == 20));
+        assert!(nodes.iter().all(|it| divided.iter().filter(|set| set.contains(&it.node)).count() == 2));
         assert_eq!(divided, sets(nodes.into_iter().rev().collect(), requests.into_iter().rev().collect()));
     }
 
     #[test]
     fn what_a_small_job_does_not_need_goes_to_the_large_ones() {
-        assert_eq!(sizes(cluster(100, 1), jobs(&[20, 2000, 2000])), [20, 40, 40]);
-    }
-
-    #[test]
-    fn few_nodes_change_hands_when_a_job_arrives() {
-        let (before, after) = (sets(cluster(400, 1), jobs(&[2000; 39])), sets(cluster(400, 1), jobs(&[2000; 40])));
-        let kept = before.iter().zip(&after).map(|(old, new)| new.iter().filter(|node| old.contains(node)).count());
-        assert!(kept.sum::<usize>() >= 350);
+        assert_eq!(sizes(cluster(100, 1), jobs(&[10, 2000, 2000, 2000])), [20, 60, 60, 60]);
     }
 
     #[test]
     fn more_jobs_than_nodes_each_get_two_machines_and_load_the_nodes_evenly() {
         let divided = sets(cluster(8, 1), jobs(&[100; 40]));
         let load = |node: &Capacity| divided.iter().filter(|set| set.contains(&node.node)).count();
-        assert!(cluster(8, 1).iter().all(|node| (9..=11).contains(&load(node))));
+        assert!(cluster(8, 1).iter().all(|node| load(node) == 20));
         for set in sets(cluster(2, 4), jobs(&[100; 40])) {
             assert_eq!(set.iter().map(|node| node.machine()).collect::<Set<_>>().len(), 2);
         }
@@ -223,8 +171,8 @@ mod tests {
     fn a_set_grows_when_its_stores_are_full_unless_all_stores_are() {
         let mut requests = jobs(&[2000; 10]);
         requests[0].stored_bytes = 30 * STORE;
-        assert_eq!(sizes(cluster(100, 1), requests.clone())[..2], [30, 10]);
+        assert_eq!(sizes(cluster(100, 1), requests.clone())[..2], [60, 20]);
         requests.iter_mut().for_each(|request| request.stored_bytes = 30 * STORE);
-        assert_eq!(sizes(cluster(100, 1), requests), [10; 10]);
+        assert_eq!(sizes(cluster(100, 1), requests), [20; 10]);
     }
 }

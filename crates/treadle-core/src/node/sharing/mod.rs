@@ -9,7 +9,6 @@ mod advisor;
 mod assignment;
 
 pub(crate) use self::advisor::Advisor;
-pub use self::assignment::Method;
 use self::assignment::{Capacity, Request};
 use super::Node;
 use crate::Map;
@@ -21,11 +20,6 @@ use crate::time::Time;
 use crate::timing::DEMAND_LASTS;
 
 impl Node {
-    pub fn with_sharing_method(mut self, method: Method) -> Self {
-        self.advisor.method = method;
-        self
-    }
-
     pub(super) fn on_demand(&mut self, demand: Demand) {
         self.advisor.on_local_demand(self.now, &demand);
         self.hear_demand(demand, None);

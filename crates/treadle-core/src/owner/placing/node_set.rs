@@ -1,9 +1,8 @@
 //! An owner's part in sharing a busy cluster by space (`node/sharing`): it declares its demand, and keeps its tasks and its
 //! replicas to the node set that its node works out for it.
 //!
-//! The set is where tasks that could run anywhere are sent, and it follows every change. The row is where results are
-//! striped. A task that reads one piece of many results is cheapest if they were all striped alike, so the row changes
-//! only when it has come to differ greatly from the set.
+//! The set is where tasks that could run anywhere are sent. The row is where results are striped: it is the set, unless
+//! that is too large for one row. A task that reads results from before a change of the row has to fetch those pieces.
 //!
 //! Only tasks that need nothing but CPUs, and have no placement of their own, are confined. An owner with few tasks
 //! declares nothing, and is never confined.
@@ -83,17 +82,10 @@ impl Sharing {
         (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
     }
 
-    fn adopt(&mut self, set: NodeSet, cluster_size: usize) {
+    fn adopt(&mut self, set: NodeSet) {
         let row = match &set {
             NodeSet::Undecided => self.row.clone(),
-            NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => {
-                let (size, kept) = match self.row.len() {
-                    0 => (cluster_size, nodes.len()),
-                    size => (size, self.row.iter().filter(|node| nodes.contains(node)).count()),
-                };
-                let still_fits = kept >= size.max(nodes.len());
-                if still_fits { self.row.clone() } else { nodes.clone() }
-            }
+            NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => nodes.clone(),
             NodeSet::Only(_) | NodeSet::All => Row::default(),
         };
         if row != self.row {
@@ -183,7 +175,7 @@ impl Owner {
 
     pub(crate) fn on_node_set(&mut self, set: NodeSet) {
         if self.sharing.declared.is_some() {
-            self.sharing.adopt(set, self.view.members().len());
+            self.sharing.adopt(set);
             self.reseat();
         }
     }
@@ -205,17 +197,16 @@ mod tests {
     }
 
     #[test]
-    fn the_row_follows_only_large_changes_of_the_set() {
-        let mut sharing = Sharing::default();
-        let mut row_after = |set: NodeSet| {
-            sharing.adopt(set, 100);
-            sharing.row.clone()
+    fn each_node_is_told_once_of_each_change_of_the_row() {
+        let (mut sharing, node) = (Sharing::default(), NodeId::from_bits(0));
+        let mut told_after = |set: NodeSet| {
+            sharing.adopt(set);
+            sharing.row_to_tell(node)
         };
-        assert_eq!(row_after(NodeSet::Only(nodes(0..80))), nodes(0..0));
-        assert_eq!(row_after(NodeSet::Only(nodes(0..10))), nodes(0..10));
-        assert_eq!(row_after(NodeSet::Only(nodes(2..13))), nodes(0..10));
-        assert_eq!(row_after(NodeSet::Undecided), nodes(0..10));
-        assert_eq!(row_after(NodeSet::Only(nodes(0..20))), nodes(0..20));
-        assert_eq!(row_after(NodeSet::All), nodes(0..0));
+        assert_eq!(told_after(NodeSet::Only(nodes(0..80))), None);
+        assert_eq!(told_after(NodeSet::Only(nodes(0..10))), Some(nodes(0..10)));
+        assert_eq!(told_after(NodeSet::Undecided), None);
+        assert_eq!(told_after(NodeSet::Only(nodes(2..13))), Some(nodes(2..13)));
+        assert_eq!(told_after(NodeSet::All), Some(nodes(0..0)));
     }
 }
