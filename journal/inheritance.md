@@ -77,6 +77,18 @@ few results which a rerun might have saved now rely on their two copies alone.
 - A standby copy listed the refs inside pieces that the creator had since freed. Holding them made their record look lost.
   The creator now sends a record again when that list shrinks.
 - A worker that had begun its handover stayed on for a late borrower whose hold it would never confirm.
+- A reader kept the error that the driver had given it in a silent creator's place, after the creator was back, because the
+  driver had let go of the record by then. A reader now drops that error as soon as it hears the creator itself.
+- An heir behind a partition could not tell the driver that it was one, so the driver called its record lost for good.
+
+## When a loss is final
+
+A final error becomes the outcome of every task that meets it, so it must never be wrong. Holders repair copies without
+the owner, and workers become heirs without the driver. So any node that is out of touch may have what seems to be lost.
+A loss is therefore final only when every node that may be alive is in touch, and has had time to report. The price is that
+one vanished machine keeps unrelated losses from being final until it returns or expires, which takes an hour. Their waiters
+still get an error within 30 s. The alternative, to count only the nodes that the owner knew as holders, gave a false final
+error in the simulator (seed 3000024674 at d97c000).
 
 ## What is left
 
