@@ -23,6 +23,23 @@ Both of the last two are kept. A node that finds itself slow lists itself as deg
 the existing rules do the rest. The budget for backups follows from that: one for each attempt on that node, never a third
 attempt, and only while most nodes are far faster.
 
+## Results
+
+Three jobs of 1,600 x 1,600 ran at once on 30 nodes, each with a core and a network namespace, so each job had a set of about ten.
+The harm began 1.8 s after the drivers were started. These are the slowest job's seconds in three runs, with old and new in turn, on a machine
+that ran nothing else. Every answer was right. The limit is 6 s more than with no harm.
+
+| One node | Before | After | Added, by the medians |
+|---|---|---|---|
+| No harm | 9.1, 10.2, 10.3 | 8.4, 8.6, 9.6 | |
+| Stopped for 90 ms in every 100 | 19.2, 22.5, 23.5 | 10.9, 11.4, 11.9 | 12.3, and now 2.8 |
+| Its link held to 150 Mbit/s | 27.5, 31.9, 32.2 | 10.7, 11.8, **16.2** | 21.7, and now 3.2 |
+| Dead and silent | 11.0, 11.1, 11.2 | 9.6, 9.6, 9.7 | 0.9, and now 1.0 |
+
+Other changes lie between the two commits, and the first row's gain is theirs. With no harm, no node was listed and nothing was
+hedged. One run with the slow link missed the limit, and we did not find out why. A CPU quota of a tenth, and nine other programs on
+the node's core, were tried only on a busy machine, where the node was found each time.
+
 ## What we got wrong
 
 - **We first hedged a transfer once it was a second overdue.** With a link of 150 Mbit/s, six of nine nodes never did so. An
@@ -34,17 +51,19 @@ attempt, and only while most nodes are far faster.
 - **A factor of three happens by chance.** With 80 nodes on 8 cores, tests gave from 1 to 63% with a median of 8%, and one node
   was listed as slow in each of two runs. A control must now be ahead by 15 points more, and no node has been listed since.
 - **The sum of a node's threads hid a slow node.** Where cores are spare, a worker and its daemon that are both stopped nine
-  tenths of the time got 21% of one CPU. The node was found only at its third try, and the job took 16 s where it now takes 5 to 6.
+  tenths of the time got 21% of one CPU. The node was found only at its third try, and the job took 16 s where it now takes about 5.
   The daemon now counts as one more CPU if the machine has one.
+- **A lone read had nothing to be compared with.** A get of 4 MiB waited out a link of 1 Mbit/s, though a second copy was at hand. With
+  no recent times to go by, a transfer is now hedged if it takes over 1.6 s for each MiB. No push or fetch is hedged twice.
 - **The second test ran beside the controls' tests.** If a general overload ended between them, the node seemed slow alone. It
   now runs after they have answered.
 
 ## What is left
 
 - A lower clock frequency, swapping, or a machine at a quarter of its speed gets no task started elsewhere. Only transfers avoid it.
-- A node with a slow link is not listed, so it still runs a few tasks, and their results cross that link. A link that is a hundred
-  times as slow can therefore still set a job's time.
-- On a machine with five or more busy nodes to a core, every node is starved, and the tests take up to 4% of its CPU time.
+- A node with a slow link is not listed, so it still runs a few tasks, and their results cross that link. At 1 Mbit/s, a job of
+  0.2 s on five nodes took 10 s in one run and 49 s in another. Listing such a node needs proof that its link is slow and not merely busy.
+- On a machine with five or more busy nodes to a core, every node is starved, and the tests take 4 to 5% of its CPU time.
 - A slow machine that hosts the driver still slows the driver.
 
 ## How it is checked
@@ -54,6 +73,6 @@ whose only faults are the last two, or that has none, any backup is a failure. T
 `tests/test_slow_machines.py` does that with real processes.
 
 ```sh
-python bench/slow_node.py                  # as root; the harms are listed at its top
+python bench/slow_node.py --jobs 3 --size 1600 --at 1.8    # as root; the harms are listed at its top
 night --start $START --peak 5 many many_death many_slow    # see bench/night/README.md
 ```
