@@ -57,7 +57,7 @@ Each of these findings was the check's own mistake.
 
 - Failing every read of a disk also kept new workers from reading the key, and an actor died as it started. The design allows an actor to die
   with its process, so the fault now hits only spilled files.
-- A task's one retry went to another node of the machine that had just been killed. A fault may now cost one retry for each node that it kills.
+- A task's one retry went to another node of the machine that had just been killed. That was Treadle's fault after all, and [is fixed](unlisted-excuses.md).
 - `get` names the actor, and not the ref, when an actor is out of reach. Only `wait` has to name refs.
 - A running task that is parted from an actor, or calls a frozen one, passes that on to its waiters. The rules had counted only the reader and the owner.
 

@@ -71,7 +71,8 @@ core's count by 5 seeds in 12,200. Not every failing seed was read: a few of eac
 
 ## Rules that were wrong at first
 
-The first version also failed seeds for things that the design allows. Each was found by reading the failing seed.
+The first version also failed seeds for things that the design seemed to allow. Each was found by reading the failing seed.
+The allowances for an unlisted replica, a lossy node and a frozen actor were [later removed](unlisted-excuses.md).
 
 - One flipped byte condemns the whole replica of a result, and not only its piece.
 - A replica that a repair has made, and that the owner has not yet heard of, cannot be counted on.
@@ -100,8 +101,8 @@ reruns, because the freed input of a failed task has no replica either. It now n
 ## What it still cannot see
 
 Links have no bandwidth, so a repair is nearly instant, and the rolling restart of a large store needs a real cluster.
-Memory use is not modelled, and neither is how much a fault slows a job short of a 30 s stall. A slow rerun is accepted for as
-long as any task is at work. An error is demanded in 30 s for a pending object only when no route at all is left;
+Memory use is not modelled, and neither is how much a fault slows a job short of a 30 s stall.
+An error is demanded in 30 s for a pending object only when no route at all is left;
 behind a partial partition or packet loss, the rules for ready objects and for stalls apply instead.
 
     cargo run --profile checked -p treadle-sim -- search 5000 --from 3000000000
