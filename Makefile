@@ -48,7 +48,7 @@ test-rust:
 	cargo test --profile checked --workspace --exclude treadle-py
 
 test-python: build
-	$(BIN)/pytest --numprocesses $(TEST_JOBS)
+	$(BIN)/pytest --numprocesses $(TEST_JOBS) --dist worksteal
 
 check-promises: build
 	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --seconds $(DURATION) --seed $(SEED)

@@ -30,7 +30,7 @@ mod transport;
 pub mod wire;
 
 /// Peers with another version are refused in the handshake.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 
 /// A hash map whose iteration order replays.
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;

@@ -103,6 +103,8 @@ pub struct RepairOrigin {
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
+    /// Every piece passed its checksum at the sender. A replica that did not is copied for the sake of its other pieces.
+    pub was_intact: bool,
 }
 
 /// What became of a copy that was pushed.
@@ -110,7 +112,7 @@ pub struct RepairOrigin {
 pub enum Reception {
     Kept,
     NoRoom,
-    /// The node is leaving, or the copy's owner is dead.
+    /// The node is leaving, the copy's owner is dead, or the copy was damaged on its way.
     Declined,
 }
 

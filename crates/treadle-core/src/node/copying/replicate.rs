@@ -118,7 +118,8 @@ impl Node {
     }
 
     fn push_another(&mut self, replica: Replica, reason: Reason, holders: Holders, set: &ReplicaSet) {
-        let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy() }.into());
+        let was_intact = replica.segment.is_intact(replica.stripe.version.record);
+        let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy(), was_intact }.into());
         let except = set.siblings().iter().copied().chain([self.me.id]).collect();
         self.redirect(Push { replica, reason, origin, except, refusals: 0, is_hedged: false });
     }
@@ -251,7 +252,11 @@ impl Node {
     }
 
     pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, stripe: StripeId, data: Segment, origin: PushOrigin) {
-        if self.is_leaving() || self.is_abandoned(stripe.version) {
+        // A drain or a rolling restart destroys the source of a repair as soon as the new replica is acknowledged.
+        let was_intact = matches!(&origin, PushOrigin::Repair(repair) if repair.was_intact);
+        let is_damaged = was_intact && !data.is_intact(stripe.version.record);
+        self.counters.corrupt_copies += u64::from(is_damaged);
+        if is_damaged || self.is_leaving() || self.is_abandoned(stripe.version) {
             return self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
         }
         self.follow_store();
@@ -285,5 +290,33 @@ impl Node {
             }
         }
         self.tell_node(from, NodeToNode::Pushed { id, reception });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::ids::{Attempt, OwnerId, RecordId};
+    use crate::member::Member;
+    use crate::piece;
+
+    #[test]
+    fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
+        for is_damaged in [false, true] {
+            let (me, source) = (NodeId::new(0, 0), NodeId::new(1, 0));
+            let mut node = Node::new(Arc::unwrap_or_clone(Member::sample(me)), 0, Time(0));
+            let record = RecordId { owner: OwnerId::driver(source, 0), serial: 1, item: 0 };
+            let mut data = Vec::new();
+            piece::write(&mut data, 0, &[7; 64]);
+            piece::bind(&mut data, piece::IdHash::of(record.object(0)));
+            data[40] ^= u8::from(is_damaged);
+            let stripe = StripeId { version: Version { record, attempt: Attempt(0) }, indices: 0..1 };
+            let origin = RepairOrigin { holders: [source].into_iter().collect(), second_copy: true, was_intact: true };
+            let segment = Segment::new([data.len() as u64], data.into());
+            node.on_push(source, RequestId(1), stripe, segment, PushOrigin::Repair(origin.into()));
+            assert_eq!(node.store.iter().count(), usize::from(!is_damaged));
+        }
     }
 }
