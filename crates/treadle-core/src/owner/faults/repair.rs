@@ -84,10 +84,6 @@ impl Repairs {
         }
     }
 
-    pub fn stored_records(&self) -> usize {
-        self.stored_records
-    }
-
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

@@ -2,8 +2,7 @@
 //! replicas to the node set that its node works out for it.
 //!
 //! The set is where tasks that could run anywhere are sent. The row is where results are striped: it is the set, unless
-//! that is too large for one row. A task that reads results from both sides of a change of the row has to fetch some of its
-//! pieces. So once most of a job's results are made, its row stays as it is for as long as it is half of the set.
+//! that is too large for one row. A task that reads results from before a change of the row has to fetch those pieces.
 //!
 //! Only tasks that need nothing but CPUs, and have no placement of their own, are confined. An owner with few tasks
 //! declares nothing, and is never confined.
@@ -83,13 +82,9 @@ impl Sharing {
         (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
     }
 
-    fn adopt(&mut self, set: NodeSet, is_mostly_made: bool) {
-        let is_half_of = |nodes: &Row| {
-            2 * self.row.iter().filter(|node| nodes.contains(node)).count() >= nodes.len().max(self.row.len())
-        };
+    fn adopt(&mut self, set: NodeSet) {
         let row = match &set {
             NodeSet::Undecided => self.row.clone(),
-            NodeSet::Only(nodes) if is_mostly_made && is_half_of(nodes) => self.row.clone(),
             NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => nodes.clone(),
             NodeSet::Only(_) | NodeSet::All => Row::default(),
         };
@@ -180,8 +175,7 @@ impl Owner {
 
     pub(crate) fn on_node_set(&mut self, set: NodeSet) {
         if self.sharing.declared.is_some() {
-            let queued: usize = self.shapes.all.values().map(|shape| shape.queued()).sum();
-            self.sharing.adopt(set, queued < self.repairs.stored_records());
+            self.sharing.adopt(set);
             self.reseat();
         }
     }
@@ -203,22 +197,10 @@ mod tests {
     }
 
     #[test]
-    fn a_row_that_has_most_of_the_results_follows_only_large_changes_of_the_set() {
-        let mut sharing = Sharing::default();
-        let mut row_after = |set: Row| {
-            sharing.adopt(NodeSet::Only(set), true);
-            sharing.row.clone()
-        };
-        assert_eq!(row_after(nodes(0..20)), nodes(0..20));
-        assert_eq!(row_after(nodes(8..30)), nodes(0..20));
-        assert_eq!(row_after(nodes(0..50)), nodes(0..50));
-    }
-
-    #[test]
     fn each_node_is_told_once_of_each_change_of_the_row() {
         let (mut sharing, node) = (Sharing::default(), NodeId::from_bits(0));
         let mut told_after = |set: NodeSet| {
-            sharing.adopt(set, false);
+            sharing.adopt(set);
             sharing.row_to_tell(node)
         };
         assert_eq!(told_after(NodeSet::Only(nodes(0..80))), None);
