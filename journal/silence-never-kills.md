@@ -70,3 +70,10 @@ suspect until it is heard from.
 .venv/bin/pytest tests/test_driver_failover.py     # as root
 cargo test --profile checked -p treadle-sim --test long_silences
 ```
+
+## A refusal is silence too
+
+A node whose address refused a connection used to be given up on at once, since that is how a killed process looks. A black-box audit then had a
+firewall reset one node's links for 3 s. A task with no retries failed for good, and six resets of 1 s used up the retries of others. A refusal now
+only makes a node suspect. The price is that the copies of a node that is killed on another machine are replaced after 15 s, unless it is restarted
+sooner, and no longer at once.
