@@ -11,6 +11,7 @@ from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Event, Findings, History, P
 _VISIBLE_CUT_S = 2.9
 # A worker that is silent for so long gives up its slot.
 _SUSPECT_S = 2
+_PING_EVERY_S = 0.5
 
 
 def held_values_stay(history: History) -> Findings:
@@ -80,12 +81,12 @@ def cpus_are_a_limit(history: History) -> Findings:
 
 
 def _holds_cpus_until(history: History, run: Event) -> float:
-    """Its end, or the time when its worker froze, if that lasted long enough for its node to notice."""
+    """Its end, or the earliest time at which its node can have noticed that its worker was frozen."""
     noticed = (each for each in history.faults if each.kind == "freeze" and each.end - each.start > _SUSPECT_S)
     freezes = (
         each for each in noticed if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
     )
-    return min([float(run["time"]), *(max(each.start, run["start"]) for each in freezes)])
+    return min([float(run["time"]), *(max(each.start + _SUSPECT_S - _PING_EVERY_S, run["start"]) for each in freezes)])
 
 
 def submissions_return(history: History) -> Findings:

@@ -50,7 +50,7 @@ Decimals and dates were rewritten as floats and timestamps, for all three. Secon
 | | DuckDB | 0.6 | 0.6 | 0.8 | 0.5 | 0.3 | 0.5 | 0.7 | 0.55 |
 
 - Treadle's slowest run is 3.5 times as fast as `dask.distributed` at either size. Those of `dask.distributed` are single runs, and
-  at 1,000 partitions each query had a fresh cluster. The machine grew about a fifth faster over the session.
+  at 1,000 partitions each query had a fresh cluster. The machine grew about a fifth faster during these runs.
 - By default Dask reads several files into one partition when it needs few columns, which the table's runs forbid. With that allowed
   (`--merge-files`), 200 files took 1.98, 1.76 and 1.71 s, against 5.54 and 4.68 s: 2.4 times at the worst. 1,000 files took Treadle 4.15 s.
 - The driver's peak was 208 MiB at 200 partitions, and 425 MiB at 1,000.

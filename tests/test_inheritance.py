@@ -225,9 +225,7 @@ def test_a_process_that_had_a_ref_from_the_creator_keeps_it_alive_after_the_call
             return refs
 
         treadle.get(creator.call.remote(share_and_return))
-        # A large put returns before it is saved, and one that has no copies yet would leave none to count.
-        saved_put = creator.call.remote(lambda _: pickle.dumps(treadle.wait([treadle.put(noise(MIB))])[0][0]))
-        orphan = pickle.loads(treadle.get(saved_put))
+        orphan = pickle.loads(treadle.get(creator.call.remote(lambda _: pickle.dumps(treadle.put(noise(MIB))))))
         treadle.get(third.pid.remote())
         treadle.kill(creator)
         eventually(lambda: is_lost(orphan), PROMISE_S)

@@ -47,12 +47,15 @@ impl Ledger {
             // A record that was saved after the result needs a message of its own, a clear way for it, and a node for a copy.
             let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
             let is_alone = |time| self.nodes.len() > 1 && self.nodes_with_room(creator.into(), time).count() < 2;
-            let followed = |read_at| {
-                read_at <= last.from
-                    && self.was_saved(object.record, last.from)
-                    && !self
-                        .moments(last)
-                        .any(|time| self.obstructed(creator.into(), caller.into(), time) || is_alone(time))
+            let is_clear = |period: Period| {
+                let is_held_up = |time| self.obstructed(creator.into(), caller.into(), time) || is_alone(time);
+                !self.moments(period).any(is_held_up)
+            };
+            let followed = |read_at: Time| {
+                let saved_at = self.records.get(&object.record).and_then(|history| history.saved_at);
+                saved_at.map(|at| at.max(read_at)).filter(|&from| from <= last.from).is_some_and(|from| {
+                    is_clear(last) || is_clear(Period { from, until: last.until.min(from + HEALING_TIME * 2) })
+                })
             };
             returned.worker == creator && returned.read_at.is_some_and(|at| returned.was_saved || followed(at))
         };

@@ -70,7 +70,11 @@ impl Ledger {
     /// Until a worker takes a constructor up, the ledger does not know which of its node's workers was given it.
     fn may_wait_for_frozen_worker(&self, actor: RecordId, attempt: &Dispatch, time: Time) -> bool {
         let is_taken_up = self.tasks[&actor].runs.iter().any(|run| attempt.sent_at <= run.since && run.since <= time);
-        !is_taken_up && self.has_frozen_worker(attempt.node, time)
+        let is_idle = |worker: OwnerId| {
+            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker == worker);
+            !runs.any(|run| run.since <= time && run.until.is_none_or(|until| time < until))
+        };
+        !is_taken_up && self.frozen_workers(attempt.node, time).any(is_idle)
     }
 
     /// The exception under which a task could not run because one of its inputs was lost.

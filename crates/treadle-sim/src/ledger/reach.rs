@@ -79,9 +79,13 @@ impl Ledger {
         self.outages_at(time).any(|outage| matches!(outage, Outage::Pause(parties) if parties.contains(&party)))
     }
 
-    pub(super) fn has_frozen_worker(&self, node: NodeId, time: Time) -> bool {
-        let is_its_worker = |party: &Party| matches!(party, Party::Owner(it) if it.home == node && !it.is_driver());
-        self.outages_at(time).any(|it| matches!(it, Outage::Pause(parties) if parties.iter().any(is_its_worker)))
+    pub(super) fn frozen_workers(&self, node: NodeId, time: Time) -> impl Iterator<Item = OwnerId> {
+        let paused =
+            self.outages_at(time).flat_map(|it| if let Outage::Pause(parties) = it { &parties[..] } else { &[] });
+        paused.filter_map(move |party| match *party {
+            Party::Owner(worker) if worker.home == node && !worker.is_driver() => Some(worker),
+            _ => None,
+        })
     }
 
     pub(super) fn was_running(&self, party: Party, time: Time) -> bool {
@@ -166,13 +170,15 @@ impl Ledger {
         if choices.contains(&attached) { vec![attached] } else { choices }
     }
 
-    /// Whether every node that a driver could reach was started too late for the driver to have heard of it. A driver
+    /// Whether every node that a driver could reach is at an address that was first used too late for the driver to have heard of it. A driver
     /// learns addresses only from its node, and is expected to have learnt one within a tick.
     fn could_reach_only_strangers(&self, driver: OwnerId, time: Time) -> bool {
         let site = self.site_of(driver.into());
         let had_its_node = |moment| self.first_hops_from(site, moment).any(|it| it == self.node_of(driver, moment));
         self.first_hops_from(site, time).all(|node| {
-            let born = self.lives[&node.into()].born;
+            let lives = self.nodes.iter().map(|&it| &self.lives[&it.into()]);
+            let at_its_address = lives.filter(|life| life.site == self.site_of(node.into()));
+            let born = at_its_address.map(|life| life.born).min().expect("the node itself is there");
             born > Time(0) && !self.moments(Period { from: time.min(born + TICK), until: time }).any(had_its_node)
         })
     }

@@ -72,7 +72,7 @@ impl Ledger {
                 |&its: &NodeId| self.was_alive(its.into(), time) && self.obstructed(its.into(), node.into(), time);
             let is_cut = its_nodes.iter().any(is_cut_from)
                 || self.was_running(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
-            self.was_alive(node.into(), time) && (is_cut || self.has_frozen_worker(node, time))
+            self.was_alive(node.into(), time) && (is_cut || self.frozen_workers(node, time).next().is_some())
         };
         // The node may have been silent for some time already when the attempt was sent.
         self.moments(period).any(is_silent)
