@@ -52,9 +52,9 @@ def errors_of(refs):
         return dict(zip(refs, answers, strict=True))
 
 
-def once_back(refs):
+def once_back(refs, errors_end_in_s=HEALS_IN_S):
     """Asks again after each non-final error, as its message says."""
-    deadline = time.monotonic() + HEALS_IN_S
+    deadline = time.monotonic() + errors_end_in_s
     while True:
         try:
             return treadle.get(refs, timeout=HEALS_IN_S)
@@ -280,7 +280,7 @@ def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_sta
         in_constructor.open()
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
-        assert once_back(list(refs.values())) == [None, 2, 2, "kept", "started"]
+        assert once_back(list(refs.values()), errors_end_in_s=5) == [None, 2, 2, "kept", "started"]
         assert treadle.get(actor.all.remote()) == ["kept", "queued"]
         assert in_call.arrivals() + in_constructor.arrivals() == frozen
 

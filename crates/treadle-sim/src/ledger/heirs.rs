@@ -25,9 +25,14 @@ impl Ledger {
     }
 
     pub(super) fn read_returned_ref(&mut self, result: ObjectId, stamp: u64, object: ObjectId) {
+        let accepted_worker = self.accepted_piece(result, self.now).and_then(|(version, _)| {
+            let runs = &self.tasks.get(&result.record.task())?.runs;
+            runs.iter().rfind(|run| run.attempt == version.attempt).map(|run| run.worker)
+        });
         let all = self.returned.get_mut(&object).into_iter().flatten();
+        let all = all.filter(|returned| accepted_worker.is_none_or(|worker| worker == returned.worker));
         let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
-        // Attempts that are deterministic have the same stamp, so the value does not say which worker's was accepted.
+        // Attempts that are deterministic have the same stamp, so a small result does not say which worker's was accepted.
         if alike.iter().all(|returned| returned.worker == alike[0].worker) {
             alike.into_iter().for_each(|returned| _ = returned.read_at.get_or_insert(self.now));
         }

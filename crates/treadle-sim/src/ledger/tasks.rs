@@ -40,6 +40,7 @@ pub(super) struct Task {
 /// An attempt that a worker has taken up.
 #[derive(Debug)]
 pub(super) struct Run {
+    pub attempt: Attempt,
     pub worker: OwnerId,
     pub since: Time,
     /// When its code ended, unless it is still running or its worker died first.
@@ -105,7 +106,7 @@ impl Ledger {
     /// Returns the objects that the task should have been given.
     pub fn taken_up(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
-        task.runs.push(Run { worker, since: self.now, until: None, interruption: None });
+        task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
         task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
         task.is_flaky = call.end == CallEnd::Flake;
         let inputs = task.inputs.clone();
