@@ -99,10 +99,14 @@ TREADLE_SIM_STRICT=1 cargo run --profile checked -p treadle-sim -- search 1500 -
 The simulator checks that every held object has two replicas again 32 s after the last fault. With repair switched off, that
 check fails 37 of the first 1,000 of those seeds.
 
-## Two later findings
+## Later findings
 
 - A node used to catch up only if the roster listed a lost node, or a predecessor at its own address. A replacement that came at a new address,
   4 s after a silent loss of power, was therefore ready at once, and killing the next node lost 5 to 7 of 200 objects. Now every node that joins
   catches up, once a rumour says that the cluster has ever stored a replica.
 - The simulator lost an object in a rolling restart after a repaired copy was damaged as it arrived. The receiver now verifies a repair before it
   acknowledges it. A copy that goes bad later is still found only when it is read or repaired.
+- A holder that was paused when its sibling died counted 15 s of silence afresh on waking, so its repair began 45 s after the death. It now
+  repairs as soon as it suspects a sibling that the roster lists as silent. Bytes whose other holder is suspect now count as having one copy.
+- The driver remembered that its search for a paused creator's replicas had found none. When that creator was later lost, the driver did not
+  search again, and 3 to 18 of 120 repaired objects stayed unreadable. It now forgets a search when the creator is back.

@@ -160,6 +160,28 @@ def test_returned_refs_stay_readable_after_a_power_loss_and_then_a_second_death(
         check_every_reader(fleet, result)
 
 
+def test_returned_refs_that_were_repaired_after_their_creators_pause_survive_its_loss():
+    """The creator's node is paused when the other holder is lost, and is itself lost when the repair is due."""
+    need(networked=True)
+    sizes = [MIB + nth for nth in range(24)]
+
+    @treadle.remote
+    def put_all():
+        refs = [treadle.put(noise(size)) for size in sizes]
+        return treadle.wait(refs, num_returns=len(refs))[0]
+
+    with driving(4, networked=True) as fleet:
+        _, creators, other, _ = fleet.members
+        refs = treadle.get(pinned(put_all, creators).remote())
+        creators.freeze()
+        fleet.power_off(other.host)
+        time.sleep(20)
+        creators.thaw()
+        time.sleep(PROMISE_S - 20)
+        fleet.power_off(creators.host)
+        assert treadle.get(refs, timeout=PROMISE_S) == [noise(size) for size in sizes]
+
+
 def test_a_worker_that_has_reached_max_calls_exits_and_its_objects_are_freed_with_their_last_ref():
     with driving() as fleet:
         once = treadle.remote(max_calls=1)(lambda: (os.getpid(), [treadle.put(noise(size)) for size in SIZES]))

@@ -58,6 +58,10 @@ impl Node {
     fn cluster_view(&self) -> ClusterView {
         let describe = |node: NodeId| {
             let (listing, health) = (self.roster.listing(node)?, self.health(node.into()));
+            // A node that was paused has counted none of a sibling's silence. A copy too many does no harm, so here
+            // the word of the others is enough.
+            let others_have_given_up = health == Health::Suspect && listing.standing == Standing::Silent;
+            let health = if others_have_given_up { Health::GivenUp } else { health };
             (health != Health::Dead).then_some((node, Sibling { health, is_draining: listing.has_begun_to_drain() }))
         };
         let sample = |on_this_machine: bool| {

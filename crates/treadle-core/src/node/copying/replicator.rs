@@ -160,7 +160,9 @@ impl Replicator {
         let wanted = set.copies_wanted();
         let is_reachable = |sibling: Sibling| sibling.health < Health::GivenUp;
         let is_short = 1 + view.siblings_where(set, is_reachable).count() < wanted;
-        self.shortfall.under_replicated += if is_short { bytes } else { 0 };
+        // A suspect's replica is not replaced yet, but an operator who asks whether it is safe to go on must not count it.
+        let is_at_risk = 1 + view.siblings_where(set, |it| it.health == Health::Healthy).count() < wanted;
+        self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
 
         if view.is_draining {
             // Leaving cannot be undone, so a sibling that is merely suspect does not count.

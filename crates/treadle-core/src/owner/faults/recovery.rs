@@ -176,6 +176,10 @@ impl Owner {
         };
         self.recovery.unscanned = position;
         let id = self.records.id_at(position).expect("it is in range");
+        // Replicas move while a creator is back, so an heir's last search says nothing of that creator's next silence.
+        if !self.judges_copies_of(id) {
+            self.repairs.forget_flush_of(id);
+        }
         if self.owns(id) && self.has_no_node() && self.records[&id].is_pending() {
             self.fire_local_watchers(id);
         } else if self.judges_copies_of(id) {

@@ -262,6 +262,8 @@ impl Owner {
                 if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
                     self.repairs.flushed.insert(id, reports);
                     self.recovery.examine_soon(id);
+                } else {
+                    self.repairs.forget_flush_of(id);
                 }
             }
             return;

@@ -82,10 +82,10 @@ impl Holder {
 #[test]
 fn a_stripe_is_copied_once_its_sibling_is_given_up_on_and_not_while_that_is_only_suspect() {
     let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
-    for (health, copies) in [(Health::Healthy, 0), (Health::Suspect, 0), (Health::GivenUp, 1)] {
+    for (health, copies, at_risk) in [(Health::Healthy, 0, 0), (Health::Suspect, 0, MIB), (Health::GivenUp, 1, MIB)] {
         holder.set_sibling(node(2, 0), health, false);
         assert_eq!(holder.tick().len(), copies, "{health:?}");
-        assert_eq!(holder.replicator.shortfall().under_replicated, MIB * copies as u64);
+        assert_eq!(holder.replicator.shortfall().under_replicated, at_risk);
     }
 }
 
