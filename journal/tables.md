@@ -42,6 +42,14 @@ Every worker still imported its libraries itself, which [preloading.md](preloadi
 | `--frames polars` | 2.4 | 21 (20 to 25) | 11.0 (10.6 to 11.5) | 4.6 (4.6 to 4.7) | 4: **missed** |
 | `--frames pandas` | 14.3 | 97 (86 to 105) | 27.4 (27.0 to 27.7) | 1.9 (1.4 to 1.9) | 2.5 |
 
+With preloading, `python bench/table_job.py arrow polars` gave the three runs below, in order, on another machine of the same kind. Its floors
+were higher, so only the multiples compare with those above. The first Arrow run was the first job on a fresh machine. README.md quotes these medians.
+
+| | Floor | Seconds | Times the floor | Limit, for the median |
+|---|---|---|---|---|
+| Arrow slices | 2.3 | 13.6, 9.3, 8.4 | 5.69, 3.97, 3.74 | 3.5: **missed** |
+| `--frames polars` | 2.7 | 12.5, 10.5, 10.7 | 4.61, 3.94, 3.80 | 4: met narrowly, and not by the first run |
+
 What is left for Polars is mostly its own import, export and freeing of 2,000 small frames for each task. It must also be asked for each frame's
 names and types first, because it panics when it exports some schemas.
 
