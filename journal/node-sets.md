@@ -63,6 +63,10 @@ Release builds, with 2f282e7 and 9bbce51 in turn on the same machines, and every
 
 These limits are set for 400 machines, and **this design has not been run on 400**, because it does not yet meet them on 100.
 
+On one quiet 32-core machine, the slowest of ten jobs of 1,000 x 1,000 on 100 shared nodes took 1.14 times as long as on ten nodes each
+(1.09 to 1.20 in three pairs; the limit is 1.15). The first round on a new cluster took 1.19 times, and once 1.58. At 2f282e7 one run gave 1.68.
+One job alone is no slower: 1.99 s against 2.07 on one node, and 2.69 s against 2.85 on 32, as medians of warm runs with old and new in turn.
+
 ## What is left
 
 - The same build took 16.9 s as ten separate clusters, so sets still cost a quarter more than dividing by hand. Reducers fetch 10 to 15% of their
