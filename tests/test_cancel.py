@@ -1,12 +1,15 @@
 """Cancelling tasks and actor calls, and the `timeout` option, which cancels on a clock."""
 
 import asyncio
+import builtins
 import contextlib
 import ctypes
 import functools
+import importlib
 import operator
 import os
 import signal
+import sys
 import time
 
 import pytest
@@ -42,6 +45,26 @@ def test_a_task_cancelled_while_it_waits_for_an_input_never_runs(gate, log):
     gate.open()
     treadle.get(echo.remote(source))
     assert log.lines() == []
+
+
+@pytest.mark.treadle_only("Ray interrupts an import too")
+def test_a_task_is_interrupted_only_after_the_import_that_it_has_begun(gate, log, tmp_path):
+    (tmp_path / "slow_module.py").write_text("import builtins\nbuiltins.while_importing()\n")
+
+    @treadle.remote
+    def import_and_sleep():
+        builtins.while_importing = lambda: (gate.hold(), log.add("imported"))
+        sys.path.append(str(tmp_path))
+        importlib.import_module("slow_module")
+        time.sleep(600)
+
+    ref = import_and_sleep.remote()
+    gate.wait_for()
+    treadle.cancel(ref)
+    time.sleep(0.5)
+    gate.open()
+    assert_cancelled(ref)
+    assert log.wait_for(1) == ["imported"]
 
 
 def test_a_task_cancelled_while_it_waits_for_a_slot_never_runs(gate, log):

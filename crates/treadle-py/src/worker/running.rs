@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
 use treadle_core::task::Kind;
 
 use super::task::Task;
@@ -108,8 +107,23 @@ pub(super) fn listen_for_interrupts(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-#[pyfunction(signature = (*_signal_and_frame))]
-fn on_interrupt(_signal_and_frame: &Bound<'_, PyTuple>) -> PyResult<()> {
+/// An import that is interrupted leaves half-made modules behind, which would fail the worker's later tasks. So the signal
+/// is ignored during one, and the task is interrupted when the signal is repeated.
+#[pyfunction]
+fn on_interrupt(_signal: i32, frame: Bound<'_, PyAny>) -> PyResult<()> {
+    if is_importing(frame)? {
+        return Ok(());
+    }
     let strikes = RUNNING.with_borrow(|task| task.as_ref().is_some_and(|task| task.get().cancellation.strikes()));
     if strikes { Err(interruption()) } else { Ok(()) }
+}
+
+fn is_importing(mut frame: Bound<'_, PyAny>) -> PyResult<bool> {
+    while !frame.is_none() {
+        if frame.getattr("f_code")?.getattr("co_filename")?.eq("<frozen importlib._bootstrap>")? {
+            return Ok(true);
+        }
+        frame = frame.getattr("f_back")?;
+    }
+    Ok(false)
 }
