@@ -111,6 +111,7 @@ def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_sta
             fleet.kill(second)
             eventually(lambda: first.metrics()["under_replicated_bytes"] >= 20 * MIB)
             assert "short of their second copy" in run("status", "--address", first.address)
+            eventually(lambda: sum(listed["alive"] for listed in first.roster()) == 1)
 
             fleet.network.throttle(second.host, 20)
             monkeypatch.setenv("NOTIFY_SOCKET", systemd.getsockname())

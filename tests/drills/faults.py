@@ -69,15 +69,34 @@ def kill_a_worker(scene: Scene) -> None:
     signal_a_worker(scene, signal.SIGKILL)
 
 
+def victims_workers(scene: Scene) -> Iterator[list[psutil.Process]]:
+    """Lists them again and again until the job ends.
+
+    On a crowded machine it takes longer than the job to look at every process, so each that is younger than the driver
+    is looked at once.
+    """
+    seen: set[int] = set()
+    workers: list[psutil.Process] = []
+    while scene.run.process.poll() is None:
+        for pid in [pid for pid in psutil.pids() if pid > scene.run.process.pid and pid not in seen]:
+            seen.add(pid)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process = psutil.Process(pid)
+                if process.ppid() and psutil.Process(process.ppid()).ppid() == scene.victim.pid:
+                    workers.append(process)
+        workers = [worker for worker in workers if worker.is_running()]
+        yield workers
+
+
 def signal_a_worker(scene: Scene, number: signal.Signals) -> None:
     """Signals a worker in the middle of a task.
 
     A worker is also on a CPU while it starts and while it cleans up. So it is stopped first, and is let go again unless
     its node, which has one slot, then counts a task as running.
     """
-    while scene.run.process.poll() is None:
+    for workers in victims_workers(scene):
         with contextlib.suppress(psutil.NoSuchProcess):
-            busy = [worker for worker in scene.victim.workers() if worker.status() == psutil.STATUS_RUNNING]
+            busy = [worker for worker in workers if worker.status() == psutil.STATUS_RUNNING]
             if len(busy) == 1:
                 busy[0].suspend()
                 if scene.victim.metrics()["tasks_running"]:
