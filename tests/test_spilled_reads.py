@@ -87,7 +87,7 @@ def test_a_missing_or_short_spill_file_condemns_its_copy(harm):
         [holder] = fleet.start(object_store_memory="1MiB")
         refs = spilled_on(holder, 8, 300 * KIB)
         for path in holder.folder.glob("spill/*"):
-            path.unlink() if harm == "deleted" else path.write_bytes(b"")
+            path.unlink(missing_ok=True) if harm == "deleted" else path.write_bytes(b"")
         began = time.monotonic()
         with pytest.raises(treadle.exceptions.ObjectLostError):
             treadle.get(refs, timeout=60)
