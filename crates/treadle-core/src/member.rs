@@ -38,8 +38,8 @@ impl Member {
         if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
     }
 
-    #[cfg(test)]
-    pub(crate) fn sample(id: NodeId) -> Arc<Self> {
+    /// A member with made-up details, for the tests of this crate and of those that use it.
+    pub fn sample(id: NodeId) -> Arc<Self> {
         let (host, resources) = Default::default();
         Arc::new(Self {
             id,

@@ -3,7 +3,7 @@
 use super::Node;
 use super::copying::replica_table::StripeId;
 use super::reading::gather::Purpose;
-use super::storing::compaction::Live;
+use super::storing::compaction::LivePieces;
 use crate::ids::{NodeId, OwnerId, Party};
 use crate::message::{FetchStatus, Message, NodeToNode, NodeToOwner, OwnerToNode};
 
@@ -33,7 +33,7 @@ impl Node {
             Lease { asked } => self.on_lease(owner, asked),
 
             Drop(version) => self.store.remove(version),
-            Keep { version, live, must_delete } => self.compact(version, Live { indices: live, must_delete }),
+            Keep { version, live, must_delete } => self.compact(version, LivePieces { indices: live, must_delete }),
             Unwanted { stamp, versions } => self.store.remove_older(stamp, &versions),
             Copy { version, indices } => self.on_copy(version, indices),
             FindReplicas(versions) => self.report_sought_replicas(owner, &versions),

@@ -109,7 +109,7 @@ pub struct Node {
     cache: reading::cache::Cache,
     subscriptions: subscriptions::Subscriptions,
 
-    advisor: sharing::Advisor,
+    advisor: sharing::NodeSetNotifier,
     clients: Map<OwnerId, scheduling::clients::Client>,
     tasks: SerialMap<Version, Box<scheduling::tasks::Task>>,
     jobs: Map<JobId, scheduling::queues::JobQueues>,

@@ -272,18 +272,8 @@ mod tests {
     #[test]
     fn a_later_call_replaces_a_link_but_a_slow_handshake_does_not() {
         let ((runtime, threads), key) = (Threads::start(1).unwrap(), ClusterKey::generate());
-        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
-        let member = Member {
-            id,
-            host,
-            port: 1,
-            http_port: 2,
-            pid: 3,
-            resources,
-            store_bytes: 4,
-            memory_limit_bytes: 0,
-            python: None,
-        };
+        let id = NodeId::from_bits(1);
+        let member = Member::clone(&Member::sample(id));
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
         let (peer, endpoint, heartbeats) = (Arc::new(member.clone()), Endpoint::new(key.clone()), Default::default());
         let (has_joined, departure) = Default::default();

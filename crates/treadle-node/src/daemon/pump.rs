@@ -232,18 +232,8 @@ mod tests {
         let path = folder.path().join("socket");
         let (listener, endpoint) = (UnixListener::bind(&path).unwrap(), Endpoint::new(key.clone()));
         let far_end = spawn_blocking(move || connect_unix(&path, &key, Hello::Admin, Duration::from_secs(60)).unwrap());
-        let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
-        let member = Member {
-            id,
-            host,
-            port: 1,
-            http_port: 2,
-            pid: 3,
-            resources,
-            store_bytes: 4,
-            memory_limit_bytes: 0,
-            python: None,
-        };
+        let id = NodeId::from_bits(1);
+        let member = Member::clone(&Member::sample(id));
         let arrival = endpoint.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
         let link = arrival.welcome(&Welcome { member, owner: None }).await.unwrap();
         let mut far_end = far_end.await.unwrap();

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use super::speed_monitor::{Action, CONTROL_GROUP_SIZE};
+use super::speed_monitor::{CONTROL_GROUP_SIZE, SpeedMonitorAction};
 use crate::ids::NodeId;
 use crate::member::{Health, Standing};
 use crate::message::NodeToNode;
@@ -29,9 +29,9 @@ impl Node {
     pub(crate) fn act_on_speed(&mut self) {
         for action in self.speed.take_actions() {
             match action {
-                Action::Test { enough } => self.effects.push(Effect::TestSpeed { enough }),
-                Action::AskControls => self.ask_controls_for_their_speed(),
-                Action::Answer { node, speed } => self.tell_node(node, NodeToNode::Speed(speed)),
+                SpeedMonitorAction::Test { enough } => self.effects.push(Effect::TestSpeed { enough }),
+                SpeedMonitorAction::AskControls => self.ask_controls_for_their_speed(),
+                SpeedMonitorAction::Answer { node, speed } => self.tell_node(node, NodeToNode::Speed(speed)),
             }
         }
         if self.speed.is_slow() {

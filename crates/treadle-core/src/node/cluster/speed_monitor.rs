@@ -59,7 +59,7 @@ impl Speed {
 
 /// What the monitor needs done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
+pub(crate) enum SpeedMonitorAction {
     /// Measure this node's speed, up to `enough`, and call `on_measured`.
     Test { enough: Speed },
     /// Choose a control group, ask each member for its speed, and call `on_controls_asked`.
@@ -87,7 +87,7 @@ pub(crate) struct SpeedMonitor {
     /// When `is_slow` last changed, and the least time for which it then stays true.
     changed_at: Time,
     hold_down: Duration,
-    actions: Vec<Action>,
+    actions: Vec<SpeedMonitorAction>,
 }
 
 #[derive(Debug)]
@@ -122,7 +122,7 @@ impl SpeedMonitor {
     fn test(&mut self, enough: Speed) {
         if self.running.is_none() {
             self.running = Some(enough);
-            self.actions.push(Action::Test { enough });
+            self.actions.push(SpeedMonitorAction::Test { enough });
         }
     }
 
@@ -131,7 +131,7 @@ impl SpeedMonitor {
         let Some(enough) = self.running.take() else { return };
         // A test that stopped at a lower target does not show how fast a control is.
         if enough == ENOUGH_FOR_A_CONTROL || speed < enough {
-            self.actions.extend(self.askers.drain(..).map(|node| Action::Answer { node, speed }));
+            self.actions.extend(self.askers.drain(..).map(|node| SpeedMonitorAction::Answer { node, speed }));
         }
         self.starved_until = if speed < STARVED_BELOW { now + COMPARE_SPEEDS_EVERY } else { now };
         let rest = if self.is_slow { Duration::ZERO } else { burned.min(SPEED_TEST_LASTS) * REST_PER_BURN };
@@ -148,7 +148,7 @@ impl SpeedMonitor {
         } else if speed < STARVED_BELOW && now >= self.next_comparison_at {
             let controls = Map::default();
             self.comparison = Some(Comparison { began_at: now, own: speed, controls, is_confirming: false });
-            self.actions.push(Action::AskControls);
+            self.actions.push(SpeedMonitorAction::AskControls);
         }
         if !self.askers.is_empty() {
             self.test(ENOUGH_FOR_A_CONTROL);
@@ -172,7 +172,7 @@ impl SpeedMonitor {
     /// have slowed. But one that was lately starved says so at once, which spares an overloaded cluster most of its tests.
     pub fn on_asked(&mut self, now: Time, node: NodeId) {
         if now < self.starved_until {
-            self.actions.push(Action::Answer { node, speed: Speed::percent(0) });
+            self.actions.push(SpeedMonitorAction::Answer { node, speed: Speed::percent(0) });
         } else if !self.askers.contains(&node) {
             self.askers.push(node);
             self.test(ENOUGH_FOR_A_CONTROL);
@@ -221,7 +221,7 @@ impl SpeedMonitor {
         self.is_slow
     }
 
-    pub fn take_actions(&mut self) -> Vec<Action> {
+    pub fn take_actions(&mut self) -> Vec<SpeedMonitorAction> {
         mem::take(&mut self.actions)
     }
 }
@@ -251,10 +251,10 @@ mod tests {
                 self.now = self.now + TICK;
                 let was_slow = self.monitor.is_slow();
                 for action in self.monitor.take_actions() {
-                    if let Action::Test { enough } = action {
+                    if let SpeedMonitorAction::Test { enough } = action {
                         self.tests += 1;
                         self.monitor.on_measured(self.now, Speed(own).min(enough), Duration::ZERO);
-                    } else if action == Action::AskControls {
+                    } else if action == SpeedMonitorAction::AskControls {
                         self.comparisons += 1;
                         self.monitor.on_controls_asked(&nodes);
                         for (node, speed) in nodes.into_iter().zip(controls) {
@@ -356,7 +356,10 @@ mod tests {
         monitor.on_asked(Time(0), node);
         monitor.on_measured(Time(1), STARVED_BELOW, Duration::ZERO);
         monitor.on_measured(Time(2), ENOUGH_FOR_A_CONTROL, Duration::ZERO);
-        let tests = [STARVED_BELOW, ENOUGH_FOR_A_CONTROL].map(|enough| Action::Test { enough });
-        assert_eq!(monitor.take_actions(), [tests[0], tests[1], Action::Answer { node, speed: ENOUGH_FOR_A_CONTROL }]);
+        let tests = [STARVED_BELOW, ENOUGH_FOR_A_CONTROL].map(|enough| SpeedMonitorAction::Test { enough });
+        assert_eq!(
+            monitor.take_actions(),
+            [tests[0], tests[1], SpeedMonitorAction::Answer { node, speed: ENOUGH_FOR_A_CONTROL }]
+        );
     }
 }

@@ -23,7 +23,7 @@ const FEWEST_EXTRA_SLOTS: usize = 4;
 
 /// How long a task is expected to hold its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Length {
+pub(crate) enum ExpectedRunTime {
     /// It takes less time than starting a worker for it.
     VeryShort,
     Estimated(Duration),
@@ -33,7 +33,7 @@ pub(crate) enum Length {
     Unlimited,
 }
 
-impl Length {
+impl ExpectedRunTime {
     fn may_be_long(self) -> bool {
         match self {
             Self::VeryShort => false,
@@ -48,7 +48,7 @@ impl Length {
 pub(crate) struct Request<'t> {
     pub job: JobId,
     pub template: &'t Arc<Template>,
-    pub length: Length,
+    pub length: ExpectedRunTime,
     pub arrived_at: Time,
     /// It could start without the cost of starting a worker.
     pub has_idle_worker: bool,
@@ -61,7 +61,7 @@ struct Holder {
     worker: OwnerId,
     job: JobId,
     template: Arc<Template>,
-    length: Length,
+    length: ExpectedRunTime,
     since: Time,
 }
 
@@ -86,10 +86,10 @@ impl ExtraSlots {
         let after_lull = |estimate| after_delay.max(self.regular_slot_granted_at + estimate);
         (self.is_fair(request) && self.has_room_for(request, overcommitted_cpus)).then(|| match request.length {
             // It would be over before the delay is, and so has nothing to gain by it.
-            Length::VeryShort if request.has_idle_worker => request.arrived_at,
-            Length::Estimated(estimate) if request.length.may_be_long() => after_lull(estimate),
-            Length::Estimated(estimate) => after_lull(estimate).min(request.arrived_at + LONG_TASK),
-            Length::VeryShort | Length::Unknown | Length::Unlimited => after_delay,
+            ExpectedRunTime::VeryShort if request.has_idle_worker => request.arrived_at,
+            ExpectedRunTime::Estimated(estimate) if request.length.may_be_long() => after_lull(estimate),
+            ExpectedRunTime::Estimated(estimate) => after_lull(estimate).min(request.arrived_at + LONG_TASK),
+            ExpectedRunTime::VeryShort | ExpectedRunTime::Unknown | ExpectedRunTime::Unlimited => after_delay,
         })
     }
 
@@ -101,19 +101,26 @@ impl ExtraSlots {
     }
 
     fn has_room_for(&self, request: &Request, overcommitted_cpus: usize) -> bool {
-        let count = |is_counted: fn(Length) -> bool| self.holders.iter().filter(|it| is_counted(it.length)).count();
+        let count =
+            |is_counted: fn(ExpectedRunTime) -> bool| self.holders.iter().filter(|it| is_counted(it.length)).count();
         match (self.limit - self.holders.len(), request.length) {
             (0, _) => false,
             // Jobs that run the same script give the same function different ids, so names are compared.
-            (1, Length::VeryShort) => self.holders.iter().all(|it| it.template.name != request.template.name),
+            (1, ExpectedRunTime::VeryShort) => self.holders.iter().all(|it| it.template.name != request.template.name),
             (1, _) => false,
             // An actor's slot never comes free, so actors leave room for tasks.
-            (_, Length::Unlimited) if count(|length| length == Length::Unlimited) >= self.limit / 4 => false,
-            (_, length) => !length.may_be_long() || count(Length::may_be_long) + overcommitted_cpus < self.limit / 2,
+            (_, ExpectedRunTime::Unlimited)
+                if count(|length| length == ExpectedRunTime::Unlimited) >= self.limit / 4 =>
+            {
+                false
+            }
+            (_, length) => {
+                !length.may_be_long() || count(ExpectedRunTime::may_be_long) + overcommitted_cpus < self.limit / 2
+            }
         }
     }
 
-    pub fn take(&mut self, now: Time, worker: OwnerId, job: JobId, template: Arc<Template>, length: Length) {
+    pub fn take(&mut self, now: Time, worker: OwnerId, job: JobId, template: Arc<Template>, length: ExpectedRunTime) {
         assert!(self.holders.len() < self.limit, "the caller checked that an extra slot is available");
         self.holders.push(Holder { worker, job, template, length, since: now });
     }
@@ -168,17 +175,17 @@ mod tests {
         JobId { driver: OwnerId::driver(NodeId::from_bits(1), number as u32) }
     }
 
-    fn request(job: JobId, template: &Arc<Template>, length: Length) -> Request<'_> {
+    fn request(job: JobId, template: &Arc<Template>, length: ExpectedRunTime) -> Request<'_> {
         Request { job, template, length, arrived_at: START, has_idle_worker: true, job_is_running: false }
     }
 
     /// A job that holds no slot asks for one.
-    fn available_from(slots: &ExtraSlots, name: &str, length: Length) -> Option<Time> {
+    fn available_from(slots: &ExtraSlots, name: &str, length: ExpectedRunTime) -> Option<Time> {
         slots.available_from(&request(job(slots.holders.len()), &template(name), length), 0)
     }
 
     /// Forty jobs each ask for a slot. Returns how many get one.
-    fn fill(slots: &mut ExtraSlots, name: &str, length: Length) -> usize {
+    fn fill(slots: &mut ExtraSlots, name: &str, length: ExpectedRunTime) -> usize {
         let before = slots.holders.len();
         for _ in 0..40 {
             if available_from(slots, name, length).is_some() {
@@ -191,42 +198,45 @@ mod tests {
     #[test]
     fn eight_cpus_have_four_extra_slots_and_neither_long_tasks_nor_one_function_can_take_them_all() {
         let mut slots = ExtraSlots::new(8);
-        assert_eq!(fill(&mut slots, "actor", Length::Unlimited), 1);
-        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 1);
-        assert_eq!(fill(&mut slots, "long", Length::Estimated(SECOND)), 0);
-        assert_eq!(fill(&mut slots, "misjudged", Length::VeryShort), 1);
-        assert_eq!(fill(&mut slots, "middling", Length::Estimated(LONG_TASK / 2)), 0);
-        assert_eq!(fill(&mut slots, "short", Length::VeryShort), 1);
-        assert_eq!(fill(&mut slots, "another", Length::VeryShort), 0);
+        assert_eq!(fill(&mut slots, "actor", ExpectedRunTime::Unlimited), 1);
+        assert_eq!(fill(&mut slots, "untried", ExpectedRunTime::Unknown), 1);
+        assert_eq!(fill(&mut slots, "long", ExpectedRunTime::Estimated(SECOND)), 0);
+        assert_eq!(fill(&mut slots, "misjudged", ExpectedRunTime::VeryShort), 1);
+        assert_eq!(fill(&mut slots, "middling", ExpectedRunTime::Estimated(LONG_TASK / 2)), 0);
+        assert_eq!(fill(&mut slots, "short", ExpectedRunTime::VeryShort), 1);
+        assert_eq!(fill(&mut slots, "another", ExpectedRunTime::VeryShort), 0);
     }
 
     #[test]
     fn a_long_task_gets_an_extra_slot_only_when_no_regular_one_has_changed_hands_for_as_long_as_it_takes() {
         let mut slots = ExtraSlots::new(8);
         slots.note_regular_grant(START + SECOND);
-        assert_eq!(available_from(&slots, "long", Length::Estimated(3 * SECOND)), Some(START + 4 * SECOND));
-        assert_eq!(available_from(&slots, "middling", Length::Estimated(LONG_TASK / 2)), Some(START + LONG_TASK));
-        assert_eq!(available_from(&slots, "untried", Length::Unknown), Some(START + EXTRA_SLOT_DELAY));
-        assert_eq!(available_from(&slots, "short", Length::VeryShort), Some(START));
+        assert_eq!(available_from(&slots, "long", ExpectedRunTime::Estimated(3 * SECOND)), Some(START + 4 * SECOND));
+        assert_eq!(
+            available_from(&slots, "middling", ExpectedRunTime::Estimated(LONG_TASK / 2)),
+            Some(START + LONG_TASK)
+        );
+        assert_eq!(available_from(&slots, "untried", ExpectedRunTime::Unknown), Some(START + EXTRA_SLOT_DELAY));
+        assert_eq!(available_from(&slots, "short", ExpectedRunTime::VeryShort), Some(START));
     }
 
     #[test]
     fn a_job_that_is_running_here_gets_one_extra_slot_and_only_for_a_short_task() {
         let (mut slots, template) = (ExtraSlots::new(8), template("any"));
         let asks = |length| Request { job_is_running: true, ..request(job(0), &template, length) };
-        assert_eq!(slots.available_from(&asks(Length::Unknown), 0), None);
-        assert_eq!(slots.available_from(&asks(Length::VeryShort), 0), Some(START));
-        slots.take(START, worker(0), job(0), template.clone(), Length::VeryShort);
-        assert_eq!(slots.available_from(&asks(Length::VeryShort), 0), None);
+        assert_eq!(slots.available_from(&asks(ExpectedRunTime::Unknown), 0), None);
+        assert_eq!(slots.available_from(&asks(ExpectedRunTime::VeryShort), 0), Some(START));
+        slots.take(START, worker(0), job(0), template.clone(), ExpectedRunTime::VeryShort);
+        assert_eq!(slots.available_from(&asks(ExpectedRunTime::VeryShort), 0), None);
     }
 
     #[test]
     fn a_holder_that_turns_out_long_is_due_a_regular_slot() {
         let mut slots = ExtraSlots::new(1);
-        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 2);
+        assert_eq!(fill(&mut slots, "untried", ExpectedRunTime::Unknown), 2);
         assert_eq!(slots.overdue_holder(START + LONG_TASK / 2), None);
         assert_eq!(slots.overdue_holder(START + LONG_TASK), Some(worker(0)));
         slots.release(worker(0));
-        assert_eq!(fill(&mut slots, "untried", Length::Unknown), 1);
+        assert_eq!(fill(&mut slots, "untried", ExpectedRunTime::Unknown), 1);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::extra_slots::Length;
+use super::extra_slots::ExpectedRunTime;
 use crate::Map;
 use crate::ids::{FunctionId, OwnerId, Version};
 use crate::message::Batch;
@@ -78,12 +78,12 @@ impl JobQueues {
         }
     }
 
-    pub fn length_of(&self, batch: &Batch) -> Length {
+    pub fn length_of(&self, batch: &Batch) -> ExpectedRunTime {
         let first_run = || self.first_runs.get(&batch.template.function).copied();
         match batch.template.kind {
-            Kind::Actor => Length::Unlimited,
-            _ if batch.short => Length::VeryShort,
-            _ => batch.estimate.or_else(first_run).map_or(Length::Unknown, Length::Estimated),
+            Kind::Actor => ExpectedRunTime::Unlimited,
+            _ if batch.short => ExpectedRunTime::VeryShort,
+            _ => batch.estimate.or_else(first_run).map_or(ExpectedRunTime::Unknown, ExpectedRunTime::Estimated),
         }
     }
 

@@ -21,9 +21,9 @@ const CONFINE_FROM_STARTING_TOGETHER: usize = 8;
 const CONFINE_FROM_COMPETING: usize = 16;
 
 #[derive(Debug, Default)]
-pub(crate) struct Advisor {
+pub(crate) struct NodeSetNotifier {
     /// The local owners that have a demand.
-    owners: Map<OwnerId, Advised>,
+    owners: Map<OwnerId, LocalOwner>,
     /// The jobs that have lately declared a demand after having none, and when.
     arrivals: Map<JobId, Time>,
     due_at: Option<Time>,
@@ -31,7 +31,7 @@ pub(crate) struct Advisor {
 }
 
 #[derive(Debug)]
-struct Advised {
+struct LocalOwner {
     job: JobId,
     since: Time,
     /// Once set, this stays until the owner withdraws its demand, so that its set grows gradually as other jobs end.
@@ -40,7 +40,7 @@ struct Advised {
     told: Option<NodeSet>,
 }
 
-impl Advisor {
+impl NodeSetNotifier {
     pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
         self.owners.keys().copied()
     }
@@ -57,7 +57,8 @@ impl Advisor {
         if demand.cpu == 0 {
             self.owners.remove(&demand.owner);
         } else if !self.advises(demand.owner) {
-            self.owners.insert(demand.owner, Advised { job: demand.job, since: now, is_confined: false, told: None });
+            self.owners
+                .insert(demand.owner, LocalOwner { job: demand.job, since: now, is_confined: false, told: None });
             self.due_at = Some(now);
         }
     }
@@ -138,8 +139,8 @@ mod tests {
     }
 
     /// Job 0 is local and arrives first. The others follow, `gap` apart. Returns the advisor and the last arrival's time.
-    fn after_arrivals(jobs: u32, gap: Duration) -> (Advisor, Time) {
-        let mut advisor = Advisor::default();
+    fn after_arrivals(jobs: u32, gap: Duration) -> (NodeSetNotifier, Time) {
+        let mut advisor = NodeSetNotifier::default();
         advisor.on_local_demand(Time(0), &demand(0));
         for nth in 0..jobs {
             advisor.on_news(Time(0) + gap * nth, &demand(nth), false);
@@ -149,7 +150,7 @@ mod tests {
     }
 
     /// Returns what job 0 has been told once the cluster of 96 nodes is divided between this many jobs.
-    fn advise(advisor: &mut Advisor, now: Time, jobs: u32) -> NodeSet {
+    fn advise(advisor: &mut NodeSetNotifier, now: Time, jobs: u32) -> NodeSet {
         let nodes = (0..96).map(|nth| Capacity { node: NodeId::new(nth, 0), cpu: 1, store_bytes: 1 });
         let requests = (0..jobs).map(|nth| Request { job: demand(nth).job, cpu: 100, stored_bytes: 0 });
         advisor.advise(now, nodes.collect(), requests.collect());

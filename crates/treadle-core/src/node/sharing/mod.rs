@@ -8,7 +8,7 @@
 mod advisor;
 mod assignment;
 
-pub(crate) use self::advisor::Advisor;
+pub(crate) use self::advisor::NodeSetNotifier;
 use self::assignment::{Capacity, Request};
 use super::Node;
 use crate::Map;

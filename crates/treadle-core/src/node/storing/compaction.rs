@@ -19,14 +19,14 @@ const MOST_LOADED_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Compaction {
     running: usize,
-    waiting: VecDeque<(Version, Live)>,
+    waiting: VecDeque<(Version, LivePieces)>,
     /// Those that met a transient error, with when to try them again, soonest first.
-    backing_off: VecDeque<(Time, Version, Live)>,
+    backing_off: VecDeque<(Time, Version, LivePieces)>,
 }
 
 /// The pieces of a version that are still held.
 #[derive(Clone, Debug)]
-pub(crate) struct Live {
+pub(crate) struct LivePieces {
     pub indices: Vec<Range<u32>>,
     /// Whether the other pieces must be deleted, however little room that saves.
     pub must_delete: bool,
@@ -36,14 +36,14 @@ pub(crate) struct Live {
 #[derive(Debug)]
 pub(crate) struct Compacting {
     rewrite: Rewrite,
-    live: Live,
+    live: LivePieces,
     /// The spill file that is read and the one that is written, or `None` for memory.
     from: Option<FileId>,
     to: Option<FileId>,
 }
 
 impl Node {
-    pub(crate) fn compact(&mut self, version: Version, live: Live) {
+    pub(crate) fn compact(&mut self, version: Version, live: LivePieces) {
         self.compaction.waiting.push_back((version, live));
     }
 
@@ -91,7 +91,7 @@ impl Node {
 }
 
 /// What is to be kept of a part, and where that is now; or `None` if packing it is neither required nor worthwhile.
-fn plan(version: Version, part: &Part, live: &Live) -> Option<(Compacting, Vec<Extent>)> {
+fn plan(version: Version, part: &Part, live: &LivePieces) -> Option<(Compacting, Vec<Extent>)> {
     let pieces: Vec<_> = live.indices.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
     let contents = Contents::packed(pieces.iter().map(|(index, place)| (*index, place.end - place.start)));
     let saves_a_fifth = contents.bytes() * 5 < part.contents.bytes() * 4;
