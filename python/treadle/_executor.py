@@ -9,12 +9,13 @@ import threading
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar, Unpack
 
-from treadle import _futures, _native, _options
-from treadle._cluster import cluster_resources
+from treadle import _native, _options
 from treadle._native import ObjectRef
+from treadle._objects import futures
 from treadle._options import TaskOptions
-from treadle._pickling import dumps
 from treadle._remote import remote
+from treadle._serialization.pickling import dumps
+from treadle._session.cluster_info import cluster_resources
 from treadle.exceptions import RayError
 
 P = ParamSpec("P")
@@ -40,7 +41,7 @@ def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -
     return _Copied(function(*args, **kwargs))
 
 
-class _Future(_futures.Future[T]):
+class _Future(futures.Future[T]):
     """Cancelling it cancels its task."""
 
     def __init__(self, ref: ObjectRef[Any]) -> None:
@@ -92,7 +93,7 @@ class Executor(concurrent.futures.Executor):
             ref = task.remote(_Copied(fn), *map(_by_value, args), **named)
             future: _Future[T] = _Future(ref)
             # In this order, so that after Ctrl-C `shutdown` does not wait for a future that nothing will settle.
-            _futures.resolve(ref, now=future.settle, later=future.settle)
+            futures.resolve(ref, now=future.settle, later=future.settle)
             self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         return future

@@ -5,12 +5,12 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
-from treadle._current import ambient_task
-from treadle._failures import failure_error, lost_error
-from treadle._pickling import pickle_parts
-from treadle._session import ensure_connected
-from treadle._tables import polars_frame_maker, polars_survives_arrow, polars_writes_to_foreign_memory
-from treadle._worker import encode_error
+from treadle._serialization.errors import failure_error, lost_error
+from treadle._serialization.pickling import pickle_parts
+from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow, polars_writes_to_foreign_memory
+from treadle._session.current import ambient_task
+from treadle._session.lifecycle import ensure_connected
+from treadle._worker.process import encode_error
 
 if TYPE_CHECKING:
     import asyncio
@@ -52,12 +52,12 @@ def problem_error(problem: _Problem, message: str) -> exceptions.RayError:
 
 
 def ref_future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
-    from treadle import _futures
+    from treadle._objects import futures
 
-    return _futures.future(ref)
+    return futures.future(ref)
 
 
 def ref_asyncio_future(ref: ObjectRef[T]) -> asyncio.Future[T]:
-    from treadle import _awaiting
+    from treadle._objects import asyncio_futures
 
-    return _awaiting.value(ref)
+    return asyncio_futures.value(ref)

@@ -17,7 +17,7 @@ from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, o
 
 from typing_extensions import Buffer
 
-from treadle._answers import Clue, Identity, NodeListing, NodeReport
+from treadle._native_types import Clue, Identity, NodeListing, NodeReport
 
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)

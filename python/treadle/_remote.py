@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterator
 from typing import Any, Literal, Never, ParamSpec, Protocol, TypeVar, Unpack, overload
 
 from treadle import _options
-from treadle._generator import ObjectRefGenerator
-from treadle._handle import ActorHandle
-from treadle._interface import methods_of
 from treadle._native import ObjectRef
+from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import ActorOptions, Options, TaskOptions
-from treadle._templates import Definition
+from treadle._submission.actor_handle import ActorHandle
+from treadle._submission.actor_interface import methods_of
+from treadle._submission.templates import Definition
 from treadle.actor import ActorClass
 from treadle.remote_function import RemoteFunction
 

@@ -5,15 +5,17 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, Literal, NoReturn, TypeVar, Unpack
 
-from treadle import _current, _native, _options, _session, _templates
-from treadle._handle import ActorHandle, ActorMethod
-from treadle._interface import OPTIONS_ATTRIBUTE, Interface, Method
-from treadle._job import Setup
+from treadle import _native, _options
 from treadle._options import ActorOptions, MethodOptions, Options
-from treadle._pickling import dumps
-from treadle._signature import Signature
-from treadle._submitter import Out_co, Submitter, Target_co
-from treadle._templates import ActorDetails, Definition
+from treadle._runtime_env.job_setup import Setup
+from treadle._serialization.pickling import dumps
+from treadle._session import current, lifecycle
+from treadle._submission import templates
+from treadle._submission.actor_handle import ActorHandle, ActorMethod
+from treadle._submission.actor_interface import OPTIONS_ATTRIBUTE, Interface, Method
+from treadle._submission.signature import Signature
+from treadle._submission.submitter import Out_co, Submitter, Target_co
+from treadle._submission.templates import ActorDetails, Definition
 from treadle.exceptions import ActorAlreadyExistsError
 
 __all__ = ["ActorClass", "ActorHandle", "ActorMethod", "exit_actor", "get_actor", "kill", "method"]
@@ -61,7 +63,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
                 )
             return ActorHandle(actor, existing or interface)
 
-        _session.reset_at_shutdown(self)
+        lifecycle.reset_at_shutdown(self)
         return create
 
     def _template(self, interface: bytes) -> _native.Template:
@@ -79,7 +81,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
             details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
             preload=self._definition.preload(options),
-            **_templates.placement(options, default_cpus),
+            **templates.placement(options, default_cpus),
         )
 
     def __getattr__(self, name: str) -> Any:
@@ -123,7 +125,7 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
 
 
 def _qualified(name: str, namespace: str | None) -> str:
-    _session.ensure_connected()
+    lifecycle.ensure_connected()
     return repr((namespace or Setup.of_this_job().namespace, name))
 
 
@@ -140,7 +142,7 @@ def exit_actor() -> NoReturn:
     Any of its threads or asyncio tasks may call this. The current call and any queued ones fail. Whatever is in
     progress gets a few seconds to finish. Catching the exception that this raises does not save the actor.
     """
-    if _current.actor is None:
+    if current.actor is None:
         raise TypeError("exit_actor() was called outside an actor.")
     _native.exit_actor()
-    raise _current.ActorExit
+    raise current.ActorExit

@@ -5,13 +5,15 @@ from __future__ import annotations
 from collections.abc import Callable, Hashable
 from typing import Any, Literal, Unpack, overload
 
-from treadle import _native, _options, _session, _templates
-from treadle._generator import ObjectRefGenerator
+from treadle import _native, _options
 from treadle._native import ObjectRef
+from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import Options, TaskOptions
-from treadle._signature import Signature, is_async, yields
-from treadle._submitter import Out_co, Submitter, Target_co
-from treadle._templates import Definition
+from treadle._session import lifecycle
+from treadle._submission import templates
+from treadle._submission.signature import Signature, is_async, yields
+from treadle._submission.submitter import Out_co, Submitter, Target_co
+from treadle._submission.templates import Definition
 
 _DEFAULT_RETRIES = 3
 _MOST_VARIANTS = 1024
@@ -47,7 +49,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         """The same function, with these options in place of its own."""
         if "max_calls" in _options.checked("task", options):
             raise ValueError("Setting 'max_calls' is not supported in .options(). Give it to @remote.")
-        key = _templates.frozen(options)
+        key = templates.frozen(options)
         variant = self._variants.get(key)
         if variant is None:
             if len(self._variants) >= _MOST_VARIANTS:
@@ -70,11 +72,11 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             timeout=options.get("timeout"),
             check=self._signature.check,
             preload=self._definition.preload(options),
-            **_templates.placement(options, default_cpus=1),
-            **_templates.calling(options, yields(function)),
+            **templates.placement(options, default_cpus=1),
+            **templates.calling(options, yields(function)),
         )
-        _session.reset_at_shutdown(self)
-        return _templates.submitter(template, _templates.streams(options, yields(function)))
+        lifecycle.reset_at_shutdown(self)
+        return templates.submitter(template, templates.streams(options, yields(function)))
 
     def __getstate__(self) -> dict[str, Any]:
         return super().__getstate__() | {"_variants": {}}

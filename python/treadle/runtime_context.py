@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from typing import Any
 
-from treadle import _current, _native, _session
-from treadle._handle import ActorHandle
-from treadle._job import Setup
+from treadle import _native
+from treadle._runtime_env.job_setup import Setup
+from treadle._session import current, lifecycle
+from treadle._submission.actor_handle import ActorHandle
 
 
 class RuntimeContext:
@@ -32,18 +33,18 @@ class RuntimeContext:
         return task.name if task else None
 
     def get_actor_id(self) -> str | None:
-        return _current.actor.id if _current.actor else None
+        return current.actor.id if current.actor else None
 
     def get_actor_name(self) -> str | None:
-        return _current.actor.name if _current.actor else None
+        return current.actor.name if current.actor else None
 
     def get_assigned_resources(self) -> dict[str, float]:
         """What the actor, or else the task, holds."""
-        holder = _current.actor or _native.current_task()
+        holder = current.actor or _native.current_task()
         return dict(holder.resources) if holder else {}
 
     def get_accelerator_ids(self) -> dict[str, list[str]]:
-        return {"GPU": [str(gpu) for gpu in _current.gpu_ids]}
+        return {"GPU": [str(gpu) for gpu in current.gpu_ids]}
 
     def is_canceled(self) -> bool:
         """Whether the running task was cancelled. A method that is not async has no other way to know."""
@@ -71,17 +72,17 @@ class RuntimeContext:
         return ActorHandle(task.actor(), actor.interface)
 
 
-def _this_actor() -> _current.Actor:
-    if _current.actor is None:
+def _this_actor() -> current.Actor:
+    if current.actor is None:
         raise RuntimeError("This is only available in an actor.")
-    return _current.actor
+    return current.actor
 
 
 def get_runtime_context() -> RuntimeContext:
-    _session.ensure_connected()
+    lifecycle.ensure_connected()
     return RuntimeContext()
 
 
 def get_gpu_ids() -> list[int | str]:
     """The GPUs that this task or actor holds, as in its `CUDA_VISIBLE_DEVICES`."""
-    return list(_current.gpu_ids)
+    return list(current.gpu_ids)

@@ -21,7 +21,7 @@ import pandas as pd
 import pyarrow as pa
 from dask.dataframe.core import _concat
 
-from treadle import _pickling
+from treadle._serialization import pickling
 
 # A field's name says how its column is restored.
 _NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE = "numpy", "objects", "meta", "dtype"
@@ -42,7 +42,7 @@ class Layout:
 
     @functools.cached_property
     def _pickled(self) -> bytes:
-        return _pickling.dumps((self.meta, self.column, self.ignore_index))
+        return pickling.dumps((self.meta, self.column, self.ignore_index))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _restore_layout, (self._pickled,)

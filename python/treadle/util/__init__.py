@@ -3,8 +3,8 @@
 import importlib
 from typing import TYPE_CHECKING, NoReturn
 
-from treadle._cluster import get_node_ip_address
-from treadle._pickling import deregister_serializer, register_serializer
+from treadle._serialization.pickling import deregister_serializer, register_serializer
+from treadle._session.cluster_info import get_node_ip_address
 from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
 

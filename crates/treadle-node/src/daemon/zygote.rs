@@ -101,7 +101,10 @@ impl Keeper {
             let reason = match self.spawn() {
                 Ok((mut child, reports)) => {
                     self.relay(&mut child, reports, first).await;
-                    format!("`{python} -m treadle._zygote` ended ({}); the node's log may say why", end(child).await)
+                    format!(
+                        "`{python} -m treadle._worker.zygote` ended ({}); the node's log may say why",
+                        end(child).await
+                    )
                 }
                 Err(error) => format!("cannot run {python}: {error}. Start the node with --python"),
             };
@@ -118,7 +121,7 @@ impl Keeper {
     fn spawn(&self) -> io::Result<(Child, pipe::Receiver)> {
         let (reports, far_end) = io::pipe()?;
         let mut command = Command::new(&self.config.python);
-        command.args(["-m", "treadle._zygote"]).args([&self.config.socket, &self.config.key_file]);
+        command.args(["-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
         let hand_over = move || {

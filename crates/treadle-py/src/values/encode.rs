@@ -48,7 +48,7 @@ pub struct Schemas {
     pickled_classes: Option<Py<PyDict>>,
     /// For the values of pyarrow and Polars.
     last: LastSchema,
-    /// The `split` method of a `treadle._pandas.Splitter`.
+    /// The `split` method of a `treadle._serialization.pandas_frames.Splitter`.
     pub(super) split_pandas: Option<Py<PyAny>>,
 }
 
@@ -273,7 +273,7 @@ fn is_plain(value: &Bound<'_, PyAny>, depth: usize, items_left: &mut usize) -> b
 /// Whether the user has registered a serializer for the value's class. Only the pickler applies those.
 fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
     static SERIALIZERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
-    let serializers = SERIALIZERS.import(value.py(), "treadle._pickling", "serializers")?;
+    let serializers = SERIALIZERS.import(value.py(), "treadle._serialization.pickling", "serializers")?;
     Ok(!serializers.is_empty() && serializers.contains(value.get_type())?)
 }
 

@@ -1,4 +1,4 @@
-//! Encodes pandas frames and series as a row of simpler values. `treadle._pandas` takes them apart and makes them again.
+//! Encodes pandas frames and series as a row of simpler values. `treadle._serialization.pandas_frames` takes them apart and makes them again.
 //!
 //! The body is the number of items and then each item's tag and length, as 64-bit words. The bodies of the items follow,
 //! each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
@@ -29,7 +29,8 @@ pub(super) fn encode(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResul
     let split = match &schemas.split_pandas {
         Some(split) => split,
         None => {
-            let splitter = interpreter::call(SPLITTER.import(py, "treadle._pandas", "Splitter")?, (), None)?;
+            let splitter =
+                interpreter::call(SPLITTER.import(py, "treadle._serialization.pandas_frames", "Splitter")?, (), None)?;
             schemas.split_pandas.insert(splitter.getattr(intern!(py, "split"))?.unbind())
         }
     };
@@ -64,5 +65,9 @@ pub(super) fn decode<'py>(py: Python<'py>, session: &Session, body: &Bytes) -> P
         end = start + (u64::from_le_bytes(*word) >> 8) as usize;
         items.push(Checked::inside_another(py, tag, body.slice(start..end)).decode(py, session)?);
     }
-    interpreter::call(ASSEMBLE.import(py, "treadle._pandas", "assemble")?, PyTuple::new(py, items)?, None)
+    interpreter::call(
+        ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble")?,
+        PyTuple::new(py, items)?,
+        None,
+    )
 }

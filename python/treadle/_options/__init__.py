@@ -1,0 +1,124 @@
+"""The options of tasks, actors and methods: which exist, and how those given at different times add up."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, TypedDict
+
+from treadle._options import checks
+from treadle._options.checks import Check
+from treadle.exceptions import UnsupportedError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+
+class _Placement(TypedDict, total=False):
+    num_cpus: float | None
+    num_gpus: float | None
+    resources: Mapping[str, float] | None
+    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | None
+    runtime_env: Mapping[str, Any] | None
+
+
+class _Call(TypedDict, total=False):
+    name: str | None
+    retry_exceptions: bool | Sequence[type[BaseException]] | None
+    copies: Literal[1, 2] | None
+
+
+class TaskOptions(_Placement, _Call, total=False):
+    """All but `num_returns`, which changes the type of a call and so is spelled out wherever it is taken."""
+
+    max_retries: int | None
+    max_calls: int | None
+    timeout: float | None
+
+
+class MethodOptions(_Call, total=False):
+    max_task_retries: int | None
+
+
+class ActorOptions(_Placement, total=False):
+    name: str | None
+    namespace: str | None
+    get_if_exists: bool | None
+    lifetime: Literal["non_detached"] | None
+    max_restarts: int | None
+    max_task_retries: int | None
+    max_concurrency: int | None
+    allow_out_of_order_execution: bool | None
+    copies: Literal[1, 2] | None
+
+
+Options = dict[str, Any]
+
+_PLACEMENT: dict[str, Check] = {
+    "num_cpus": checks.amount,
+    "num_gpus": checks.gpus,
+    "resources": checks.resources,
+    "scheduling_strategy": checks.strategy,
+    "runtime_env": checks.empty_runtime_env,
+}
+# A task's event is a few bytes on its own node, so turning it off would save nothing.
+_COMMON: dict[str, Check] = {"copies": checks.count(1, 2), "enable_task_events": checks.of_type(bool)}
+_CALL: dict[str, Check] = {
+    "name": checks.of_type(str),
+    "num_returns": checks.returns,
+    "retry_exceptions": checks.retry_exceptions,
+}
+_TASK: dict[str, Check] = {"max_retries": checks.count(-1), "max_calls": checks.count(0), "timeout": checks.seconds}
+_METHOD: dict[str, Check] = {"max_task_retries": checks.count(-1)}
+_ACTOR: dict[str, Check] = {
+    "name": checks.not_empty,
+    "namespace": checks.not_empty,
+    "get_if_exists": checks.of_type(bool),
+    "lifetime": checks.lifetime,
+    "max_restarts": checks.count(-1),
+    "max_concurrency": checks.count(1),
+    "allow_out_of_order_execution": checks.of_type(bool),
+}
+_CHECKS = {
+    "task": _COMMON | _PLACEMENT | _CALL | _TASK,
+    "method": _COMMON | _CALL | _METHOD,
+    "actor": _COMMON | _PLACEMENT | _METHOD | _ACTOR,
+}
+_UNSUPPORTED = {
+    "placement_group": "Use custom resources or NodeAffinitySchedulingStrategy.",
+    "placement_group_bundle_index": "Use custom resources or NodeAffinitySchedulingStrategy.",
+    "placement_group_capture_child_tasks": "Use custom resources or NodeAffinitySchedulingStrategy.",
+    "accelerator_type": "Use a custom resource.",
+    "label_selector": "Use a custom resource.",
+    "fallback_strategy": "Use NodeAffinitySchedulingStrategy with soft=True.",
+    "memory": "Use a custom resource.",
+    "object_store_memory": "A full store spills to disk.",
+    "concurrency_group": "Use max_concurrency, or a second actor.",
+    "concurrency_groups": "Use max_concurrency, or a second actor.",
+    "max_pending_calls": "Bound the calls in flight with wait().",
+    "tensor_transport": "Tensors travel as other values do.",
+    "_generator_backpressure_num_objects": "A generator runs ahead of its reader, and a full store spills to disk.",
+}
+
+
+def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, Any]) -> Options:
+    """The options as given, once each has passed. `None` passes, and stands for the default."""
+    valid = _CHECKS[subject]
+    for name, value in options.items():
+        if name not in valid and name not in _UNSUPPORTED:
+            raise ValueError(f"Invalid option keyword '{name}' for {subject}s. Valid ones are {sorted(valid)}.")
+        if value is None or (name == "memory" and value == 0):
+            continue
+        if name in _UNSUPPORTED:
+            raise UnsupportedError(f"Treadle does not support the option '{name}'. {_UNSUPPORTED[name]}")
+        valid[name](name, value)
+    return dict(options)
+
+
+def merged(base: Options, overrides: Options) -> Options:
+    """`base` with `overrides` on top, and without the options that are left at their defaults."""
+    return {name: _snapshot(value) for name, value in (base | overrides).items() if value is not None}
+
+
+def _snapshot(value: object) -> object:
+    """Options are read at the first call, and by then the caller may have changed a dict or a list of theirs."""
+    if isinstance(value, Mapping):
+        return dict(value)
+    return tuple(value) if isinstance(value, list) else value

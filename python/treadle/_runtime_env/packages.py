@@ -1,0 +1,75 @@
+"""`working_dir` and `py_modules`: a driver's code, stored as objects, and fetched by the first worker on each node."""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import pickle
+from collections.abc import Mapping
+from pathlib import Path
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from treadle import _native
+from treadle._runtime_env import archives
+from treadle._runtime_env.code_cache import CodeCache
+from treadle._runtime_env.job_setup import Parcel
+from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
+
+_SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
+
+
+class Packed(NamedTuple):
+    source: Path
+    is_working_dir: bool
+    archive: bytes
+
+    def ship(self) -> Parcel:
+        # Pickled by plain means, the ref keeps its object for as long as this job lasts.
+        ref = pickle.dumps(_native.put(self.archive)).hex()
+        return Parcel(str(self.source), self.is_working_dir, hashlib.sha256(self.archive).hexdigest()[:32], ref)
+
+
+def pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
+    """Needs no cluster, so that a mistake is found before one is started or joined."""
+    excludes, packed = runtime_env.get("excludes") or (), []
+    if (working_dir := runtime_env.get("working_dir")) is not None:
+        path = _locate("working_dir", working_dir)
+        packed.append(Packed(path, True, archives.pack(path, under="", excludes=excludes)))
+    for module in runtime_env.get("py_modules") or ():
+        path = _locate("py_modules", _path_of(module) if isinstance(module, ModuleType) else module)
+        packed.append(Packed(path, False, archives.pack(path, under=path.name, excludes=excludes)))
+    return packed
+
+
+def receive(parcel: Parcel, code_cache: CodeCache) -> str:
+    """The folder that holds the parcel's files on this node."""
+
+    def unpack(folder: str) -> None:
+        archives.unpack(_native.get(pickle.loads(bytes.fromhex(parcel.ref))), folder)
+
+    try:
+        return code_cache.borrow(parcel.digest, unpack)
+    except Exception as error:  # Of the disk, the network, or any of the decompressors.
+        address = _native.identity()["address"]
+        raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {parcel.source}: {error}") from error
+
+
+def _path_of(module: ModuleType) -> str:
+    places: list[str | None] = list(getattr(module, "__path__", [getattr(module, "__file__", None)]))
+    if "." in module.__name__ or len(places) != 1 or places[0] is None:
+        raise ValueError(
+            f"py_modules takes top-level modules that live in one place, and {module.__name__} is not one."
+        )
+    return places[0]
+
+
+def _locate(field: str, given: str | os.PathLike[str]) -> Path:
+    if "://" in os.fspath(given):
+        raise UnsupportedError(f"Treadle does not support a URI in {field}. Download {given}, and give its path.")
+    path = Path(os.path.abspath(os.path.expanduser(given)))
+    if not path.exists():
+        raise ValueError(f"The {field} path {path} does not exist on the driver's machine.")
+    if not path.is_dir() and not (path.is_file() and path.suffix in _SUFFIXES[field]):
+        raise ValueError(f"The {field} path {path} must be a folder, or a {' or '.join(_SUFFIXES[field])} file.")
+    return path

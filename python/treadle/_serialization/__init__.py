@@ -1,0 +1,12 @@
+"""The parts of serialisation that are written in Python.
+
+The extension encodes simple values, NumPy arrays and Arrow tables by itself, and calls this package for the rest. It
+also lays out the buffers, writes the checksums and tracks the refs inside a value.
+
+| Module | What it is for |
+|---|---|
+| `pickling` | Pickles values and function definitions with cloudpickle, and holds the registered serializers. |
+| `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
+| `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
+| `errors` | Pickles a task's exception, and builds the exception that `get` raises for any failed object. |
+"""

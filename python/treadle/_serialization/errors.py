@@ -1,0 +1,217 @@
+"""From a task's exception to bytes, and from any failure to the exception that its reader gets."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import pickle
+import traceback
+from typing import TYPE_CHECKING, Any
+
+from treadle import _native, exceptions
+from treadle._serialization.pickling import dumps
+from treadle.exceptions import ObjectLostError, RayError, RayTaskError
+
+if TYPE_CHECKING:
+    from treadle._native import Failure, ObjectRef
+
+_PACKAGE_FOLDER = os.path.dirname(exceptions.__file__) + os.sep
+_REFS_NAMED = 10
+_NOT_FINAL = (
+    "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
+    "Call get() or wait() again with the same ref, or cancel() the task."
+)
+_LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
+    "owner_died": (
+        exceptions.OwnerDiedError,
+        "the process that created it died before any living caller had been returned the saved object. Return such "
+        "refs from the task or method that creates them, or create them in the driver",
+    ),
+    "owner_silent": (exceptions.OwnerDiedError, "the process that created it is not answering"),
+    "no_copy": (ObjectLostError, "every copy was destroyed, and it cannot be computed again. Make it anew"),
+    "rerun_too_slow": (
+        exceptions.ObjectReconstructionFailedError,
+        "no copy can be reached, and computing it again is taking long",
+    ),
+    "unreachable": (
+        exceptions.ObjectFetchTimedOutError,
+        "no copy can be reached from here. Check the network, and the nodes that hold it and their disks",
+    ),
+    "actor_silent": (exceptions.ActorUnreachableError, "its process or its node is not answering"),
+    "actor_owner_silent": (exceptions.ActorUnreachableError, "the process that created it is not answering"),
+    "freed": (
+        exceptions.ObjectFreedError,
+        "it was freed when its last known ref went. Pass refs in arguments and results, not in files or messages",
+    ),
+}
+
+
+def encode(task_name: str, error: BaseException) -> bytes:
+    """The cause is pickled apart, so that the traceback arrives even where the cause cannot be unpickled."""
+    cause = error.cause if isinstance(error, RayTaskError) else error
+    host = _native.identity()["address"].rpartition(":")[0]
+    return pickle.dumps(
+        (task_name, _format(error), _pickle_cause(cause), os.getpid(), host, interruption_behind(error))
+    )
+
+
+def interruption_behind(error: BaseException) -> bytes | None:
+    """The non-final loss that this error is, wraps or was raised while handling. `raise ... from None` hides it."""
+    pending: list[BaseException | None] = [error]
+    seen = set()
+    while pending:
+        link = pending.pop()
+        if link is None or id(link) in seen:
+            continue
+        seen.add(id(link))
+        if isinstance(link, RayError) and link._interruption is not None:
+            return link._interruption
+        pending.append(link.__cause__ if link.__suppress_context__ else link.__context__)
+        if isinstance(link, BaseExceptionGroup):
+            pending.extend(link.exceptions)
+    return None
+
+
+def _format(error: BaseException) -> str:
+    frames = error.__traceback__
+    while frames and frames.tb_frame.f_code.co_filename.startswith(_PACKAGE_FOLDER):
+        frames = frames.tb_next
+    return "".join(traceback.format_exception(type(error), error, frames))
+
+
+def _pickle_cause(cause: BaseException) -> list[bytes]:
+    """In each way that works, best first. Trying them here would give our own classes copies of their globals."""
+    pickles = []
+    for candidate in (cause, _WithoutInit(cause)):
+        with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
+            pickles.append(dumps(candidate))
+            if _pickles_itself(type(cause)):  # What it leaves out may be large, or secret.
+                break
+    return pickles or [
+        pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
+    ]
+
+
+def _pickles_itself(kind: type[BaseException]) -> bool:
+    """Whether it has a `__reduce__` that was written for its `__init__`."""
+    author = next(base for base in kind.__mro__ if vars(base).keys() & {"__init__", "__reduce__"})
+    return "__reduce__" in vars(author) and author.__module__ != "builtins"
+
+
+class _WithoutInit:
+    """Pickles an exception whose `__init__` does not take its own `args`, as plain pickling assumes it does."""
+
+    def __init__(self, error: BaseException) -> None:
+        self._error = error
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        error = self._error
+        slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
+        if isinstance(error, AttributeError):
+            del slots["obj"]  # Whatever lacked the attribute: often a whole actor.
+        return _rebuild, (type(error), error.args, vars(error), slots)
+
+
+def _rebuild(
+    kind: type[BaseException], args: tuple[Any, ...], fields: dict[str, Any], slots: dict[str, Any]
+) -> BaseException:
+    error = kind.__new__(kind)
+    error.args = args
+    vars(error).update(fields)
+    for name, value in slots.items():
+        if value is not getattr(error, name, ...):
+            object.__setattr__(error, name, value)
+    return error
+
+
+def _decode(payload: bytes) -> RayTaskError:
+    task_name, remote_traceback, pickles, pid, host, interruption = pickle.loads(payload)
+    for pickled in pickles:
+        try:
+            cause = pickle.loads(pickled)
+            break
+        except Exception as error:
+            cause = RayError(f"The task's exception cannot be unpickled here: {error!r}")
+    task_error = RayTaskError(task_name, remote_traceback, cause, pid, host).as_instanceof_cause()
+    task_error._interruption = interruption
+    return task_error
+
+
+def failure_error(failure: Failure) -> RayError:
+    match failure.kind:
+        case "raised":
+            assert failure.payload is not None
+            return _decode(failure.payload)
+        case "worker_crashed":
+            return exceptions.WorkerCrashedError(
+                f"The worker died while running the task for object {failure.object_id}: {failure.reason}. "
+                "Look in its node's log, or allow more attempts with max_retries."
+            )
+        case "node_died":
+            return exceptions.NodeDiedError(
+                f"Node {failure.node_id} was lost while running the task for object {failure.object_id}. "
+                "Allow more attempts with max_retries."
+            )
+        case "cancelled":
+            return exceptions.TaskCancelledError(f"Task {failure.task_id} was cancelled.")
+        case "timed_out":
+            return exceptions.TaskTimeoutError(
+                f"The task for object {failure.object_id} was stopped at its timeout of {failure.seconds:g} s."
+            )
+        case "unschedulable":
+            advice = f"cannot be scheduled: {failure.reason}. Choose another node, or pass soft=True."
+            if failure.actor_id is None:
+                return exceptions.TaskUnschedulableError(f"The task {advice}")
+            return exceptions.ActorUnschedulableError(f"Actor {failure.actor_id} {advice}")
+        case "actor_died":
+            return _actor_died(failure)
+        case "actor_unavailable":
+            return exceptions.ActorUnavailableError(
+                f"Actor {failure.actor_id} is unavailable: {failure.reason}. The call may or may not have run. "
+                "If it is safe to repeat, call again, or set max_task_retries.",
+                failure.actor_id,
+            )
+        case "no_room":
+            return exceptions.OutOfDiskError(
+                f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
+                "and disks are full. Drop refs that are no longer needed, or give the nodes more space."
+            )
+        case "end_of_stream":
+            return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
+        case "lost":
+            return _loss(failure)
+
+
+def _actor_died(failure: Failure) -> RayError:
+    cause = None if failure.payload is None else _decode(failure.payload)
+    detail = "" if cause is None else f"\n{cause}"
+    error = exceptions.ActorDiedError(f"Actor {failure.actor_id} died: {failure.reason}.{detail}", failure.actor_id)
+    error.cause = cause
+    error._interruption = None if cause is None else cause._interruption
+    return error
+
+
+def _loss(failure: Failure, preamble: str = "") -> ObjectLostError:
+    kind, explanation = _LOSSES[failure.loss]
+    if failure.interruption is None:
+        message = f"Object {failure.object_id} is lost: {explanation}."
+    elif failure.actor_id is not None:
+        message = f"Actor {failure.actor_id} is unavailable: {explanation}. {_NOT_FINAL}"
+    else:
+        message = f"Object {failure.object_id} is lost for now: {explanation}. {_NOT_FINAL}"
+    error = kind(preamble + message)
+    error.object_ref_hex, error._interruption = failure.object_id, failure.interruption
+    if isinstance(error, exceptions.RayActorError):
+        error.actor_id = failure.actor_id
+    return error
+
+
+def lost_error(refs: list[ObjectRef[Any]], failure: Failure) -> ObjectLostError:
+    named = ", ".join(ref.hex() for ref in refs[:_REFS_NAMED]) + (", ..." if len(refs) > _REFS_NAMED else "")
+    error = _loss(
+        failure,
+        f"wait() cannot return enough refs, because {len(refs)} of them depend on what is lost: {named}. "
+        "All are in this error's `object_refs`. ",
+    )
+    error.object_refs = refs
+    return error

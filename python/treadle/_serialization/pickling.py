@@ -1,0 +1,197 @@
+"""Pickles the values that the extension has no faster encoding for.
+
+The result is what cloudpickle would write, except for tables and where a serializer is registered. A task may return
+thousands of small values, so picklers are reused, and the common case (an instance of an importable class) is decided
+here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its buffers.
+"""
+
+from __future__ import annotations
+
+import copyreg
+import pickle
+import sys
+from collections.abc import Callable
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any, TypeVar
+
+import cloudpickle
+
+from treadle._native import ObjectRef
+from treadle._serialization import tables
+from treadle.exceptions import SerializationError
+
+T = TypeVar("T")
+S = TypeVar("S")
+
+_PROTOCOL = 5
+# Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
+_CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
+
+# The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
+serializers: dict[type, Callable[[Any], Any]] = {}
+
+
+def register_serializer(cls: type[T], *, serializer: Callable[[T], S], deserializer: Callable[[S], T]) -> None:
+    """Makes this process send each instance of `cls` as `serializer(instance)`, which must itself be picklable.
+
+    The reader calls `deserializer` on that. The deserializer travels with the value, so a reader registers nothing.
+    As in Ray, the registration applies only to this process and only to `cls` itself, not to its subclasses: a task
+    that returns such an instance must register the serializer too. A second registration replaces the first.
+    """
+    if not isinstance(cls, type):
+        raise TypeError(f"A serializer is registered for a class, not for {cls!r}.")
+    if not callable(serializer) or not callable(deserializer):
+        raise TypeError(f"The serializer and the deserializer must be callable, not {serializer!r}, {deserializer!r}.")
+    serializers[cls] = lambda value: (deserializer, (serializer(value),))
+
+
+def deregister_serializer(cls: type) -> None:
+    """Undoes `register_serializer` in this process. Does nothing if `cls` has no serializer."""
+    serializers.pop(cls, None)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickles one value after another. Each pickle stands alone, and the pickler keeps nothing of a value."""
+
+    # Cloudpickle's table is a ChainMap, in which a miss costs more than pickling a small object does.
+    dispatch_table = copyreg.dispatch_table
+
+    def __init__(self, out_of_band: bool) -> None:
+        self._chunks: list[bytes] = []
+        self._buffers: list[pickle.PickleBuffer] = []
+        self._tables: tables.Reducer | None = None
+        file = SimpleNamespace(write=self._chunks.append)
+        super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
+
+    def parts(self, value: object) -> list[Any]:
+        """The pickle, and then its out-of-band buffers."""
+        try:
+            self.dump(value)
+            return [b"".join(self._chunks), *self._buffers]
+        except (TypeError, pickle.PicklingError) as error:
+            raise SerializationError(
+                f"Could not serialize a value of type {type(value).__name__}: {error}. Arguments, results and whatever "
+                "a remote function or class refers to must be picklable: make locks, files and the like where they are "
+                "used, or call treadle.util.register_serializer."
+            ) from error
+        finally:
+            self._forget()
+
+    def _forget(self) -> None:
+        self.memo: Any = {}  # `clear_memo` would keep the largest table, and wipe all of it each time.
+        self.globals_ref.clear()
+        self._chunks.clear()
+        self._buffers.clear()
+        self._tables = None
+
+    def continue_from(self, start: PickledClass) -> None:
+        """Makes the next pickle define a class first, and then refer to that definition as if it had written it."""
+        self.memo = start.memo
+        self.globals_ref.update(start.globals_ref)
+        self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
+        self._buffers += start._buffers
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind is FunctionType or issubclass(kind, type):
+            if _is_importable(obj):
+                return NotImplemented
+            if (reduced := super().reducer_override(obj)) is not NotImplemented:
+                return reduced
+        if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
+            return reducer(obj)
+        if str(kind.__module__).startswith(tables.LIBRARIES):
+            self._tables = self._tables or tables.Reducer()
+            return self._tables.reduce(obj)
+        return NotImplemented
+
+
+class PickledClass(_Pickler):
+    """A pickler that has written one class, such as a script's dataclass, and has kept its output and its memo."""
+
+    def _forget(self) -> None:
+        """Other picklers continue from what this one has written."""
+
+    @staticmethod
+    def of(kind: type) -> PickledClass | None:
+        """Only for a class that may travel by value, and that is sure to be in the pickle of each of its instances."""
+        reduces_itself = any(
+            getattr(kind, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
+        )
+        has_reducer = kind in serializers or kind in cloudpickle.Pickler.dispatch_table
+        if reduces_itself or has_reducer or issubclass(kind, type | FunctionType) or _is_importable(kind):
+            return None
+        pickled = PickledClass(out_of_band=True)
+        try:
+            pickled.parts(kind)
+        except SerializationError:
+            return None  # The error that the instance itself causes says more.
+        # The extension learns of the refs inside a value as they are pickled, so those must be pickled for each value.
+        return None if any(type(each) is ObjectRef for _, each in pickled.memo.copy().values()) else pickled
+
+
+class DefinitionPickler(_Pickler):
+    """Pickles a function or a class, with its buffers inside, and notes the modules that unpickling it will import."""
+
+    def __init__(self) -> None:
+        super().__init__(out_of_band=False)
+        self.modules: set[str] = set()
+
+    def dumps(self, definition: object) -> bytes:
+        pickled: bytes = self.parts(definition)[0]
+        return pickled
+
+    def reducer_override(self, obj: Any) -> Any:
+        reduced = super().reducer_override(obj)
+        if type(obj) is ModuleType:
+            self.modules.add(obj.__name__)
+        elif (
+            reduced is NotImplemented and callable(obj) and isinstance(module := getattr(obj, "__module__", None), str)
+        ):
+            self.modules.add(module)  # A function or a class that travels by name. Each instance names one too.
+        return reduced
+
+
+def _is_importable(definition: type | FunctionType) -> bool:
+    """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
+    module = getattr(definition, "__module__", None)
+    return (
+        isinstance(module, str)
+        and module != "__main__"
+        and getattr(sys.modules.get(module), definition.__qualname__, None) is definition
+        and not cloudpickle.list_registry_pickle_by_value()
+    )
+
+
+# A pickler is taken out of its list while it works, since other threads and a value's own `__reduce__` pickle too.
+_idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
+
+
+def pickle_parts(
+    value: object, classes: dict[type, PickledClass | None] | None = None, out_of_band: bool = True
+) -> list[Any]:
+    """The pickle as `bytes`, and then a `PickleBuffer` for each buffer that was left out of it.
+
+    `classes` is shared by values between which no class can change. A script's class then is pickled once for all of
+    them, if each is an instance of it or a list or tuple that starts with one. Each pickle still has a copy of it.
+    """
+    idle = _idle_picklers[out_of_band]
+    try:
+        pickler = idle.pop()
+    except IndexError:
+        pickler = _Pickler(out_of_band)
+    if classes is not None:
+        kind = type(value[0] if (type(value) is list or type(value) is tuple) and value else value)
+        if kind not in classes:
+            classes[kind] = PickledClass.of(kind)
+        if (start := classes[kind]) is not None:
+            pickler.continue_from(start)
+    parts = pickler.parts(value)
+    idle.append(pickler)
+    return parts
+
+
+def dumps(value: object) -> bytes:
+    """A pickle that has its buffers inside it."""
+    pickled: bytes = pickle_parts(value, out_of_band=False)[0]
+    return pickled

@@ -1,0 +1,260 @@
+"""Joining a cluster, and leaving it."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import threading
+import weakref
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, Protocol
+
+from treadle import _native, _options
+from treadle._options import checks
+from treadle._runtime_env.job_setup import Setup
+from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
+
+if TYPE_CHECKING:
+    from treadle._daemon import Node
+    from treadle._runtime_env.packages import Packed
+    from treadle._session.worker_output import Echo
+
+# Ray's keywords for how it logs. Treadle has no Python logger.
+_LOGGING = {"configure_logging", "logging_format", "logging_level"}
+_UNSUPPORTED = {
+    "_node_ip_address",
+    "_system_config",
+    "_temp_dir",
+    "dashboard_host",
+    "dashboard_port",
+    "include_dashboard",
+    "job_config",
+    "labels",
+    "local_mode",
+    "logging_config",
+    "object_spilling_directory",
+}
+
+
+class SessionCache(Protocol):
+    def _end_session(self) -> None: ...
+
+
+class _Driver:
+    """The state of this process as a driver. A forked child starts with none."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.embedded: Node | None = None
+        self.echo: Echo | None = None
+        self.exiting = False
+
+
+_driver = _Driver()
+# Whether the jobs that this process starts are to import Treadle as Ray.
+_as_ray = False
+_caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
+
+
+class Context:
+    """What `init` returns. Leaving a `with` block on it calls `shutdown`."""
+
+    dashboard_url = None
+
+    def __init__(self) -> None:
+        identity = _native.identity()
+        self.address_info = {"address": identity["address"], "node_id": identity["node_id"]}
+
+    def __getitem__(self, key: str) -> str:
+        return self.address_info[key]
+
+    def __enter__(self) -> Context:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        shutdown()
+
+    def disconnect(self) -> None:
+        shutdown()
+
+    def __repr__(self) -> str:
+        return f"Context({self.address_info})"
+
+
+def init(
+    address: str | None = None,
+    *,
+    num_cpus: float | None = None,
+    num_gpus: float | None = None,
+    resources: Mapping[str, float] | None = None,
+    object_store_memory: float | None = None,
+    namespace: str | None = None,
+    runtime_env: Mapping[str, Any] | None = None,
+    key_file: str | os.PathLike[str] | None = None,
+    log_to_driver: bool = True,
+    ignore_reinit_error: bool = False,
+    **ray_keywords: object,
+) -> Context:
+    """Makes this process the driver of a new job. The first call that needs a cluster does so by itself.
+
+    `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
+    process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
+    `num_gpus`, `resources` and `object_store_memory` size a new node.
+
+    `runtime_env` may have `working_dir` (a folder or a zip archive, which becomes each worker's current folder),
+    `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns) and `env_vars`.
+    What tasks print goes to their node's log and, if `log_to_driver`, here as well.
+    """
+    _check_ray_keywords(ray_keywords)
+    size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
+    _options.checked("actor", {"namespace": namespace})
+    runtime_env = runtime_env or {}
+    checks.runtime_env("runtime_env", runtime_env)
+    if not isinstance(address, str | None):
+        raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
+    with _driver.lock:
+        if not _native.is_connected():
+            packed = _pack(runtime_env)
+            env_vars = dict(runtime_env.get("env_vars") or {})
+            setup = Setup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
+            key_path = None if key_file is None else os.fspath(key_file)
+            _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
+            _begin_job(setup, packed)
+        elif not ignore_reinit_error:
+            raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
+        return Context()
+
+
+def install_as_ray() -> None:
+    """Makes `import ray` give Treadle, here and in every worker, so that Modin and Daft run unchanged.
+
+    Call it before `init`, and before anything imports Ray. It lasts for as long as this process does.
+    """
+    global _as_ray
+    from treadle._session.ray_alias import install
+
+    with _driver.lock:
+        if _native.is_connected() and not _native.identity()["is_worker"] and not _as_ray:
+            raise RuntimeError("Call install_as_ray() before init(), which tells the workers about it.")
+        install()
+        _as_ray = True
+
+
+def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
+    if runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
+        return []
+    from treadle._runtime_env import packages
+
+    return packages.pack(runtime_env)
+
+
+def _begin_job(setup: Setup, packed: list[Packed]) -> None:
+    from treadle._session.worker_output import Echo
+
+    try:
+        # Until it has the roster, a driver whose node dies also knows of no other to move to.
+        setup.check_nodes(_native.roster())
+        _native.set_job_setup(setup._replace(parcels=[each.ship() for each in packed]).encode())
+        _driver.echo = Echo()
+    except BaseException:
+        shutdown()
+        raise
+
+
+def _check_ray_keywords(keywords: Mapping[str, object]) -> None:
+    if unknown := keywords.keys() - _LOGGING - _UNSUPPORTED:
+        raise RuntimeError(f"Unknown keyword argument(s) for init(): {', '.join(sorted(unknown))}")
+    for name, value in keywords.items():
+        if value and name in _UNSUPPORTED:
+            raise UnsupportedError(f"Treadle does not support init({name}=...). Leave it out.")
+
+
+def _checked_size(
+    cpus: float | None, gpus: float | None, resources: Mapping[str, float] | None, store_bytes: float | None
+) -> dict[str, Any]:
+    size = _options.checked("task", {"num_cpus": cpus, "num_gpus": gpus, "resources": resources})
+    if store_bytes is not None:
+        checks.amount("object_store_memory", store_bytes)
+        size["object_store_memory"] = int(store_bytes)
+    return _options.merged({}, size)
+
+
+def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: Setup) -> None:
+    if address == "local" or (address is None and size):
+        _start_embedded_node(size, setup)
+    elif size:
+        raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
+    elif address is not None:
+        _native.connect_driver(address, key_file, setup.encode())
+    elif not _join_local_cluster(key_file, setup.encode()):
+        _start_embedded_node(size, setup)
+
+
+def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
+    try:
+        _native.connect_driver("auto", key_file, setup)
+    except ClusterUnreachableError:
+        return False
+    return True
+
+
+def _start_embedded_node(size: dict[str, Any], setup: Setup) -> None:
+    """It goes away, files included, at `shutdown` or when this process ends."""
+    from treadle import _daemon
+
+    node = _daemon.Node("driver", setup.start_up_variables(), **_daemon.capacity(**size))
+    try:
+        _native.connect_driver(node.address, None, setup.encode())
+    except BaseException:
+        node.stop()
+        raise
+    _driver.embedded = node
+
+
+def ensure_connected() -> None:
+    if _native.is_connected():
+        return
+    if _driver.exiting:
+        raise RaySystemError("This process is exiting, and has already left its cluster.")
+    init(ignore_reinit_error=True)
+
+
+def is_initialized() -> bool:
+    return _native.is_connected()
+
+
+def shutdown() -> None:
+    """Ends this job: its tasks, actors and objects, and the node that `init` started, if any. `init` may follow.
+
+    Does nothing in a task or an actor, whose process is not theirs to disconnect.
+    """
+    with _driver.lock:
+        if _native.is_connected() and _native.identity()["is_worker"]:
+            return
+        _native.disconnect()
+        while _caches:
+            _caches.pop()._end_session()
+        echo, _driver.echo = _driver.echo, None
+        if echo is not None:
+            echo.finish()
+        node, _driver.embedded = _driver.embedded, None
+        if node is not None:
+            node.stop()
+
+
+def reset_at_shutdown(cache: SessionCache) -> None:
+    _caches.add(cache)
+
+
+@atexit.register
+def _leave_at_exit() -> None:
+    _driver.exiting = True
+    shutdown()
+
+
+def _forget_parent() -> None:
+    global _driver
+    _driver = _Driver()
+
+
+os.register_at_fork(after_in_child=_forget_parent)

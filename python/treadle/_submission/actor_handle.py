@@ -1,0 +1,71 @@
+"""Handles to actors, and their methods."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, Generic, Literal, TypeVar, Unpack
+
+from treadle import _options
+from treadle._native import ObjectRef
+from treadle._options import MethodOptions, Options
+from treadle._submission.actor_interface import Interface
+from treadle._submission.submitter import Submitter
+
+T_co = TypeVar("T_co", covariant=True)
+
+
+class ActorMethod(Submitter[Callable[..., Any], Any]):
+    """One method of one actor. It keeps the actor alive, as a handle does."""
+
+    def __init__(self, actor: ObjectRef[Any], interface: bytes, name: str, options: Options) -> None:
+        self._actor = actor
+        self._interface = interface
+        self._name = name
+        self._options = options
+
+    def options(
+        self, *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
+    ) -> ActorMethod:
+        """The same method, with these options in place of its own."""
+        given = _options.checked("method", options if num_returns is None else {"num_returns": num_returns, **options})
+        return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
+
+    def _prepare(self) -> Callable[..., Any]:
+        return Interface.decode(self._interface).submitter(self._actor, self._name, self._options)
+
+
+class ActorHandle(Generic[T_co]):
+    """Calls an actor: `handle.method.remote(...)`. It can be passed anywhere, and the actor ends with the last one."""
+
+    def __init__(self, actor: ObjectRef[Any], interface: bytes) -> None:
+        # Named so as not to hide any of the actor's methods.
+        self._treadle_ref = actor
+        self._treadle_interface = interface
+
+    def __getattr__(self, name: str) -> ActorMethod:
+        interface = Interface.decode(self._treadle_interface)
+        if name not in interface.methods:
+            raise AttributeError(f"The actor class {interface.class_name} has no method '{name}'.")
+        # The method holds the ref and not this handle: with no cycle, the actor ends as soon as the handle goes.
+        method = vars(self)[name] = ActorMethod(self._treadle_ref, self._treadle_interface, name, {})
+        return method
+
+    def __dir__(self) -> list[str]:
+        return list(Interface.decode(self._treadle_interface).methods)
+
+    @property
+    def _actor_id(self) -> bytes:
+        """Private in Ray too, but its only way to tell a handle's id: `handle._actor_id.hex()`."""
+        return self._treadle_ref.task_id()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ActorHandle, (self._treadle_ref, self._treadle_interface)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ActorHandle) and self._treadle_ref == other._treadle_ref
+
+    def __hash__(self) -> int:
+        return hash(self._treadle_ref)
+
+    def __repr__(self) -> str:
+        return f"Actor({Interface.decode(self._treadle_interface).class_name}, {self._actor_id.hex()})"

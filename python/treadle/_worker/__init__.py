@@ -1,0 +1,13 @@
+"""What runs in a worker process, and in the zygote that workers are forked from.
+
+The extension receives tasks, decodes their arguments and encodes their results. This package only decides what to call
+for each task, and on which thread.
+
+| Module | What it is for |
+|---|---|
+| `zygote` | The process that a node starts. It forks workers, and reports how each of them ends. |
+| `process` | A worker's main function. It applies the job's settings, and then runs functions or hosts one actor. |
+| `actor_host` | Holds an actor's instance, and runs its calls on the main thread or on a pool of threads. |
+| `async_actor_host` | Runs the calls of an actor that has `async def` methods, on an event loop. |
+| `output_pipes` | The pipes that capture a worker's standard output and standard error. |
+"""

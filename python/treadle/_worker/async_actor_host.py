@@ -1,0 +1,121 @@
+"""Hosts an actor that has `async def` methods. Imported on first use, since asyncio is slow to load."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import threading
+from collections.abc import AsyncIterable, Callable
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from treadle._session import current
+from treadle._worker.actor_host import ActorHost, abandon
+
+if TYPE_CHECKING:
+    from treadle._native import Task
+
+
+class AsyncHost(ActorHost):
+    """Runs the constructor and every method, async or not, on one event loop."""
+
+    def __init__(self, cls: Callable[..., object]) -> None:
+        super().__init__(cls)
+        self._loop = asyncio.new_event_loop()
+        self._calls: dict[str, asyncio.Task[None]] = {}
+        threading.Thread(target=self._run_loop, name="treadle-actor", daemon=True).start()
+
+    def construct(self, /, *args: Any, **kwargs: Any) -> None:
+        asynchronous = inspect.iscoroutinefunction(self._class.__init__)
+        self._on_loop(partial(self._construct_awaiting if asynchronous else super().construct, *args, **kwargs))
+
+    async def _construct_awaiting(self, /, *args: Any, **kwargs: Any) -> None:
+        instance = self._class.__new__(self._class, *args, **kwargs)
+        await instance.__init__(*args, **kwargs)
+        self._adopt(instance)
+
+    def dispatch(self, task: Task) -> None:
+        self._loop.call_soon_threadsafe(self._start, task)
+
+    def cancel(self, task_id: str) -> None:
+        self._loop.call_soon_threadsafe(self._interrupt, task_id)
+
+    def _clean_up(self, method: Callable[[], object]) -> None:
+        self._on_loop(method)
+
+    def _on_loop(self, function: Callable[[], object]) -> None:
+        """Calls it there, awaits it if it is async, and raises here whatever it raised."""
+
+        async def attempt() -> BaseException | None:
+            try:
+                if inspect.iscoroutine(result := function()):
+                    await result
+            except BaseException as error:  # A `SystemExit` would stop the loop.
+                return error
+            return None
+
+        if (error := asyncio.run_coroutine_threadsafe(attempt(), self._loop).result()) is not None:
+            raise error
+
+    def _run_loop(self) -> None:
+        asyncio.set_event_loop(self._loop)
+        try:
+            while True:  # The actor's own code may stop the loop, and later calls still need it.
+                self._loop.run_forever()
+        except BaseException:
+            abandon()
+
+    def _start(self, task: Task) -> None:
+        call = self._calls[task.id] = self._loop.create_task(self._serve(task))
+        call.add_done_callback(partial(self._forget, task))
+
+    def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
+        if self._calls.get(task.id) is call:  # Otherwise it has been retried already.
+            del self._calls[task.id]
+        if call.cancelled():  # Before it began, so `_serve` never ran.
+            try:
+                task.fail(asyncio.CancelledError())
+            except BaseException:
+                abandon()
+
+    def _interrupt(self, task_id: str) -> None:
+        if call := self._calls.get(task_id):
+            call.cancel()
+
+    async def _serve(self, task: Task) -> None:
+        current.coroutine_task.set(task)
+        try:
+            try:
+                result = await self._call(task)
+            except BaseException as error:
+                task.fail(error)
+            else:
+                task.finish(result)
+        except BaseException:
+            abandon()
+
+    async def _call(self, task: Task) -> object:
+        if task.cancelled:
+            raise asyncio.CancelledError
+        method = self._method(task)
+        args, kwargs = task.arguments()
+        result = method(*args, **kwargs)
+        if inspect.iscoroutine(result):
+            result = await result
+        if not task.streams:
+            if inspect.isasyncgen(result):
+                raise TypeError(
+                    f"{task.name} is an async generator, so it can only stream. Give it num_returns='streaming', "
+                    "or have it return a tuple."
+                )
+            return result
+        if isinstance(result, AsyncIterable):
+            async for item in result:
+                task.yield_item(item)
+                await asyncio.sleep(0)  # It may never await, and other calls and its cancellation need a turn.
+        else:
+            for item in result:  # Like any plain method, it runs with no other call in between.
+                task.yield_item(item)
+                if task.cancelled:
+                    raise asyncio.CancelledError
+        return None

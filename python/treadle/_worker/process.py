@@ -1,0 +1,148 @@
+"""A worker process: takes on its job's environment, and then runs functions or hosts one actor."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import os
+import sys
+from collections.abc import Callable
+from typing import TYPE_CHECKING, NoReturn
+
+from treadle import _native
+from treadle._runtime_env.code_cache import CodeCache
+from treadle._runtime_env.job_setup import Setup
+from treadle._serialization import errors
+from treadle._session import current
+from treadle._session.lifecycle import install_as_ray
+from treadle._submission.templates import ActorDetails, details_of
+from treadle._worker.actor_host import ActorHost, ThreadedHost
+
+if TYPE_CHECKING:
+    from treadle._native import Task
+
+_LONGEST_LABEL = 100
+# Arrow and the BLAS libraries size their thread pools by the first of these. Polars reads only its own.
+_THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
+
+
+class _Devices:
+    """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
+
+    def __init__(self, setup: Setup) -> None:
+        visible = os.environ.get("CUDA_VISIBLE_DEVICES", "")
+        # A job that names its own keeps them for the tasks that ask for none.
+        self._unasked = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
+        self._node_gpus = visible.split(",") if visible else []
+        self._thread_counts = [name for name in _THREAD_COUNTS if name not in os.environ]
+        self._granted: tuple[list[int], int] | None = None
+
+    def grant(self, task: Task) -> None:
+        gpus, threads = task.gpus, max(1, int(task.resources.get("CPU", 0)))
+        if (gpus, threads) == self._granted:
+            return
+        self._granted = gpus, threads
+        current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
+        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, current.gpu_ids)) or self._unasked
+        os.environ.update(dict.fromkeys(self._thread_counts, str(threads)))
+
+
+class _Worker:
+    def __init__(self, code_cache: CodeCache, output: tuple[int, int, int]) -> None:
+        self._code_cache = code_cache
+        self._unrelayed: tuple[int, int, int] | None = output
+        self._label = f"pid={os.getpid()}, node={_native.identity()['address']}"
+        self._devices: _Devices | None = None
+        self._host: ActorHost | None = None
+
+    def dispatch(self, task: Task) -> Callable[..., object] | None:
+        if self._host is not None:
+            return self._host.dispatch(task)
+        self._label_output(task)
+        if self._devices is None:
+            setup = Setup.of_this_job()
+            setup.adopt(self._code_cache)
+            if setup.as_ray:
+                install_as_ray()
+            self._devices = _Devices(setup)
+        # Before the function is unpickled, since that imports the libraries that read these settings.
+        self._devices.grant(task)
+        target: Callable[..., object] = task.function()
+        if task.kind == "function":
+            return target
+        details: ActorDetails = details_of(task)
+        current.actor = current.Actor(task.id, details.name, details.interface, task.resources, task.restarted)
+        self._host = _host_for(details, target)
+        _native.set_concurrency(details.max_concurrency)
+        return self._host.construct
+
+    def _label_output(self, task: Task) -> None:
+        name = task.name.removesuffix(".__init__")[:_LONGEST_LABEL]
+        label = f"{name if name.isprintable() else ascii(name)} {self._label}"
+        if self._unrelayed is None:
+            _native.label_output(label)
+        else:
+            output, self._unrelayed = self._unrelayed, None
+            _native.relay_output(output, label, Setup.of_this_job().log_to_driver)
+
+    def cancel(self, task_id: str) -> None:
+        if self._host is not None:
+            self._host.cancel(task_id)
+
+    def close(self) -> None:
+        if self._host is not None:
+            self._host.close()
+
+
+def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
+    if details.is_async:
+        from treadle._worker.async_actor_host import AsyncHost
+
+        return AsyncHost(cls)
+    return ActorHost(cls) if details.max_concurrency == 1 else ThreadedHost(cls, details.max_concurrency)
+
+
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None] | None:
+    """The error as its readers will get it, whether to retry, and the non-final loss that caused it, if one did.
+
+    Returns `None` to end the actor for good.
+    """
+    if isinstance(error, current.ActorExit):
+        return None
+    if isinstance(error, BaseExceptionGroup) and error.subgroup(current.ActorExit):
+        return None
+    if isinstance(error, SystemExit):
+        return None if task.kind != "function" and error.code == 0 else _crash(error)
+    retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
+    return errors.encode(task.name, error), retry, errors.interruption_behind(error)
+
+
+def _crash(request: SystemExit) -> NoReturn:
+    """`sys.exit` ends the process, from whichever thread, and that counts as any other crash."""
+    if not isinstance(request.code, int | None):
+        print(request.code, file=sys.stderr)
+    _flush_output()
+    _native.flush()
+    os._exit(request.code if isinstance(request.code, int) else int(request.code is not None))
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(OSError, ValueError):  # Nobody is reading, or a task closed it.
+            stream.flush()
+    _native.drain_output()
+
+
+def main(
+    socket: str, key_file: str, node_id: str, number: int, code_cache: CodeCache, output: tuple[int, int, int]
+) -> None:
+    """For a child of the zygote. Python has already given `random` a new seed, as it does after any fork."""
+    _native.connect_worker(socket, key_file, node_id, number)
+    worker = _Worker(code_cache, output)
+    try:
+        _native.serve(worker.dispatch, worker.cancel)
+        worker.close()
+        atexit._run_exitfuncs()
+    finally:
+        _flush_output()
+    _native.disconnect()

@@ -1,0 +1,267 @@
+"""A driver's own code and settings reach nodes that share no files with it."""
+
+import importlib
+import json
+import os
+import shutil
+import stat
+import subprocess
+import sys
+import time
+import zipfile
+from pathlib import Path
+
+import pytest
+
+import treadle
+from support import MIB, eventually
+from support.processes import driver
+from support.tasks import echo, on
+from treadle import _daemon, _native
+from treadle._runtime_env import archives
+from treadle._runtime_env.code_cache import CodeCache
+from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
+
+pytestmark = pytest.mark.treadle_only("these look at the nodes' folders, and at Treadle's own limits")
+
+
+@treadle.remote
+def answer_of(module):
+    return importlib.import_module(module).ANSWER
+
+
+def write(folder, files):
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content)
+    return folder
+
+
+def zipped(path, files):
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, content in files.items():
+            archive.writestr(name, content)
+    return path
+
+
+def unpacked_on(node):
+    return {path for path in node.folder.glob("treadle-code/*") if path.is_dir()}
+
+
+def test_a_working_dir_serves_tasks_actors_and_their_children_after_the_original_is_gone(shared_cluster, tmp_path):
+    files = {"mine.py": "ANSWER = 42", "data/a.txt": "text", "run.sh": "#!/bin/sh\necho $COLOUR"}
+    project = write(tmp_path / "project", files)
+    (project / "run.sh").chmod(0o700)
+    runtime_env = {"working_dir": str(project), "env_vars": {"COLOUR": "red"}}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    shutil.rmtree(project)
+
+    @treadle.remote
+    class Reader:
+        def read(self):
+            subprocess.run([sys.executable, "-c", "import mine"], cwd="/", check=True)
+            nested = treadle.get(on("c", answer_of).remote("mine"))
+            return Path("data/a.txt").read_text(), subprocess.check_output("./run.sh", text=True), nested
+
+    assert treadle.get(on("b", Reader).remote().read.remote()) == ("text", "red\n", 42)
+    assert treadle.get_runtime_context().runtime_env == runtime_env
+
+
+def test_py_modules_may_be_folders_files_wheels_or_modules(shared_cluster, tmp_path, monkeypatch):
+    files = {"pack/__init__.py": "from .inner import ANSWER", "pack/inner.py": "ANSWER = 1", "single.py": "ANSWER = 2"}
+    source = write(tmp_path / "source", files | {"imported/__init__.py": "ANSWER = 4"})
+    wheel = zipped(source / "wheeled-1.0-py3-none-any.whl", {"wheeled/__init__.py": "ANSWER = 3"})
+    monkeypatch.syspath_prepend(source)
+    modules = [source / "pack", str(source / "single.py"), wheel, importlib.import_module("imported")]
+    treadle.init(address=shared_cluster.address, runtime_env={"py_modules": modules})
+    shutil.rmtree(source)
+    names = ["pack", "single", "wheeled", "imported"]
+    assert treadle.get([answer_of.remote(name) for name in names]) == [1, 2, 3, 4]
+
+
+def test_what_is_excluded_ignored_or_circular_stays_behind(shared_cluster, tmp_path):
+    junk = ["a.log", "sub/b.tmp", "big/c", ".git/HEAD", "env/pyvenv.cfg", "__pycache__/d.pyc"]
+    kept = {".gitignore": "*.log", "sub/.gitignore": "*.tmp", "e.tmp": "", "sub/f.py": ""}
+    project = write(tmp_path / "project", dict.fromkeys(junk, "") | kept)
+    (project / "sub/circle").symlink_to(project)
+    os.mkfifo(project / "pipe")
+    treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project, "excludes": ["/big/"]})
+    listing = treadle.remote(lambda: {str(path) for path in Path().rglob("*") if path.is_file()})
+    assert treadle.get(listing.remote()) == set(kept)
+
+
+def test_code_crosses_to_a_node_once_however_many_workers_and_jobs_use_it(shared_cluster, tmp_path):
+    project = write(tmp_path / "project", {"mine.py": "ANSWER = 42"})
+    (project / "ballast").write_bytes(os.urandom(4 * MIB))
+    nodes = shared_cluster.list_all_nodes()
+    folders_before, copies = [unpacked_on(node) for node in nodes], set()
+    identify = treadle.remote(max_calls=1)(lambda: (os.getcwd(), os.stat("ballast").st_mtime_ns))
+
+    def fetched():
+        return sum(report["counters"]["bytes_fetched"] for report in _native.reports())
+
+    for most_fetched in (4 * MIB, 0):  # Two nodes are given a copy when it is stored, and the third fetches one.
+        with treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project}):
+            fetched_before = fetched()
+            copies.update(treadle.get([on(name, identify).remote() for name in "abc" * 5]))
+            assert fetched() - fetched_before < most_fetched + MIB
+    assert len(copies) == 3
+    assert [len(unpacked_on(node) - before) for node, before in zip(nodes, folders_before, strict=True)] == [1, 1, 1]
+
+
+def test_two_jobs_each_get_their_own_version(shared_cluster, tmp_path):
+    for version in (1, 2):
+        project = zipped(tmp_path / "project.zip", {"mine.py": f"ANSWER = {version}"})
+        with treadle.init(address=shared_cluster.address, runtime_env={"working_dir": project}):
+            assert treadle.get(on("a", answer_of).remote("mine")) == version
+
+
+def test_a_driver_with_no_node_ships_a_script_and_its_neighbours(shared_cluster, tmp_path):
+    project = write(tmp_path / "project", {"jobs/helper.py": "def double(n): return 2 * n"})
+    program = f"""
+        import os, shutil, sys
+        os.environ["TREADLE_HOME"] = {str(tmp_path / "elsewhere")!r}
+        sys.path.insert(0, {str(project / "jobs")!r})
+        import helper
+        key_file = {str(shared_cluster.head_node.key_file)!r}
+        treadle.init({shared_cluster.address!r}, key_file=key_file, runtime_env={{"working_dir": {str(project)!r}}})
+        shutil.rmtree({str(project)!r})
+        say(treadle.get(treadle.remote(lambda: helper.double(21)).remote()))
+    """
+    with driver(program) as other:
+        assert other.hear() == "42"
+        assert other.process.wait() == 0
+
+
+def test_code_is_kept_while_a_process_uses_it_and_no_longer(tmp_path):
+    program = f"""
+        import os, treadle._runtime_env.code_cache
+        say(treadle._runtime_env.code_cache.CodeCache({str(tmp_path)!r}).borrow("digest", os.mkdir))
+        input()
+    """
+    code_cache = CodeCache(str(tmp_path))
+    with driver(program) as user:
+        folder = Path(user.hear())
+        code_cache.sweep(keep_seconds=0)
+        assert folder.exists()
+    user.process.wait()
+    code_cache.sweep()
+    assert folder.exists()
+    code_cache.sweep(keep_seconds=0)
+    assert not folder.exists()
+
+
+def test_a_node_leaves_no_code_in_a_folder_that_it_was_given(cluster, tmp_path):
+    node = cluster.add_node(folder=tmp_path / "n")
+    with treadle.init(address=node.address, runtime_env={"working_dir": write(tmp_path / "p", {"a.py": "ANSWER = 1"})}):
+        assert treadle.get(answer_of.remote("a")) == 1
+    cluster.remove_node(node)
+    assert list((tmp_path / "n").iterdir()) == []
+
+
+def test_a_node_on_another_python_is_an_error_at_init(cluster, tmp_path):
+    first = cluster.add_node()
+    python = write(tmp_path, {"python": "#!/bin/sh\necho Python 3.99.1"}) / "python"
+    python.chmod(0o700)
+    other = _daemon.run("up", "--cpus=1", f"--join={first.address}", f"--python={python}").split()[-1]
+    try:
+        eventually(lambda: other in _daemon.run("status", "--json", "--brief", f"--address={first.address}"))
+        with pytest.raises(
+            RuntimeEnvSetupError, match=rf"driver runs Python 3\.\d+, but the node at {other} runs 3.99"
+        ):
+            treadle.init(address=first.address)
+        assert not treadle.is_initialized()
+    finally:
+        status = json.loads(_daemon.run("status", "--json", "--brief", f"--address={other}"))
+        _daemon.run("down", *(f"--node={node['node_id']}" for node in status["nodes"] if node["address"] == other))
+
+
+@pytest.mark.parametrize(
+    ("runtime_env", "error", "words"),
+    [
+        ({"working_dir": "/no/such/folder"}, ValueError, "/no/such/folder does not exist"),
+        ({"working_dir": __file__}, ValueError, "must be a folder"),
+        ({"working_dir": "s3://bucket/code.zip"}, UnsupportedError, "URI"),
+        ({"working_dir": 3}, TypeError, "working_dir"),
+        ({"py_modules": "one"}, TypeError, "py_modules"),
+        ({"py_modules": [sys]}, ValueError, "top-level modules"),
+        ({"env_vars": {"A=B": "c"}}, ValueError, "A=B"),
+        ({"conda": "base"}, UnsupportedError, "conda"),
+    ],
+)
+def test_a_bad_runtime_env_is_refused_before_a_job_starts(runtime_env, error, words):
+    with pytest.raises(error, match=words):
+        treadle.init(num_cpus=1, runtime_env=runtime_env)
+    assert not treadle.is_initialized()
+
+
+def test_a_huge_working_dir_is_refused_with_its_largest_files(tmp_path):
+    with (tmp_path / "data.bin").open("wb") as sparse:
+        sparse.truncate(300 * MIB)
+    with pytest.raises(RuntimeEnvSetupError, match=r"data.bin \(300 MiB\).*excludes"):
+        treadle.init(num_cpus=1, runtime_env={"working_dir": tmp_path})
+
+
+def link_named(name):
+    entry = zipfile.ZipInfo(name)
+    entry.external_attr = (stat.S_IFLNK | 0o777) << 16
+    return entry
+
+
+@pytest.mark.parametrize(
+    ("entry", "mebibytes", "words"),
+    [
+        ("../escaped", 0, "outside"),
+        ("a/../../escaped", 0, "outside"),
+        ("/tmp/escaped", 0, "outside"),
+        (link_named("link"), 0, "outside"),
+        ("bomb", 257, "limit"),
+    ],
+)
+def test_a_hostile_archive_is_refused_by_the_driver_and_by_the_node(
+    shared_cluster, tmp_path, monkeypatch, entry, mebibytes, words
+):
+    archive = zipped(tmp_path / "hostile.zip", {entry: bytes(mebibytes * MIB)})
+    with pytest.raises(RuntimeEnvSetupError, match=words):
+        treadle.init(address=shared_cluster.address, runtime_env={"working_dir": archive})
+
+    monkeypatch.setattr(archives, "pack", lambda path, **_: path.read_bytes())
+    with treadle.init(address=shared_cluster.address, runtime_env={"working_dir": archive}):  # noqa: SIM117
+        with pytest.raises(RuntimeEnvSetupError, match=f"cannot unpack.*{words}"):
+            treadle.get(echo.remote(1))
+    assert not [path for node in shared_cluster.list_all_nodes() for path in node.folder.rglob("escaped")]
+    with treadle.init(address=shared_cluster.address):
+        assert treadle.get(echo.remote(1)) == 1
+
+
+def test_py_modules_come_before_the_working_dir(shared_cluster, tmp_path):
+    write(tmp_path, {"project/twice.py": "ANSWER = 1", "other/twice.py": "ANSWER = 2"})
+    runtime_env = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "other/twice.py"]}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+    assert treadle.get(answer_of.remote("twice")) == 2
+
+
+def test_variables_are_expanded_and_take_effect(shared_cluster):
+    variables = {"PATH": "/mine:${PATH}", "TZ": "EAST-9", "CUDA_VISIBLE_DEVICES": "3"}
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": variables})
+    look = treadle.remote(lambda: (os.environ["PATH"], time.localtime(0).tm_hour, os.environ["CUDA_VISIBLE_DEVICES"]))
+    assert treadle.get(look.remote()) == (f"/mine:{os.environ['PATH']}", 9, "3")
+
+
+def test_a_variable_may_name_an_earlier_one_and_other_text_is_kept(shared_cluster):
+    variables = {"CARD": "3", "CUDA_VISIBLE_DEVICES": "${CARD}", "TEXT": "$CARD ${guest} $UNSET ${UNSET}."}
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": variables})
+    look = treadle.remote(lambda: (os.environ["CUDA_VISIBLE_DEVICES"], os.environ["TEXT"]))
+    assert treadle.get(look.remote()) == ("3", "3 ${guest} $UNSET .")
+
+
+def test_a_hash_seed_is_refused_by_nodes_that_started_without_it(shared_cluster):
+    treadle.init(address=shared_cluster.address, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
+    with pytest.raises(RuntimeEnvSetupError, match="PYTHONHASHSEED=7"):
+        treadle.get(echo.remote(1))
+
+
+def test_a_node_that_init_starts_takes_the_jobs_hash_seed(home):
+    treadle.init(num_cpus=1, runtime_env={"env_vars": {"PYTHONHASHSEED": "7"}})
+    expected = subprocess.check_output([sys.executable, "-c", "print(hash('weft'))"], env={"PYTHONHASHSEED": "7"})
+    assert treadle.get(treadle.remote(lambda: hash("weft")).remote()) == int(expected)

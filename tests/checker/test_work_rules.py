@@ -1,0 +1,224 @@
+"""Each case is a history that keeps a rule, and a few events that break it."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from check import rules, work_rules
+from check.clock import Clock
+from check.history import Event, Findings, History
+
+LOST, DIED = ["OwnerDiedError", "ObjectLostError", "RayError"], ["NodeDiedError", "RayError"]
+FIRST, SECOND = "200000:first", "200000:second"
+CANCELLED, NO_ROOM = ["TaskCancelledError", "RayError"], ["OutOfDiskError", "RayError"]
+
+
+def event(kind: str, time: float, /, **fields: Any) -> Event:
+    return {"event": kind, "time": time, "host": "n0", "pid": 1} | fields
+
+
+def declare(name: str, **fields: Any) -> Event:
+    return event("declare", 1, names=[name], **fields)
+
+
+def request(time: float, name: str = "job/x", verb: str = "get", took: float = 0.1, **answer: Any) -> list[Event]:
+    return [
+        event("ask", time, request=time, verb=verb, names=[name], count=1),
+        event("answer", time + took, request=time, message="", blamed=[], **answer),
+    ]
+
+
+def lost(name: str, time: float) -> list[Event]:
+    return request(time, name, error=LOST)
+
+
+def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Event:
+    return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
+
+
+def look(time: float, digest: str, *writable: str) -> Event:
+    return event("looked", time, digests={"job/x": digest}, writable=writable)
+
+
+def ran(start: float, end: float, cpus: float, name: str = "job/x", node: str = "first") -> Event:
+    return event("ran", end, start=start, cpus=cpus, name=name, node=node)
+
+
+def outage(start: float, end: float, near: str, far: str) -> list[Event]:
+    return [event("outage", end, start=start, end=end, host=a, peer=b) for a, b in ((near, far), (far, near))]
+
+
+BASE = [
+    event("cluster", 0, nodes=["n0", "n1", "n2"]),
+    event("hello", 0, job="job", cpus={"n0": 2}),
+    declare("job/x", pure=True),
+    *(event("made", 2, digests={"job/x": digest}) for digest in (FIRST, SECOND)),
+]
+VALUE = {"job/x": FIRST}
+Y_MADE = event("made", 1, digests={"job/y": FIRST})
+ONCE = [declare("job/once", once=True), event("started", 2, names=["job/once"], pid=7)]
+FULL = fault("full", 2, 10, "n0", "n1", "n2")
+FREEZE = fault("freeze", 10, 19, processes=[("n0", 1)])
+# An actor that moved from n2 to n1 before it was called, and a cut that outlasted its heal.
+MOVED = [
+    event("actor", 0, actor="job/a", restarts=True, retries=True),
+    event("born", 0.1, actor="job/a", instance="old", host="n2"),
+    event("born", 0.2, actor="job/a", instance="new", host="n1"),
+    declare("job/call", actor="job/a"),
+    fault("cut", 5, 10, "n1"),
+    *outage(5, 40, "n0", "n2"),
+    *outage(5, 20, "n0", "n1"),
+]
+LOAN = [declare("job/loan", host="n1"), *request(2, "job/loan", digests={"job/loan": ""}), fault("cut", 10, 30, "n1")]
+
+Rule = Callable[[History], Findings]
+CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
+    "a held value is overwritten": (work_rules.held_values_stay, [], [look(3, "nobody's")]),
+    "it becomes another attempt's": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, SECOND)]),
+    "an array is writable": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, FIRST, "job/x")]),
+    "a failure becomes a value": (
+        work_rules.outcomes_never_change,
+        request(3, error=DIED) + request(4, error=DIED),
+        request(5, digests=VALUE),
+    ),
+    "a value becomes a failure, as it may a loss": (
+        work_rules.outcomes_never_change,
+        request(3, digests=VALUE) + request(4, error=LOST) + request(5, digests=VALUE),
+        request(6, error=CANCELLED),
+    ),
+    "one failure becomes another": (
+        work_rules.outcomes_never_change,
+        request(3, error=DIED),
+        request(4, error=NO_ROOM),
+    ),
+    "a cut-off driver's task fails for good": (
+        work_rules.failures_have_a_cause,
+        [fault("cut", 2, 40, "n0"), *request(20, error=LOST), *ONCE, *request(21, "job/once", error=DIED)],
+        request(22, error=DIED),
+    ),
+    "a drain loses an only copy": (
+        rules.no_needless_error,
+        [
+            declare("job/y", copies=1),
+            Y_MADE,
+            fault("drain", 2, 30, "n0"),
+            fault("stall", 45, 60, "n1"),
+            *lost("job/y", 58),
+        ],
+        lost("job/y", 31),
+    ),
+    "damage to one copy loses an object": (
+        rules.no_needless_error,
+        [declare("job/y"), Y_MADE, fault("damage", 2, 3, "n0"), fault("kill", 35, 36, "n1"), *lost("job/y", 95)],
+        lost("job/y", 31),
+    ),
+    "a stalled disk has its node given up on": (
+        rules.healthy_nodes_stay,
+        [fault("stall", 2, 16, "n1")],
+        [event("given_up", 17, node="n1")],
+    ),
+    "a task with no retries runs again": (work_rules.tasks_run_once, ONCE, ONCE[1:]),
+    "a job takes more CPUs than there are": (
+        work_rules.cpus_are_a_limit,
+        [ran(3, 4, 2), ran(4, 5, 1), ran(4, 5, 1), ran(3, 5, 2, name="other/x"), ran(3, 5, 2, node="restarted")],
+        [ran(3.5, 3.6, 0.5)],
+    ),
+    "or takes them beside a worker that was frozen only for a moment": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
+        [ran(29, 32, 2) | {"pid": 7}, fault("freeze", 30, 31, processes=[("n0", 7)]), ran(30.5, 30.6, 1)],
+    ),
+    "or before its node can have noticed the freeze": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
+        [ran(10.2, 10.4, 1)],
+    ),
+    "a submission blocks for too long": (
+        work_rules.submissions_return,
+        [FREEZE, event("blocked", 20, start=1)],
+        [event("blocked", 34, start=19.1)],
+    ),
+    "a refusal is late, just after a freeze": (
+        rules.backlog_is_bounded,
+        [event("hello", 0, job="job", floods=True), FREEZE, event("refused", 20, start=1)],
+        [event("refused", 34, start=19.1)],
+    ),
+    "a cut parts nobody": (
+        work_rules.cuts_were_real,
+        [event("probing", 0), fault("cut", 5, 10, "n1"), *outage(5, 10, "n0", "n1")],
+        [fault("cut", 20, 30, "n1")],
+    ),
+    "no room, though two disks have some": (
+        rules.no_needless_error,
+        [fault("full", 2, 10, "n0", "n1"), *request(3, error=NO_ROOM)],
+        [declare("job/y", time=20), fault("full", 20, 30, "n0"), *request(21, "job/y", error=NO_ROOM)],
+    ),
+    "full disks lose an old object": (
+        rules.no_needless_error,
+        [FULL, *request(1.5, digests=VALUE)],
+        request(3, error=NO_ROOM),
+    ),
+    "full disks give another error": (rules.no_needless_error, [FULL], request(3, error=DIED)),
+    "a wrong clock gives an error": (rules.no_needless_error, [fault("clock", 2, 5, "n0")], request(3, error=LOST)),
+    "a wrong clock gives more time": (
+        rules.thirty_seconds,
+        [fault("clock", 20, 23, "n0")],
+        request(3, took=35, digests=VALUE),
+    ),
+    "cancelled, though nobody had asked": (
+        rules.no_needless_error,
+        [event("cancelled", 5, name="job/x"), *request(6, error=CANCELLED)],
+        request(3, error=CANCELLED),
+    ),
+    "timed out, with no timeout": (
+        rules.no_needless_error,
+        [declare("job/y", timeout=1), *request(3, "job/y", error=["TaskTimeoutError"])],
+        request(4, error=["TaskTimeoutError"]),
+    ),
+    "a task with no retries dies of a pause": (
+        rules.no_needless_error,
+        [*ONCE, fault("freeze", 2, 8, "n0"), fault("kill", 20, 21, "n0"), *request(22, "job/once", error=DIED)],
+        request(9, "job/once", error=DIED),
+    ),
+    "ready before it was cancelled": (
+        rules.ready_means_saved,
+        [declare("job/y"), event("cancelled", 5, name="job/y"), *request(6, "job/y", "wait", ready=["job/y"])],
+        request(3, "job/y", "wait", ready=["job/y"]),
+    ),
+    "a late heal excuses for a host that the actor had left": (
+        rules.no_needless_error,
+        MOVED + request(22, "job/call", error=LOST),
+        request(30, "job/call", error=LOST),
+    ),
+    "an actor dies of a cut": (work_rules.actors_outlast_cuts, MOVED, request(8, "job/call", error=["ActorDiedError"])),
+    "an owner stays out of reach after its cut": (
+        rules.no_needless_error,
+        LOAN + request(33, "job/loan", error=LOST),
+        request(40, "job/loan", error=LOST),
+    ),
+}
+
+
+@pytest.mark.parametrize(("rule", "sound", "doctored"), CASES.values(), ids=CASES)
+def test_a_rule_finds_what_was_doctored(rule: Rule, sound: list[Event], doctored: list[Event]) -> None:
+    assert not list(rule(History(BASE + sound)))
+    assert list(rule(History(BASE + sound + doctored)))
+
+
+def test_every_rule_is_broken_by_some_case() -> None:
+    assert set(work_rules.WORK_RULES) <= {rule for rule, *_ in CASES.values()}
+
+
+def test_a_wrong_clock_fools_a_process_but_not_its_history(tmp_path: Path) -> None:
+    clock = Clock(tmp_path / "clock")
+    clock.set_wrong_by(-7200)
+    program = "import time; from check.clock import now; print(time.time(), now())"
+    environment = os.environ | clock.environment
+    output = subprocess.check_output([sys.executable, "-c", program], env=environment, cwd=Path(__file__).parents[2])
+    assert list(map(float, output.split())) == pytest.approx([time.time() - 7200, time.time()], abs=60)

@@ -1,0 +1,88 @@
+"""A reader is cut from every holder, and the owner is not. This process must be a driver on the first node."""
+
+import time
+
+import treadle
+from drills.losses import value
+from drills.queued_readers import LONG_GET, assert_last_is_lost, made_on
+from drills.waiters import PROMISE_S, pinned
+from faultkit import Fleet, Member
+from support import KIB, MIB, eventually, living_node_ids
+from support.tasks import Keeper, echo
+
+PIECES, PIECE_SIZE = 30, 50 * KIB
+
+
+@treadle.remote(num_returns=PIECES, max_retries=0)
+def make_pieces() -> list[bytes]:
+    return [value(seed, PIECE_SIZE) for seed in range(PIECES)]
+
+
+def add_reader(fleet: Fleet) -> Member:
+    """It holds nothing that was made before."""
+    [reader] = fleet.start(cpus=2)
+    eventually(lambda: reader.node_id in living_node_ids())
+    return reader
+
+
+def read_round_a_cut(fleet: Fleet) -> float:
+    """Returns the seconds until the last reader had its value. No object can be computed again."""
+    _, maker, other = fleet.members
+    # Some of these have their second copy on the other node.
+    pieces = pinned(make_pieces, maker).remote()
+    treadle.wait(pieces, num_returns=PIECES, fetch_local=False)
+    sizes = [200 * KIB, 3 * MIB]
+    refs = [*pieces, *made_on(maker, sizes)]
+    expected = [*(value(seed, PIECE_SIZE) for seed in range(PIECES)), *(value(size, size) for size in sizes)]
+    reader = add_reader(fleet)
+    getter, submitter, callee = (pinned(Keeper, reader).remote(refs) for _ in range(3))
+    treadle.get([keeper.pid.remote() for keeper in (getter, submitter, callee)])
+    there = pinned(echo, reader)
+
+    struck_at = time.monotonic()
+    fleet.network.cut([reader.host], [maker.host, other.host])
+    got = getter.call.remote(lambda items: treadle.get(items[0]))
+    passed_on = submitter.call.remote(lambda items: treadle.get(list(map(there.remote, items[0]))))
+    tasks, calls = list(map(there.remote, refs)), list(map(callee.add.remote, refs))
+    treadle.get([got, passed_on, *tasks, *calls], timeout=PROMISE_S)
+    read_s = time.monotonic() - struck_at
+    assert treadle.get(got) == treadle.get(passed_on) == treadle.get(tasks) == expected
+    assert treadle.get(callee.all.remote())[1:] == expected
+    return round(read_s, 1)
+
+
+def look_past_a_cut(slowly: bool, fleet: Fleet) -> float:
+    """A get is held up by its first object, and ends with many beyond the cut and one that is lost.
+
+    If `slowly`, the first beyond the cut takes 40 s to read. Returns the seconds until the get was told.
+    """
+    home, slow, parted, frozen = fleet.members
+    early = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET))]
+    beyond, doomed = made_on(parted, [40 * MIB if slowly else MIB] + [MIB] * 20), made_on(frozen, [MIB])
+    reader = add_reader(fleet)
+    for node in [slow, parted] if slowly else [slow]:
+        fleet.network.throttle(node.host, mbit_s=8)
+
+    struck_at = time.monotonic()
+    fleet.network.cut([reader.host], [parted.host])
+    frozen.freeze()
+    treadle.get(pinned(assert_last_is_lost, reader).remote([*early, *beyond, *doomed]), timeout=PROMISE_S)
+    told_s = time.monotonic() - struck_at
+    assert told_s <= PROMISE_S
+    assert home.metrics()["fetched_bytes_total"] < 2 * MIB, "what is read ahead is thrown away"
+    return round(told_s, 1)
+
+
+def try_a_cut_far_ahead(fleet: Fleet) -> float:
+    """A get is held up for 80 s, and its last object is beyond the cut. Returns the seconds until it tried to cross."""
+    home, slow, parted = fleet.members
+    refs = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET)), *made_on(parted, [MIB])]
+    reader = add_reader(fleet)
+    fleet.network.throttle(slow.host, mbit_s=8)
+
+    struck_at = time.monotonic()
+    fleet.network.cut([reader.host], [parted.host])
+    getting = pinned(Keeper, reader).remote(refs).call.remote(lambda items: len(treadle.get(items[0])))
+    eventually(lambda: home.metrics()["fetched_bytes_total"] >= MIB, within_s=PROMISE_S)
+    assert not treadle.wait([getting], timeout=0)[0]
+    return round(time.monotonic() - struck_at, 1)

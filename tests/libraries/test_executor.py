@@ -1,0 +1,128 @@
+"""The executor and the joblib backend, with the libraries that people would give them to."""
+
+import asyncio
+import concurrent.futures
+import os
+import time
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+import treadle
+from support import eventually
+from support.tasks import Boom
+
+pytestmark = [pytest.mark.treadle_only("Ray has no executor"), pytest.mark.usefixtures("job")]
+
+
+def explode(*_):
+    raise Boom("bang")
+
+
+def test_it_behaves_as_the_standard_executors_do():
+    with treadle.Executor() as executor:
+        assert list(executor.map(pow, range(100), [2] * 100)) == [number**2 for number in range(100)]
+        assert executor.submit(dict, fn=1, function=2, self=3).result() == {"fn": 1, "function": 2, "self": 3}
+        assert isinstance(executor.submit(explode).exception(), Boom)
+        unawaited = executor.submit(time.sleep, 0.2)
+    assert unawaited.done()
+    with pytest.raises(RuntimeError, match="after shutdown"):
+        executor.submit(int)
+
+
+def test_options_apply_and_refs_are_resolved(shared_cluster):
+    executor = treadle.Executor(resources={"b": 1})
+    node = executor.submit(lambda: treadle.get_runtime_context().get_node_id()).result()
+    assert node == shared_cluster.list_all_nodes()[1].node_id
+    assert executor.submit(len, treadle.put("abc")).result() == 3
+    assert treadle.get(executor.submit(lambda refs: refs, [treadle.put(7)]).result()) == [7]
+    with pytest.raises(ValueError, match="num_cpu"):
+        treadle.Executor(num_cpu=1)
+
+
+def test_arrays_are_copies_that_may_be_written_to():
+    def add_one(array):
+        array += 1
+        return array
+
+    result = treadle.Executor().submit(add_one, np.zeros(500_000)).result()
+    result += 1
+    assert (result == 2).all()
+
+
+def test_cancelling_frees_the_slots_and_wakes_those_who_wait(gate):
+    executor = treadle.Executor()
+    futures = [executor.submit(gate.hold) for _ in range(20)]
+    gate.wait_for(6)
+    executor.shutdown(cancel_futures=True)
+    assert all(future.cancelled() for future in futures)
+    assert not concurrent.futures.wait(futures, timeout=0).not_done
+    eventually(lambda: treadle.available_resources().get("CPU") == 6)
+
+
+def test_futures_fail_when_their_job_ends(gate):
+    future = treadle.Executor().submit(gate.hold)
+    treadle.shutdown()
+    assert isinstance(future.exception(), treadle.exceptions.RayError)
+
+
+def test_an_interrupted_submit_leaves_nothing_for_shutdown_to_wait_for(monkeypatch):
+    monkeypatch.setattr("treadle._objects.futures.resolve", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt), treadle.Executor() as executor:
+        executor.submit(int)
+
+
+def test_asyncio_can_use_it():
+    async def main():
+        return await asyncio.get_running_loop().run_in_executor(treadle.Executor(), os.getpid)
+
+    assert asyncio.run(main()) != os.getpid()
+
+
+def test_a_dask_array_computation():
+    import dask.array
+
+    matrix = np.random.default_rng(0).random((600, 600))
+    chunked = dask.array.from_array(matrix, chunks=150)
+    result = (chunked @ chunked.T - chunked.mean(axis=0)).std(axis=1).compute(scheduler=treadle.Executor())
+    np.testing.assert_allclose(result, (matrix @ matrix.T - matrix.mean(axis=0)).std(axis=1))
+    assert sum(event["ph"] == "X" for event in treadle.timeline()) > 16
+
+
+@pytest.fixture
+def joblib():
+    import joblib
+
+    from treadle.util.joblib import register_treadle
+
+    register_treadle()
+    return joblib
+
+
+def test_a_scikit_learn_grid_search(joblib):
+    from sklearn.datasets import load_digits
+    from sklearn.model_selection import GridSearchCV
+    from sklearn.svm import SVC
+
+    def search():
+        return GridSearchCV(SVC(), {"C": [0.1, 10], "gamma": [1e-4, 1e-3]}, cv=3).fit(*load_digits(return_X_y=True))
+
+    with joblib.parallel_config("treadle"):
+        on_the_cluster = search()
+    assert sum(event["ph"] == "X" for event in treadle.timeline()) > 1
+    np.testing.assert_array_equal(
+        on_the_cluster.cv_results_["mean_test_score"], search().cv_results_["mean_test_score"]
+    )
+
+
+def test_joblib_shares_large_arrays_takes_options_and_carries_on_after_an_error(joblib, shared_cluster):
+    def look(array):
+        return array.sum(), array.flags.writeable, treadle.get_runtime_context().get_node_id()
+
+    large, node = np.ones(1 << 18), shared_cluster.list_all_nodes()[2].node_id
+    with joblib.parallel_config("treadle", resources={"c": 1}), joblib.Parallel() as parallel:
+        with pytest.raises(Boom):
+            parallel(joblib.delayed(explode)(number) for number in range(100))
+        assert set(parallel(joblib.delayed(look)(large) for _ in range(30))) == {(1 << 18, False, node)}
+        assert parallel(joblib.delayed(abs)(-number) for number in range(3000)) == list(range(3000))

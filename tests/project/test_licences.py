@@ -1,0 +1,46 @@
+"""What ships with Treadle is under licences that ask no more of its users than Apache 2.0 does."""
+
+import re
+import tomllib
+from importlib import metadata
+from pathlib import Path
+from runpy import run_path
+
+import pytest
+from packaging.requirements import Requirement
+
+from support.tools import tool
+
+pytestmark = pytest.mark.treadle_only("Treadle's own dependencies")
+
+ROOT = Path(__file__).parents[2]
+PERMISSIVE = {"Apache-2.0", "BSD-3-Clause", "ISC", "LLVM-exception", "MIT", "MIT-0", "Unlicense"}
+# The MPL binds only the package's own files, and pip installs those beside ours, unchanged.
+BESIDE_US = PERMISSIVE | {"MPL-2.0"}
+CLASSIFIED_AS = {"License :: OSI Approved :: Mozilla Public License 2.0 (MPL 2.0)": "MPL-2.0"}
+
+
+def named_in(expression):
+    """Alternatives too, so that any new name gets looked at."""
+    return set(re.findall(r"[\w.+-]+", expression or "unstated")) - {"AND", "OR", "WITH"}
+
+
+def test_every_crate_that_is_built_in_is_permissive_and_has_its_notice():
+    tool("cargo")
+    notices = run_path(str(ROOT / "packaging/notices.py"))
+    crates = {crate["name"]: crate for crate in notices["shipped_crates"]()}
+    assert {"rustls", "pyo3"} <= crates.keys()
+    assert [name for name, crate in crates.items() if named_in(crate["license"]) - PERMISSIVE] == []
+    # It is published with no file of its own. That of libmimalloc-sys, from the same repository, goes with it.
+    assert {name for name, crate in crates.items() if "\n" not in notices["notice"](crate)} <= {"mimalloc"}
+
+
+def test_every_package_that_pip_adds_may_stand_beside_ours():
+    pending = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    while pending:
+        wanted = Requirement(pending.pop())
+        if wanted.marker is None or wanted.marker.evaluate({"extra": ""}):
+            about = metadata.metadata(wanted.name)
+            classified = " ".join(CLASSIFIED_AS.get(line, "") for line in about.get_all("Classifier", [])).strip()
+            assert named_in(about.get("License-Expression") or classified or about.get("License")) <= BESIDE_US, wanted
+            pending += about.get_all("Requires-Dist", [])

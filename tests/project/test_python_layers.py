@@ -1,0 +1,70 @@
+"""The parts of the Python package form layers: each imports only from lower layers, so no two form a cycle."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+PACKAGE = Path(__file__).parents[2] / "python" / "treadle"
+# The lowest layer comes first. Parts that share a layer may not import each other. "treadle" is the public API.
+LAYERS = [
+    {"_native", "_native_types", "_terminal"},
+    {"exceptions"},
+    {"util.scheduling_strategies"},
+    {"_daemon", "_options", "_runtime_env", "_serialization"},
+    {"_session"},
+    {"_objects"},
+    {"_submission"},
+    {"actor", "remote_function", "runtime_context"},
+    {"_remote"},
+    {"_executor", "_observability", "_worker"},
+    {"_hooks", "util"},
+    {"treadle"},
+    {"_dask", "cluster_utils"},
+    {"util.actor_pool", "util.dask", "util.joblib", "util.queue"},
+]
+LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
+# The `ray` module is an alias of the whole public API, so the module that builds it has to import that API.
+ALLOWED = {("_session.ray_alias", "treadle")}
+
+
+def part_of(module):
+    """The part that holds a module or a name, which is given without the leading "treadle."."""
+    names = module.split(".")
+    return next((part for part in (".".join(names[:2]), names[0]) if part in LEVELS), "treadle")
+
+
+def imports_in(source):
+    """Every name imported from the package, including imports inside functions and imports for type checking."""
+    for node in ast.walk(ast.parse(source)):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            assert not getattr(node, "level", 0), "use absolute imports"
+            prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
+            names = [prefix + alias.name for alias in node.names]
+            yield from (name.removeprefix("treadle.") for name in names if name.partition(".")[0] == "treadle")
+
+
+def forbidden_imports(module, source):
+    own = part_of(module)
+    others = {part_of(name) for name in imports_in(source)} - {own}
+    return {other for other in others if LEVELS[other] >= LEVELS[own] and (module, other) not in ALLOWED}
+
+
+def test_every_module_is_in_a_layer_and_imports_only_from_lower_layers():
+    for path in PACKAGE.rglob("*.py"):
+        module = ".".join(path.relative_to(PACKAGE).with_suffix("").parts)
+        assert module == "__init__" or part_of(module) != "treadle", f"add {module} to LAYERS"
+        assert not forbidden_imports(module, path.read_text()), module
+
+
+@pytest.mark.parametrize(
+    ("source", "part"),
+    [
+        ("from treadle._worker import process", "_worker"),
+        ("def later():\n    from treadle import _options", "_options"),
+        ("from treadle import get", "treadle"),
+        ("import treadle.util.dask", "util.dask"),
+    ],
+)
+def test_an_upward_or_sideways_import_is_found(source, part):
+    assert forbidden_imports("_serialization.pickling", source) == {part}

@@ -1,0 +1,208 @@
+"""Registered serializers, and the picklers that are reused from one value to the next."""
+
+import collections
+import copyreg
+import datetime
+import enum
+import fractions
+import logging
+import threading
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+
+import cloudpickle
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import treadle
+from treadle.util import deregister_serializer, register_serializer
+
+pytestmark = pytest.mark.usefixtures("job")
+
+Point = collections.namedtuple("Point", "x y")
+
+
+class Colour(enum.Enum):
+    RED = 1
+
+
+class Guarded:
+    """Cannot be pickled as it is."""
+
+    def __init__(self, number):
+        self.number, self.lock = number, threading.Lock()
+
+
+def register_guarded():
+    register_serializer(Guarded, serializer=lambda guarded: guarded.number, deserializer=Guarded)
+
+
+@pytest.fixture
+def registered():
+    register_guarded()
+    yield
+    deregister_serializer(Guarded)
+
+
+@pytest.mark.usefixtures("registered")
+def test_a_serializer_applies_to_puts_arguments_and_what_a_function_captured():
+    captured = Guarded(1)
+    add = treadle.remote(lambda argument, nested: captured.number + argument.number + nested["key"][0].number)
+    assert treadle.get(add.remote(Guarded(10), treadle.put({"key": [Guarded(100)]}))) == 111
+
+
+def test_a_task_registers_a_serializer_for_what_it_returns():
+    @treadle.remote(num_returns=2)
+    def make():
+        register_guarded()
+        return Guarded(1), Guarded(2)
+
+    assert [guarded.number for guarded in treadle.get(make.remote())] == [1, 2]
+
+
+@pytest.mark.usefixtures("registered")
+def test_a_serializer_does_not_apply_to_subclasses_or_once_it_is_deregistered():
+    with pytest.raises(TypeError, match="lock"):
+        treadle.put(type("Subclass", (Guarded,), {})(1))
+    deregister_serializer(Guarded)
+    with pytest.raises(TypeError, match="lock"):
+        treadle.put(Guarded(1))
+
+
+def test_a_ref_in_what_a_serializer_returns_keeps_its_object():
+    register_serializer(Guarded, serializer=lambda guarded: [treadle.put(guarded.number)], deserializer=tuple)
+    try:
+        outer = treadle.put(Guarded(7))
+    finally:
+        deregister_serializer(Guarded)
+    assert treadle.get(treadle.remote(lambda refs: treadle.get(refs[0])).remote(outer)) == 7
+
+
+@pytest.mark.treadle_only("Ray has serializers of its own for Arrow, which this would remove")
+@pytest.mark.parametrize("value", [np.arange(3), pa.array([1, 2, 3]), pa.table({"column": [1, 2, 3]})], ids=type)
+def test_a_serializer_wins_over_the_built_in_encoding_of_an_array_or_a_table(value):
+    register_serializer(type(value), serializer=len, deserializer=str)
+    try:
+        assert treadle.get([treadle.put(value), treadle.put([value])]) == ["3", ["3"]]
+    finally:
+        deregister_serializer(type(value))
+    assert type(treadle.get(treadle.put(value))) is type(value)
+
+
+@pytest.mark.treadle_only("Ray checks nothing")
+def test_a_mistaken_registration_is_refused():
+    with pytest.raises(TypeError, match="for a class"):
+        register_serializer(Guarded(1), serializer=str, deserializer=str)
+    with pytest.raises(TypeError, match="callable"):
+        register_serializer(Guarded, serializer=str, deserializer=None)
+
+
+@pytest.mark.treadle_only("it calls our own pickler")
+class TestReusedPicklers:
+    @pytest.fixture
+    def dumps(self):
+        from treadle._serialization.pickling import dumps
+
+        return dumps
+
+    def test_each_pickle_is_what_cloudpickle_writes_whatever_came_before(self, dumps):
+        class Local:
+            def method(self):
+                return Colour
+
+        values = [
+            *({1, 2}, datetime.date(2020, 1, 2), fractions.Fraction(1, 3), Point(1, 2), Colour.RED, Colour, Point),
+            *(Local, Local(), Local().method, lambda: Point, register_guarded, fractions.Fraction.from_float),
+            *(np, logging.getLogger(), {1: 2}.keys(), property(len), type(None), type(len), 1j, int | str),
+            *(np.arange(100_000), np.ones((300, 200), order="F"), [bytes(200_000), bytearray(200_000), Colour.RED]),
+        ]
+        for value in [*values, *reversed(values)]:
+            with pytest.raises(TypeError):
+                dumps([value, threading.Lock()])
+            assert dumps(value) == dumps(value) == cloudpickle.dumps(value, 5)
+
+    def test_a_module_that_is_registered_with_cloudpickle_travels_by_value(self, dumps):
+        cloudpickle.register_pickle_by_value(fractions)
+        try:
+            assert b"_make_skeleton_class" in dumps(fractions.Fraction(1, 3))
+        finally:
+            cloudpickle.unregister_pickle_by_value(fractions)
+
+    def test_a_reducer_that_is_given_to_copyreg_later_is_used(self, dumps, monkeypatch):
+        dumps(Colour.RED)
+        monkeypatch.setitem(copyreg.dispatch_table, Guarded, lambda guarded: (str, (guarded.number,)))
+        assert cloudpickle.loads(dumps(Guarded(4))) == "4"
+
+    def test_nothing_of_a_value_is_kept(self):
+        array = np.arange(10)
+        watched = weakref.ref(array)
+        treadle.get(treadle.put([array]))
+        del array
+        assert watched() is None
+
+    def test_threads_that_pickle_at_once_do_not_mix_their_values(self, dumps):
+        all_inside = threading.Barrier(4)
+
+        class Slow(int):
+            def __reduce__(self):
+                all_inside.wait()
+                return int, (int(self),)
+
+        with ThreadPoolExecutor(4) as pool:
+            pickles = list(pool.map(dumps, [[number, Slow(number)] for number in range(8)]))
+        assert list(map(cloudpickle.loads, pickles)) == [[number, number] for number in range(8)]
+
+
+def test_returns_of_a_class_that_travels_by_value_are_each_complete_and_keep_what_they_share_with_it():
+    @treadle.remote(num_returns=6)
+    def make():
+        class Row:
+            missing, weights, text = object(), np.arange(3), "long" * 50_000
+
+            def __init__(self, number):
+                self.number, self.note, self.array = number, Row.missing, np.full(2, number)
+
+            def describe(self):
+                return self.note is self.missing, int(self.weights.sum() + self.array.sum()), len(self.text)
+
+        return [Row(0), Row(1), [Row(2), Row(3)], {"row": Row(4)}, (), {5}]
+
+    refs = make.remote()
+    in_new_worker = treadle.remote(max_calls=1)(lambda pick, value: pick(value).describe())
+    picks = [lambda row: row, lambda row: row, lambda rows: rows[0], lambda rows: rows["row"]]
+    described = treadle.get([in_new_worker.remote(*pair) for pair in zip(picks, refs, strict=False)])
+    assert described == [(True, 3 + 2 * number, 200_000) for number in (0, 1, 2, 4)]
+    assert treadle.get(refs[4:]) == [(), {5}]
+
+
+@pytest.mark.treadle_only("it calls our own pickler")
+def test_a_class_is_pickled_once_for_many_values_unless_it_holds_a_ref_or_they_may_not_need_it():
+    from treadle._serialization.pickling import pickle_parts
+
+    pickled = []
+
+    class Counted:
+        def __reduce__(self):
+            pickled.append(self)
+            return int, ()
+
+    def times_pickled(**attributes):
+        kind, classes = type("Local", (), {"counted": Counted(), **attributes}), {}
+        pickled.clear()
+        assert len({pickle_parts(kind(), classes)[0] for _ in range(10)}) == 1
+        return len(pickled)
+
+    assert times_pickled() == 1
+    assert times_pickled(ref=treadle.put(1)) > 10
+    assert times_pickled(__reduce__=lambda _self: (int, ())) == 0
+
+
+def test_a_generator_may_change_a_class_between_its_returns():
+    @treadle.remote(num_returns=2)
+    def make():
+        kind = type("Local", (), {})
+        for kind.version in (1, 2):
+            yield kind()
+
+    assert treadle.get(make.remote()[1]).version == 2
