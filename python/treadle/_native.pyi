@@ -405,7 +405,7 @@ class Printout:
 
 # ---- Looking at the cluster
 
-def roster() -> list[NodeListing]:
+def membership() -> list[NodeListing]:
     """Every node that this process's node has heard of."""
 
 def reports() -> list[NodeReport]:

@@ -20,7 +20,7 @@ class NodeListing(TypedDict):
     store_bytes: int
     memory_limit_bytes: int
     python: tuple[int, int] | None
-    standing: Literal["alive", "degraded", "draining", "silent", "dead"]
+    status: Literal["alive", "degraded", "draining", "silent", "dead"]
 
 class NodeReport(NodeListing):
     available: dict[str, float]

@@ -5,29 +5,12 @@
 #![forbid(unsafe_code)]
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
-mod channel;
-pub mod failure;
-pub mod frame;
-pub mod ids;
-pub mod job;
-pub mod link_quality;
-pub mod member;
-pub mod message;
 pub mod node;
-pub mod outcome;
 pub mod owner;
-pub mod piece;
-pub mod resources;
-pub mod seal;
-pub mod segment;
+pub mod protocol;
+mod ref_counts;
 mod serial_map;
-mod tally;
-pub mod task;
-pub mod time;
-pub mod timing;
-mod tombstones;
 mod transport;
-pub mod wire;
 
 /// Peers with another version are refused in the handshake.
 pub const PROTOCOL_VERSION: u32 = 9;

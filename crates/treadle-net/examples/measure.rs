@@ -6,12 +6,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
-use treadle_core::piece::{BLOCK_BYTES, block_sum};
-use treadle_core::wire::Blob;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::piece::{BLOCK_BYTES, block_sum};
+use treadle_core::protocol::wire::Blob;
 use treadle_net::memory::{Buffer, fill_blocks};
-use treadle_net::{ClusterKey, Endpoint, Hello, Result, Welcome};
+use treadle_net::{ClusterKey, Connector, Hello, Result, Welcome};
 
 const GIB: usize = 1 << 30;
 /// Long enough for the pool to give everything back to the kernel, and a guest kernel to give it back to its host.
@@ -22,7 +22,7 @@ fn main() -> Result<()> {
         println!("{threads} GiB in buffers of {len} bytes, on {threads} threads; GiB/s cold, then warm");
         land("malloc", threads, len, Bytes::copy_from_slice);
         land("pool", threads, len, |source| copy_into(Buffer::private(len), source));
-        if len >= treadle_core::wire::SHARE_FROM_BYTES {
+        if len >= treadle_core::protocol::wire::SHARE_FROM_BYTES {
             land("shared", threads, len, |source| copy_into(Buffer::shared(len), source));
         }
     }
@@ -67,7 +67,7 @@ fn put() -> Result<()> {
 
 /// Both ends are on one thread, so these are the costs of both together.
 async fn links() -> Result<()> {
-    let endpoint = Endpoint::new(ClusterKey::generate());
+    let connector = Connector::new(ClusterKey::generate());
     let listener = treadle_net::listen(([127, 0, 0, 1], 0).into())?;
     let address = listener.local_addr()?.to_string();
     let (id, host, resources) = (NodeId::from_bits(1), String::new(), Default::default());
@@ -83,8 +83,8 @@ async fn links() -> Result<()> {
         python: None,
     };
     let welcome = Welcome { member, owner: None };
-    let answer = async || endpoint.answer_tcp(listener.accept().await?.0).await?.welcome(&welcome).await;
-    let link = async || tokio::try_join!(endpoint.dial(&address, &Hello::Admin), answer());
+    let answer = async || connector.answer_tcp(listener.accept().await?.0).await?.welcome(&welcome).await;
+    let link = async || tokio::try_join!(connector.dial(&address, &Hello::Admin), answer());
 
     let start = Instant::now();
     let ((mut near, _), mut far) = link().await?;

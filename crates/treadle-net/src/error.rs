@@ -3,7 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
-use treadle_core::{PROTOCOL_VERSION, wire};
+use treadle_core::PROTOCOL_VERSION;
+use treadle_core::protocol::wire;
 
 use crate::discovery::DiscoveryError;
 

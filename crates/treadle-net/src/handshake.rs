@@ -6,10 +6,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use treadle_core::PROTOCOL_VERSION;
-use treadle_core::frame::Lane;
-use treadle_core::ids::{NodeId, OwnerId};
-use treadle_core::member::Member;
-use treadle_core::wire;
+use treadle_core::protocol::frame::Lane;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::wire;
 
 use crate::error::{Error, Result};
 use crate::key::{ClusterKey, Proof, Purpose};

@@ -25,7 +25,7 @@ pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_uni
 pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
-pub use link::{Arrival, Endpoint, Link, ProgressMeter};
+pub use link::{Arrival, Connector, Link, ProgressMeter};
 pub use socket::listen;
 pub use spin::Spin;
 pub use system::{BURST_STACK_BYTES, cores, host_name, now, pid_namespace, random, unix_seconds};

@@ -8,7 +8,7 @@ use std::{fs, io};
 use rustix::net::sockopt;
 use rustix::process::{Pid, geteuid};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use treadle_core::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
+use treadle_core::protocol::timing::{CONNECT_LIMIT, LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
 
 use crate::error::{Error, Result};
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 const LONGEST_SPIN: Duration = Duration::from_micros(250);
 /// Longer than a spin, because an exchange is slower while everyone in it still sleeps.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use std::{fs, thread};
 
 use rustix::time::{ClockId, clock_gettime};
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 /// For threads that come in bursts. glibc keeps 40 MiB of ended threads' stacks for good: twenty of the usual size,
 /// but only two of these. Pages that are never touched cost nothing.

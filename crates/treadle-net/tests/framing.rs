@@ -6,8 +6,8 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use treadle_core::frame::Frame;
-use treadle_core::wire::{Blob, Blobs, Recurring};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::wire::{Blob, Blobs, DeduplicatedBlob};
 use treadle_net::Error;
 use treadle_net::framing::{FrameReader, FrameWriter};
 
@@ -71,9 +71,9 @@ proptest! {
         frames in vec(vec(0..7usize, 1..4), 1..12),
     ) {
         let payloads: Vec<Blob> = sizes.into_iter().zip(0u8..).map(|(len, byte)| vec![byte; len].into()).collect();
-        let frame = |picks: &Vec<usize>| picks.iter().map(|&pick| Recurring(payloads[pick].clone())).collect();
-        let sent: Vec<Vec<Recurring>> = frames.iter().map(frame).collect();
-        let mut received = Vec::<Vec<Recurring>>::new();
+        let frame = |input_indices: &Vec<usize>| input_indices.iter().map(|&pick| DeduplicatedBlob(payloads[pick].clone())).collect();
+        let sent: Vec<Vec<DeduplicatedBlob>> = frames.iter().map(frame).collect();
+        let mut received = Vec::<Vec<DeduplicatedBlob>>::new();
         FrameReader::default().feed(&stream_of(&sent, &[usize::MAX]), &mut received).unwrap();
         prop_assert_eq!(received, sent);
     }
@@ -102,8 +102,8 @@ proptest! {
 }
 
 #[test]
-fn recurring_payloads_cross_each_link_once_even_when_they_are_passed_on() {
-    let (function, table) = (Recurring(vec![1; 70_000].into()), Recurring(vec![2; 90_000].into()));
+fn deduplicated_payloads_cross_each_link_once_even_when_they_are_passed_on() {
+    let (function, table) = (DeduplicatedBlob(vec![1; 70_000].into()), DeduplicatedBlob(vec![2; 90_000].into()));
     let mut frames = vec![(function, table); 100];
     for _hop in 0..2 {
         let (stream, mut received) = (stream_of(&frames, &[usize::MAX]), Vec::new());

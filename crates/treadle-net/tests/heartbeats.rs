@@ -4,10 +4,10 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use treadle_core::ids::NodeId;
 use treadle_core::node::Event;
-use treadle_core::time::Time;
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::heartbeat::{Heartbeats, Metrics};
 use treadle_net::{ClusterKey, now};
 
@@ -44,5 +44,7 @@ fn only_the_right_node_with_the_key_and_a_working_core_answers() {
         assert!(next().iter().all(|&node| node == healthy.0));
     }
     stuck.note_progress(ALWAYS);
-    assert!((0..Duration::from_secs(30).div_duration_f32(BEAT) as u32).any(|_| next().contains(&wedged.0)));
+    assert!(
+        (0..Duration::from_secs(30).div_duration_f32(HEARTBEAT_INTERVAL) as u32).any(|_| next().contains(&wedged.0))
+    );
 }

@@ -16,12 +16,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::UnixListener;
 use treadle_core::PROTOCOL_VERSION;
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
-use treadle_core::wire::{Blob, Blobs, Recurring, SHARE_FROM_BYTES};
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::wire::{Blob, Blobs, DeduplicatedBlob, SHARE_FROM_BYTES};
 use treadle_net::memory::{self, Buffer, fill_blocks};
 use treadle_net::{
-    Arrival, ClusterKey, Connection, Endpoint, Error, Hello, Result, Welcome, connect_tls, connect_unix,
+    Arrival, ClusterKey, Connection, Connector, Error, Hello, Result, Welcome, connect_tls, connect_unix,
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -45,13 +45,13 @@ impl Server {
         let _inside = runtime.enter();
         let (tcp, unix) =
             (treadle_net::listen(([127, 0, 0, 1], 0).into()).unwrap(), UnixListener::bind(&socket).unwrap());
-        let (address, endpoint) = (tcp.local_addr().unwrap().to_string(), Arc::new(Endpoint::new(key.clone())));
+        let (address, connector) = (tcp.local_addr().unwrap().to_string(), Arc::new(Connector::new(key.clone())));
         let serve = async move {
             loop {
-                let endpoint = endpoint.clone();
+                let connector = connector.clone();
                 tokio::select! {
-                    Ok((caller, _)) = tcp.accept() => tokio::spawn(async move { echo::<T>(endpoint.answer_tcp(caller).await?).await }),
-                    Ok((caller, _)) = unix.accept() => tokio::spawn(async move { echo::<T>(endpoint.answer_unix(caller).await?).await }),
+                    Ok((caller, _)) = tcp.accept() => tokio::spawn(async move { echo::<T>(connector.answer_tcp(caller).await?).await }),
+                    Ok((caller, _)) = unix.accept() => tokio::spawn(async move { echo::<T>(connector.answer_unix(caller).await?).await }),
                 };
             }
         };
@@ -170,15 +170,15 @@ fn a_block_is_not_filled_again_while_it_is_held_and_a_full_hatch_holds_nobody_up
 
 #[test]
 fn what_is_kept_outlasts_the_block_or_the_address_that_it_had() {
-    type Frame = (Recurring, Recurring, Blob);
+    type Frame = (DeduplicatedBlob, DeduplicatedBlob, Blob);
     let server = Server::start_echoing::<Frame>();
     let filled = |byte: u8| Blob::from(vec![byte; 200_000]);
-    let shared = Recurring(Blob(patterned(Buffer::shared(SHARE_FROM_BYTES).unwrap())));
+    let shared = DeduplicatedBlob(Blob(patterned(Buffer::shared(SHARE_FROM_BYTES).unwrap())));
     for connection in server.connect_both_ways(&server.key) {
-        let (mut connection, lasting) = (connection.unwrap(), Recurring(filled(255)));
+        let (mut connection, lasting) = (connection.unwrap(), DeduplicatedBlob(filled(255)));
         for round in 0..40 {
             // The others are dropped each time, and are of its size, so the next would fit where any of them was.
-            let passing = if round % 3 == 0 { shared.clone() } else { Recurring(filled(round)) };
+            let passing = if round % 3 == 0 { shared.clone() } else { DeduplicatedBlob(filled(round)) };
             let sent = (lasting.clone(), passing, filled(100 + round));
             assert!(connection.request::<Frame>(&sent, PATIENCE).unwrap() == sent, "round {round}");
         }

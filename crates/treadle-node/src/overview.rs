@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use treadle_core::Map;
-use treadle_core::ids::{JobId, NodeId};
-use treadle_core::job::{Origin, Score};
-use treadle_core::member::{Listing, Standing};
-use treadle_core::node::{Counters, Incident};
-use treadle_core::resources::{Resources, UNIT};
+use treadle_core::node::Incident;
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::job::{JobOrigin, TaskCounts};
+use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::report::Counters;
+use treadle_core::protocol::resources::{Resources, UNIT};
 
 use crate::daemon::admin::Account;
 
@@ -64,11 +65,11 @@ pub struct JobRow {
     pub id: JobId,
     pub job_id: String,
     /// None if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
-    pub driver: Option<Origin>,
+    pub driver: Option<JobOrigin>,
     /// The driver has stopped answering. Its job keeps its objects and actors, in case it comes back.
     pub driver_is_silent: bool,
     pub age_s: Option<u64>,
-    pub tasks: Score,
+    pub tasks: TaskCounts,
     pub tasks_running: usize,
     pub workers: usize,
     pub cpus: f64,
@@ -87,21 +88,24 @@ pub struct FailureRow {
 }
 
 impl Overview {
-    pub fn new(mut roster: Vec<Listing>, accounts: &Map<NodeId, Account>) -> Self {
-        roster.sort_by_key(|listing| (listing.standing, listing.member.host.clone(), listing.member.port));
-        let nodes = roster.iter().map(|listing| node(listing, accounts.get(&listing.member.id))).collect();
+    pub fn new(mut membership: Vec<MemberState>, accounts: &Map<NodeId, Account>) -> Self {
+        membership.sort_by_key(|member_state| {
+            (member_state.status, member_state.member.host.clone(), member_state.member.port)
+        });
+        let nodes =
+            membership.iter().map(|member_state| node(member_state, accounts.get(&member_state.member.id))).collect();
         Self { nodes, jobs: jobs(accounts), failures: failures(accounts) }
     }
 }
 
-fn node(Listing { member, standing, .. }: &Listing, account: Option<&Account>) -> NodeRow {
-    let is_catching_up = *standing == Standing::Alive && account.is_some_and(|account| account.report.is_catching_up);
+fn node(MemberState { member, status, .. }: &MemberState, account: Option<&Account>) -> NodeRow {
+    let is_catching_up = *status == MemberStatus::Alive && account.is_some_and(|account| account.report.is_catching_up);
     NodeRow {
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
-        alive: standing.is_running() && !is_catching_up,
-        state: if is_catching_up { CATCHING_UP } else { standing.name() },
+        alive: status.is_running() && !is_catching_up,
+        state: if is_catching_up { CATCHING_UP } else { status.name() },
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),
@@ -127,7 +131,7 @@ fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
 }
 
 fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
-    let all_cpu: u64 = accounts.values().map(|account| account.report.listing.member.resources.cpu).sum();
+    let all_cpu: u64 = accounts.values().map(|account| account.report.member_state.member.resources.cpu).sum();
     let now = treadle_net::unix_seconds();
     let mut shares = Map::<JobId, Vec<_>>::default();
     for share in accounts.values().flat_map(|account| &account.shares) {
@@ -137,8 +141,8 @@ fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
     for (id, shares) in shares {
         let driver = shares.iter().find_map(|share| share.origin.clone());
         let cpu: u64 = shares.iter().map(|share| share.cpu).sum();
-        let mut tasks = Score::default();
-        shares.iter().for_each(|share| tasks += share.score);
+        let mut tasks = TaskCounts::default();
+        shares.iter().for_each(|share| tasks += share.task_counts);
         rows.push(JobRow {
             id,
             job_id: id.driver.to_string(),
@@ -159,7 +163,7 @@ fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
 fn failures(accounts: &Map<NodeId, Account>) -> Vec<FailureRow> {
     let mut told: Vec<_> = accounts
         .values()
-        .flat_map(|account| account.incidents.iter().map(move |recent| (recent, &account.report.listing.member)))
+        .flat_map(|account| account.incidents.iter().map(move |recent| (recent, &account.report.member_state.member)))
         .collect();
     told.sort_by_key(|(recent, _)| recent.age);
     let (mut rows, mut places) = (Vec::<FailureRow>::new(), Map::<&Incident, usize>::default());

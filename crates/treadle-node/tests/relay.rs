@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use treadle_core::frame::{Frame, Lane, Packet, Signals};
-use treadle_core::ids::{NodeId, Party};
-use treadle_core::member::Standing;
-use treadle_core::message::{FetchStatus, Message, NodeToNode, RequestId};
-use treadle_core::wire::Blobs;
+use treadle_core::protocol::frame::{Frame, Lane, Packet, PacketFlags};
+use treadle_core::protocol::ids::{Endpoint, NodeId};
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::message::{FetchStatus, Message, NodeToNode, RequestId};
+use treadle_core::protocol::wire::Blobs;
 use treadle_net::discovery::Home;
 use treadle_net::framing::Received;
 use treadle_net::memory::{Buffer, fill_blocks};
@@ -59,10 +59,15 @@ impl Node {
         let (mut admin, mut driver, deadline) =
             (self.connect(Hello::Admin), self.connect(DRIVER), Instant::now() + within);
         while Instant::now() < deadline {
-            driver.sender.queue(&packet(party(&driver), node.into(), Lane::Main, 0, &Bytes::new()));
+            driver.sender.queue(&packet(endpoint(&driver), node.into(), Lane::Main, 0, &Bytes::new()));
             driver.sender.flush_by(Instant::now() + PATIENCE).unwrap();
-            let Reply::Roster(roster) = admin.request(&Request::Roster, PATIENCE).unwrap() else { panic!() };
-            if roster.iter().any(|listing| listing.member.id == node && listing.standing == Standing::Dead) {
+            let Reply::Membership(membership) = admin.request(&Request::Membership, PATIENCE).unwrap() else {
+                panic!()
+            };
+            if membership
+                .iter()
+                .any(|member_state| member_state.member.id == node && member_state.status == MemberStatus::Dead)
+            {
                 return true;
             }
             thread::sleep(Duration::from_millis(50));
@@ -70,14 +75,19 @@ impl Node {
         false
     }
 
-    fn await_standing_of(&self, other: &Node, standing: Standing) {
+    fn await_status_of(&self, other: &Node, status: MemberStatus) {
         let (mut admin, deadline) = (self.connect(Hello::Admin), Instant::now() + PATIENCE);
         loop {
-            let Reply::Roster(roster) = admin.request(&Request::Roster, PATIENCE).unwrap() else { panic!() };
-            if roster.iter().any(|listing| listing.member.pid == other.process.id() && listing.standing == standing) {
+            let Reply::Membership(membership) = admin.request(&Request::Membership, PATIENCE).unwrap() else {
+                panic!()
+            };
+            if membership
+                .iter()
+                .any(|member_state| member_state.member.pid == other.process.id() && member_state.status == status)
+            {
                 return;
             }
-            assert!(Instant::now() < deadline, "{roster:?}");
+            assert!(Instant::now() < deadline, "{membership:?}");
             thread::sleep(Duration::from_millis(5));
         }
     }
@@ -89,23 +99,23 @@ impl Drop for Node {
     }
 }
 
-fn party(driver: &Connection) -> Party {
+fn endpoint(driver: &Connection) -> Endpoint {
     driver.welcome.owner.unwrap().into()
 }
 
-fn packet(from: Party, to: Party, lane: Lane, sequence: u64, payload: &Bytes) -> Frame {
+fn packet(from: Endpoint, to: Endpoint, lane: Lane, sequence: u64, payload: &Bytes) -> Frame {
     let message = Message::NodeToNode(NodeToNode::Fetched {
         id: RequestId(0),
         pieces: Blobs(vec![payload.clone()]),
         status: FetchStatus::Whole,
     });
     let messages = Some(Arc::new(vec![message]));
-    Frame::Packet(Packet { from, to, lane, sequence, acknowledged: 0, signals: Signals::default(), messages })
+    Frame::Packet(Packet { from, to, lane, sequence, acknowledged: 0, flags: PacketFlags::default(), messages })
 }
 
 /// Sends `count` payloads on each lane, and checks that as many arrive from the other driver, whole and in order.
-fn exchange(driver: &mut Connection, other: Party, payloads: &[Bytes], count: u64) {
-    let (us, deadline) = (party(driver), Instant::now() + PATIENCE);
+fn exchange(driver: &mut Connection, other: Endpoint, payloads: &[Bytes], count: u64) {
+    let (us, deadline) = (endpoint(driver), Instant::now() + PATIENCE);
     let payload = |sequence: u64| &payloads[sequence as usize % payloads.len()];
     for (sequence, lane) in (0..count).flat_map(|sequence| [(sequence, Lane::Main), (sequence, Lane::Bulk)]) {
         driver.sender.queue(&packet(us, other, lane, sequence, payload(sequence)));
@@ -134,15 +144,15 @@ fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
     let mut local = small.connect(DRIVER);
     let mut remote = connect_tls(&large.address, &large.key, DRIVER, PATIENCE).unwrap();
     for (node, driver) in [(&small, &mut local), (&large, &mut remote)] {
-        let answer: Frame = driver.request(&Frame::Pulse { watching: Vec::new() }, PATIENCE).unwrap();
-        assert!(matches!(answer, Frame::Verdicts(_)), "{} answered {answer:?}", node.address);
+        let answer: Frame = driver.request(&Frame::WatchRequest { watching: Vec::new() }, PATIENCE).unwrap();
+        assert!(matches!(answer, Frame::HealthReport(_)), "{} answered {answer:?}", node.address);
     }
     let payloads = [10, 9000, 125_000, 3 << 20].map(|len| {
         let mut buffer = Buffer::shared(len).unwrap();
         fill_blocks(&mut buffer, 251, |offset, block| block.fill(offset as u8));
         buffer.freeze()
     });
-    let (to_local, to_remote) = (party(&local), party(&remote));
+    let (to_local, to_remote) = (endpoint(&local), endpoint(&remote));
     thread::scope(|scope| {
         scope.spawn(|| exchange(&mut local, to_remote, &payloads, 100));
         exchange(&mut remote, to_local, &payloads, 100);
@@ -153,18 +163,18 @@ fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
 fn a_killed_neighbour_is_known_to_be_dead_not_merely_silent() {
     let home = tempfile::tempdir().unwrap();
     let (small, mut large) = Node::pair(&home);
-    small.await_standing_of(&large, Standing::Alive);
+    small.await_status_of(&large, MemberStatus::Alive);
     large.process.kill().unwrap();
-    small.await_standing_of(&large, Standing::Dead);
+    small.await_status_of(&large, MemberStatus::Dead);
 }
 
 #[test]
 fn a_paused_neighbour_falls_silent_and_comes_back() {
     let home = tempfile::tempdir().unwrap();
     let (small, large) = Node::pair(&home);
-    for (signal, standing) in [(Signal::STOP, Standing::Silent), (Signal::CONT, Standing::Alive)] {
+    for (signal, status) in [(Signal::STOP, MemberStatus::Silent), (Signal::CONT, MemberStatus::Alive)] {
         kill_process(Pid::from_child(&large.process), signal).unwrap();
-        small.await_standing_of(&large, standing);
+        small.await_status_of(&large, status);
     }
 }
 
@@ -175,7 +185,7 @@ fn whoever_answers_at_a_nodes_address_proves_its_death_only_by_advertising_that_
     let home = tempfile::tempdir().unwrap();
     let observer = Node::start(&home, &["--cpus=1"]);
     let victim = Node::start(&home, &["--cpus=1", AFAR, "--join", &observer.address]);
-    observer.await_standing_of(&victim, Standing::Alive);
+    observer.await_status_of(&victim, MemberStatus::Alive);
     let (id, address) = (victim.connect(Hello::Admin).welcome.member.id, victim.address.clone());
     drop(victim);
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 pub use treadle_net::now;
 
 use crate::lock;

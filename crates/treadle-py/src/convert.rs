@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use treadle_core::ids::NodeId;
-use treadle_core::resources::Resources;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::resources::Resources;
 
 pub fn parse_node_id(hex: &str) -> PyResult<NodeId> {
     let bits = u64::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 16);

@@ -27,7 +27,7 @@ mod _native {
     #[pymodule_export]
     use crate::calls::{
         actors::{find_actor, kill_actor},
-        cluster::{census, reports, roster},
+        cluster::{census, membership, reports},
         failure::Failure,
         feed::Feed,
         get::get,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 #[derive(Debug)]
 pub struct Agenda<T> {

@@ -2,7 +2,7 @@
 
 use std::fmt::{Arguments, Write as _};
 
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 #[derive(Debug)]
 pub struct Trace(Option<String>);

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use treadle_core::ids::{JobId, NodeId, ObjectId, OwnerId, Party};
-use treadle_core::member::{Member, Standing};
 use treadle_core::node::{self, Event, Node};
 use treadle_core::owner::{self, Answer, Owner, Step};
-use treadle_core::piece;
-use treadle_core::task::Job;
-use treadle_core::time::Time;
-use treadle_core::timing::{FORGET_AFTER, TICK};
+use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, ObjectId, OwnerId};
+use treadle_core::protocol::member::{Member, MemberStatus};
+use treadle_core::protocol::piece;
+use treadle_core::protocol::task::Job;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{FORGET_AFTER, TICK};
 
 const NODES: usize = 5;
 const MOMENTS: Duration = Duration::from_secs(20);
@@ -84,12 +84,12 @@ impl Cluster {
             self.nodes[from].poll(now, &mut effects);
             for effect in effects {
                 match effect {
-                    node::Effect::Send { link: Party::Owner(_), frame } => self.driver.handle(now, frame),
-                    node::Effect::Send { link: Party::Node(to), frame } => {
+                    node::Effect::Send { link: Endpoint::Owner(_), frame } => self.driver.handle(now, frame),
+                    node::Effect::Send { link: Endpoint::Node(to), frame } => {
                         let to = to.machine() as usize;
                         if self.cut_off.contains(&from) == self.cut_off.contains(&to) {
                             if self.links.insert((from, to)) {
-                                self.nodes[to].handle(now, Event::Met(self.members[from].clone()));
+                                self.nodes[to].handle(now, Event::HandshakeCompleted(self.members[from].clone()));
                             }
                             self.nodes[to].handle(now, Event::Frame { link: self.members[from].id.into(), frame });
                         }
@@ -114,9 +114,9 @@ impl Cluster {
     fn get(&mut self, object: ObjectId) -> Option<Bytes> {
         let answer = match self.driver.get(&[object.span()], Default::default()) {
             Step::Done(answer) => answer,
-            Step::Pending(ticket) => {
+            Step::Pending(operation) => {
                 self.run_for(MOMENTS);
-                self.driver.take_answer(ticket)?
+                self.driver.take_answer(operation)?
             }
         };
         if let Answer::Pieces(pieces, ..) = answer { pieces.into_iter().next() } else { None }
@@ -126,8 +126,8 @@ impl Cluster {
         (1..NODES).filter(|&nth| self.nodes[nth].report().stored_parts > 0).collect()
     }
 
-    fn standings_listed_by(&self, nth: usize) -> Vec<Standing> {
-        self.nodes[nth].roster().iter().map(|listing| listing.standing).collect()
+    fn statuses_listed_by(&self, nth: usize) -> Vec<MemberStatus> {
+        self.nodes[nth].membership().iter().map(|member_state| member_state.status).collect()
     }
 }
 
@@ -151,10 +151,10 @@ fn a_node_leaves_the_membership_after_an_hour_and_rejoins_whenever_it_returns() 
         let mut cluster = Cluster::start();
         cluster.cut_off(&[4]);
         cluster.run_for(absence);
-        (0..4).for_each(|nth| assert_eq!(cluster.standings_listed_by(nth), [Standing::Alive; 4]));
+        (0..4).for_each(|nth| assert_eq!(cluster.statuses_listed_by(nth), [MemberStatus::Alive; 4]));
         cluster.cut_off(&[]);
         cluster.run_for(MOMENTS);
-        (0..NODES).for_each(|nth| assert_eq!(cluster.standings_listed_by(nth), [Standing::Alive; NODES]));
+        (0..NODES).for_each(|nth| assert_eq!(cluster.statuses_listed_by(nth), [MemberStatus::Alive; NODES]));
     }
 }
 

@@ -5,12 +5,12 @@ mod stage;
 use std::time::Duration;
 
 use stage::{member, ticks};
-use treadle_core::frame::{Frame, Lane, Packet, Signals};
-use treadle_core::ids::{OwnerId, Party};
-use treadle_core::member::Member;
 use treadle_core::node::{Effect, Event, Node};
-use treadle_core::time::Time;
-use treadle_core::timing::FORGET_AFTER;
+use treadle_core::protocol::frame::{Frame, Lane, Packet, PacketFlags};
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::FORGET_AFTER;
 
 const HOURS: Duration = FORGET_AFTER.saturating_mul(2);
 
@@ -26,15 +26,15 @@ fn mentions(node: &Node, name: impl std::fmt::Debug) -> usize {
     format!("{node:?}").matches(&format!("{name:?}")).count()
 }
 
-fn packet(from: Party, to: Party) -> Frame {
-    let signals = Signals::default();
-    Frame::Packet(Packet { from, to, lane: Lane::Main, sequence: 0, acknowledged: 0, signals, messages: None })
+fn packet(from: Endpoint, to: Endpoint) -> Frame {
+    let flags = PacketFlags::default();
+    Frame::Packet(Packet { from, to, lane: Lane::Main, sequence: 0, acknowledged: 0, flags, messages: None })
 }
 
 #[test]
 fn nothing_is_left_of_dead_workers() {
     let (home, me) = (member(1).id, member(0).id.into());
-    let gone = |nth| Frame::Gone { owner: OwnerId::worker(home, nth), to: me };
+    let gone = |nth| Frame::OwnerDied { owner: OwnerId::worker(home, nth), to: me };
     let node = long_after((0..1000).map(|nth| Event::Frame { link: home.into(), frame: gone(nth) }));
     assert_eq!(mentions(&node, home), 0);
 }
@@ -44,7 +44,7 @@ fn only_its_grave_is_left_of_a_dead_node_that_a_living_driver_dealt_with() {
     let (driver, other) = (OwnerId::driver(member(0).id, 0), member(1).id);
     let node = long_after([
         Event::Attached { owner: driver, moves: 0 },
-        Event::Met(member(1)),
+        Event::HandshakeCompleted(member(1)),
         Event::Frame { link: other.into(), frame: packet(other.into(), driver.into()) },
         Event::Frame { link: other.into(), frame: packet(OwnerId::worker(other, 1).into(), driver.into()) },
         Event::ProvedDead(other),
@@ -63,6 +63,6 @@ fn a_driver_that_slept_for_hours_is_still_told_that_its_job_has_ended() {
     assert!(
         effects
             .iter()
-            .any(|it| matches!(it, Effect::Send { frame: Frame::Gone { owner, .. }, .. } if *owner == driver))
+            .any(|it| matches!(it, Effect::Send { frame: Frame::OwnerDied { owner, .. }, .. } if *owner == driver))
     );
 }

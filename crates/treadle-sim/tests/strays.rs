@@ -5,22 +5,22 @@ mod stage;
 use std::time::Duration;
 
 use stage::{member, ticks};
-use treadle_core::frame::Frame;
-use treadle_core::ids::{JobId, OwnerId};
-use treadle_core::member::{Member, Standing};
 use treadle_core::node::{self, Event, Node};
 use treadle_core::owner::{self, Owner};
-use treadle_core::task::Job;
-use treadle_core::time::Time;
-use treadle_core::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{JobId, OwnerId};
+use treadle_core::protocol::member::{Member, MemberStatus};
+use treadle_core::protocol::task::Job;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
 /// Nodes 0 and 1 have never met. 1 calls 0 in search of the dead node 2, and only afterwards does 0 hear of `known`.
 fn meet_after_a_wrong_number(known: u16) -> bool {
     let mut nodes = [0, 1].map(|number| Node::new(Member::clone(&member(number)), 0, Time(0)));
-    nodes[0].handle(Time(0), Event::WrongNumber { caller: member(1), wanted: member(2).id });
+    nodes[0].handle(Time(0), Event::MisdirectedDial { caller: member(1), wanted: member(2).id });
     for now in ticks(Duration::from_secs(3)) {
         if now == Time(0) + Duration::from_secs(1) {
-            nodes[0].handle(now, Event::Met(member(known)));
+            nodes[0].handle(now, Event::HandshakeCompleted(member(known)));
             nodes[0].handle(now, Event::ProvedDead(member(known).id));
         }
         for (from, to) in [(0_u16, 1_u16), (1, 0)] {
@@ -35,7 +35,9 @@ fn meet_after_a_wrong_number(known: u16) -> bool {
             }
         }
     }
-    nodes.iter().all(|node| node.roster().iter().filter(|listing| listing.standing == Standing::Alive).count() == 2)
+    nodes.iter().all(|node| {
+        node.membership().iter().filter(|member_state| member_state.status == MemberStatus::Alive).count() == 2
+    })
 }
 
 #[test]

@@ -32,7 +32,7 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
     """
     events: list[Event] = []
     # A worker's track must have a number that no node has, or it is taken for that node's main thread.
-    nodes = [node for node in _native.roster() if node["standing"] in ("alive", "degraded", "draining")]
+    nodes = [node for node in _native.membership() if node["status"] in ("alive", "degraded", "draining")]
     track = len(nodes)
     for process, node in enumerate(sorted(nodes, key=lambda node: node["address"]), start=1):
         by_worker, remark = _collect(node["node_id"])

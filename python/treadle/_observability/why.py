@@ -34,7 +34,7 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
         return harmless(f"It {state} {type(error).__name__}: {str(error).splitlines()[-1]}")
     if not chain or chain[0]["cause"] == "ready":
         return "It is ready."
-    nodes = {node["node_id"]: node for node in _native.roster()}
+    nodes = {node["node_id"]: node for node in _native.membership()}
     steps = [(name, _predicate(clue, nodes)) for name, clue in _last_word_on_each_task(chain)]
     clauses = [f"{name}{', which' if position else ''} {predicate}" for position, (name, predicate) in enumerate(steps)]
     if (skipped := len(clauses) - 2 * _ENDS_SHOWN) > 1:
@@ -94,7 +94,7 @@ def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
 
 
 def _shortfall(demand: Mapping[str, float], nodes: Mapping[str, NodeListing]) -> str:
-    offers = [node["resources"] for node in nodes.values() if node["standing"] != "dead"]
+    offers = [node["resources"] for node in nodes.values() if node["status"] != "dead"]
     most = {name: max((offer.get(name, 0.0) for offer in offers), default=0.0) for name in demand}
     if lacking := {name: amount for name, amount in demand.items() if amount > most[name]}:
         some = {name: most[name] for name in lacking if most[name]}

@@ -74,7 +74,7 @@ class Setup(NamedTuple):
     def check_nodes(self, nodes: Iterable[NodeListing]) -> None:
         """Functions travel as bytecode, which only the same minor version can run."""
         for node in nodes:
-            if node["standing"] == "alive" and node["python"] is not None:
+            if node["status"] == "alive" and node["python"] is not None:
                 self._check_python(node["address"], ".".join(map(str, node["python"])))
 
     def start_up_variables(self) -> dict[str, str]:

@@ -31,7 +31,7 @@ class NodeInfo(TypedDict):
 
 def nodes() -> list[NodeInfo]:
     """Every node that has been heard of, living or not."""
-    return [_describe(node) for node in _native.roster()]
+    return [_describe(node) for node in _native.membership()]
 
 
 def cluster_resources() -> dict[str, float]:
@@ -59,7 +59,7 @@ def _memory(node: NodeListing, store_bytes: int) -> dict[str, float]:
 
 
 def _describe(node: NodeListing) -> NodeInfo:
-    host, alive = node["host"], node["standing"] in ("alive", "degraded", "draining")
+    host, alive = node["host"], node["status"] in ("alive", "degraded", "draining")
     return NodeInfo(
         NodeID=node["node_id"],
         Alive=alive,
@@ -74,7 +74,7 @@ def _describe(node: NodeListing) -> NodeInfo:
         Address=node["address"],
         MetricsUrl=f"http://{f'[{host}]' if ':' in host else host}:{node['http_port']}/metrics",
         Pid=node["pid"],
-        State=node["standing"],
+        State=node["status"],
     )
 
 

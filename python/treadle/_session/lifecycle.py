@@ -153,7 +153,7 @@ def _begin_job(setup: Setup, packed: list[Packed]) -> None:
 
     try:
         # Until it has the roster, a driver whose node dies also knows of no other to move to.
-        setup.check_nodes(_native.roster())
+        setup.check_nodes(_native.membership())
         _native.set_job_setup(setup._replace(parcels=[each.ship() for each in packed]).encode())
         _driver.echo = Echo()
     except BaseException:

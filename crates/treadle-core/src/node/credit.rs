@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 
 use crate::Map;
-use crate::ids::Party;
+use crate::protocol::ids::Endpoint;
 use crate::transport::{Receipt, Transport};
 
 /// The limit for large items. With the limit for small ones and one item of overshoot, it leaves about half of the 128 MiB
@@ -30,7 +30,7 @@ const SHARES: u64 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Consumer {
     /// Another node, or one of this node's processes.
-    Reader(Party),
+    Reader(Endpoint),
     /// Data that stays in the node for now and is bounded by other means, such as the inputs of a task with no worker yet.
     Staging,
     /// Repair and compaction, which bound what they keep themselves.
@@ -112,8 +112,8 @@ impl<T> ByteCredit<T> {
     /// Call this once in each poll, after the messages that carry the data have been given to the transport.
     pub fn settle(&mut self, transport: &mut Transport) {
         let is_delivered = |(grant, receipt): &mut (Grant, Option<Receipt>)| match grant.consumer {
-            Consumer::Reader(party) => {
-                let receipt = *receipt.get_or_insert_with(|| transport.request_receipt(party));
+            Consumer::Reader(endpoint) => {
+                let receipt = *receipt.get_or_insert_with(|| transport.request_receipt(endpoint));
                 transport.is_delivered(receipt)
             }
             Consumer::Staging | Consumer::Maintenance => true,
@@ -124,12 +124,12 @@ impl<T> ByteCredit<T> {
     }
 
     /// The parties that hold credit or wait for it.
-    pub fn readers(&self) -> impl Iterator<Item = Party> {
+    pub fn readers(&self) -> impl Iterator<Item = Endpoint> {
         let consumers = self.small.accounts.keys().chain(self.large.accounts.keys());
-        consumers.filter_map(|consumer| if let Consumer::Reader(party) = consumer { Some(*party) } else { None })
+        consumers.filter_map(|consumer| if let Consumer::Reader(endpoint) = consumer { Some(*endpoint) } else { None })
     }
 
-    pub fn set_silent(&mut self, reader: Party, is_silent: bool) {
+    pub fn set_silent(&mut self, reader: Endpoint, is_silent: bool) {
         for pool in [&mut self.small, &mut self.large] {
             let account = pool.accounts.get_mut(&Consumer::Reader(reader));
             if let Some(account) = account.filter(|account| account.is_silent != is_silent) {
@@ -199,13 +199,13 @@ mod tests {
     use std::iter;
 
     use super::*;
-    use crate::ids::NodeId;
-    use crate::message::{Message, NodeToNode};
-    use crate::time::Time;
+    use crate::protocol::ids::NodeId;
+    use crate::protocol::message::{Message, NodeToNode};
+    use crate::protocol::time::Time;
 
     const ITEM: u64 = 4 << 20;
 
-    fn party(number: u64) -> Party {
+    fn endpoint(number: u64) -> Endpoint {
         NodeId::from_bits(number).into()
     }
 
@@ -213,7 +213,7 @@ mod tests {
     fn asked_by(readers: u64) -> ByteCredit<u64> {
         let mut credit = ByteCredit::default();
         for number in 0..readers {
-            (0..100).for_each(|_| credit.request(Consumer::Reader(party(number)), ITEM, number));
+            (0..100).for_each(|_| credit.request(Consumer::Reader(endpoint(number)), ITEM, number));
         }
         credit
     }
@@ -253,17 +253,17 @@ mod tests {
     fn silent_readers_get_nothing_more_and_do_not_block_the_others() {
         let (mut credit, silent) = (asked_by(13), 0..12);
         let _held = grant_all(&mut credit);
-        silent.for_each(|number| credit.set_silent(party(number), true));
+        silent.for_each(|number| credit.set_silent(endpoint(number), true));
         let granted = grant_all(&mut credit);
         assert!(!granted.is_empty() && granted.iter().all(|(_, reader)| *reader == 12));
     }
 
     #[test]
     fn credit_comes_back_only_when_the_reader_has_acknowledged_the_data() {
-        let (holder, reader, now) = (party(100), party(0), Time(0));
+        let (holder, reader, now) = (endpoint(100), endpoint(0), Time(0));
         let (mut credit, mut near, mut far) = (asked_by(1), Transport::new(holder), Transport::new(reader));
         grant_all(&mut credit).into_iter().for_each(|(grant, _)| credit.release_on_delivery(grant));
-        near.send(reader, Message::NodeToNode(NodeToNode::Befriend));
+        near.send(reader, Message::NodeToNode(NodeToNode::AddNeighbour));
         credit.settle(&mut near);
         assert!(credit.grant_next().is_none());
 

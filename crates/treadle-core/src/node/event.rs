@@ -5,22 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use super::{DrainReport, Speed};
-use crate::frame::{Frame, Lane};
-use crate::ids::{JobId, NodeId, OwnerId, Party};
-use crate::link_quality::{LinkSample, StallNotice};
-use crate::member::{Listing, Member};
-use crate::resources::Resources;
-use crate::wire::Blob;
+use crate::protocol::frame::{Frame, Lane};
+use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use crate::protocol::link_quality::{LinkSample, StallNotice};
+use crate::protocol::member::Member;
+use crate::protocol::speed::Speed;
+use crate::protocol::wire::Blob;
 
 #[derive(Debug)]
 pub enum Event {
     /// `link` is who is at the other end of the link, not who wrote the frame.
-    Frame { link: Party, frame: Frame },
+    Frame { link: Endpoint, frame: Frame },
     /// A handshake with this node succeeded, in either direction.
-    Met(Arc<Member>),
+    HandshakeCompleted(Arc<Member>),
     /// The node at the address that we were told to join through is this one.
     JoinThrough(Arc<Member>),
     /// Nothing listens at this node's address. A firewall can say that too, so it is no proof of death.
@@ -28,7 +26,7 @@ pub enum Event {
     /// Another node answers at its address, or nothing does and the address is loopback.
     ProvedDead(NodeId),
     /// A node called our address, but wanted another node, and no link was made.
-    WrongNumber { caller: Arc<Member>, wanted: NodeId },
+    MisdirectedDial { caller: Arc<Member>, wanted: NodeId },
     /// These nodes answered a heartbeat after these round trips, and their core loops are making progress.
     Heartbeats(Vec<(NodeId, Duration)>),
     /// A heartbeat from this node carried a notice.
@@ -66,7 +64,7 @@ pub enum Event {
 #[derive(Debug)]
 pub enum Effect {
     /// Frames for one link and lane stay in order. If the link is down, dial it; frames may be dropped meanwhile.
-    Send { link: Party, frame: Frame },
+    Send { link: Endpoint, frame: Frame },
     /// This node is dead: close its links, and stop dialling it.
     Forget(NodeId),
     /// This node has left the membership, but may call again: close its links, and drop what is queued for it.
@@ -140,49 +138,4 @@ pub enum IoError {
     Damaged,
     /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the copy.
     Transient,
-}
-
-/// A node's view of itself, for people and for metrics.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    pub listing: Listing,
-    pub available: Resources,
-    pub workers: usize,
-    pub tasks_queued: usize,
-    pub tasks_running: usize,
-    pub jobs: Vec<JobId>,
-    pub stored_parts: usize,
-    /// Copies and cached pieces in memory.
-    pub memory_bytes: u64,
-    pub spilled_bytes: u64,
-    /// Bytes that should have two copies, of which this node has the only one within reach.
-    pub under_replicated_bytes: u64,
-    /// The node has taken the place of a lost one, whose copies are still being replaced.
-    pub is_catching_up: bool,
-    pub drain: Option<DrainReport>,
-    /// Records that local processes are waiting for.
-    pub subscriptions: usize,
-    pub counters: Counters,
-}
-
-/// Totals since the node started.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Counters {
-    pub tasks_finished: u64,
-    pub tasks_failed: u64,
-    pub workers_started: u64,
-    pub peers_suspected: u64,
-    pub peers_given_up: u64,
-    /// Nodes that this one found dead, or was the first to call silent.
-    pub peers_lost: u64,
-    /// Times that transfers with a peer failed, though it answered heartbeats.
-    pub links_stalled: u64,
-    /// Times that this node found its machine far slower than its peers' machines.
-    pub times_found_slow: u64,
-    /// Pushes and fetches that were withdrawn from a slow peer, and made with another.
-    pub transfers_hedged: u64,
-    pub corrupt_copies: u64,
-    pub spills_failed: u64,
-    pub bytes_pushed: u64,
-    pub bytes_fetched: u64,
 }

@@ -1,7 +1,7 @@
 //! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
 //! It decides nothing about any future; all of that is its owner's business.
 //!
-//! The machine itself is `event` and `inbox`; `subscriptions` and `roll` act for its processes; `credit` bounds the
+//! The machine itself is `event` and `inbox`; `subscriptions` and `borrow_barrier` act for its processes; `credit` bounds the
 //! memory spent on loading and relaying. Each folder lists its own modules.
 //!
 //! - `cluster`: who is in the cluster, and who is answering.
@@ -14,6 +14,7 @@
 //! - `reading`: finding pieces, for tasks, gets and other nodes.
 //! - `insight`: what people are told of jobs and faults.
 
+mod borrow_barrier;
 mod cluster;
 mod copying;
 mod credit;
@@ -21,7 +22,6 @@ mod event;
 mod inbox;
 mod insight;
 mod reading;
-mod roll;
 mod routes;
 mod running;
 mod scheduling;
@@ -32,21 +32,20 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::cluster::drain::DrainReport;
 pub(crate) use self::cluster::failure_detector::health_after;
-pub use self::cluster::speed_monitor::Speed;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
 pub use self::routes::layout::ONE_ROW_UP_TO;
 use crate::Map;
-use crate::ids::{JobId, NodeId, OwnerId, Version};
-use crate::link_quality::StallNotice;
-use crate::member::{Listing, Member, Standing};
-use crate::message::{Message, NodeToNode, NodeToOwner, RequestId};
-use crate::resources::UNIT;
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
+use crate::protocol::link_quality::StallNotice;
+use crate::protocol::member::{Member, MemberState, MemberStatus};
+use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
+use crate::protocol::report::{Counters, NodeReport};
+use crate::protocol::resources::UNIT;
+use crate::protocol::time::{RunningClock, Time};
+use crate::protocol::timing::TICK;
 use crate::serial_map::SerialMap;
-use crate::time::{RunningClock, Time};
-use crate::timing::TICK;
 use crate::transport::Transport;
 
 /// Ticks between the things that are done about once a minute.
@@ -76,10 +75,10 @@ pub struct Node {
     transit: routes::transit::Transit,
     batcher: routes::batching::Batcher,
     fan_out: routes::fan_out::FanOut,
-    roster: cluster::roster::Roster,
+    membership: cluster::membership::Membership,
     gossip: cluster::gossip::Gossip,
     callers: cluster::reunion::Callers,
-    still_heard: cluster::witness::StillHeard,
+    still_reachable: cluster::witness::StillHeard,
     liveness: cluster::failure_detector::FailureDetector,
     transfers: cluster::transfer_monitor::TransferMonitor,
     /// What the heartbeats were last told to carry.
@@ -111,7 +110,7 @@ pub struct Node {
 
     advisor: sharing::NodeSetNotifier,
     clients: Map<OwnerId, scheduling::clients::Client>,
-    tasks: SerialMap<Version, Box<scheduling::tasks::Task>>,
+    tasks: SerialMap<AttemptId, Box<scheduling::tasks::Task>>,
     jobs: Map<JobId, scheduling::queues::JobQueues>,
     dispatch: scheduling::dispatch::Dispatch,
     admitted: scheduling::admission::Admitted,
@@ -143,11 +142,11 @@ impl Node {
             ways: Default::default(),
             transit: Default::default(),
             batcher: Default::default(),
-            fan_out: routes::fan_out::FanOut::new((me.resources.cpu / crate::resources::UNIT) as u32),
-            roster: cluster::roster::Roster::new(me.clone()),
+            fan_out: routes::fan_out::FanOut::new((me.resources.cpu / crate::protocol::resources::UNIT) as u32),
+            membership: cluster::membership::Membership::new(me.clone()),
             gossip: Default::default(),
             callers: Default::default(),
-            still_heard: Default::default(),
+            still_reachable: Default::default(),
             liveness: cluster::failure_detector::FailureDetector::new(me.id),
             transfers: Default::default(),
             stall_notices: Vec::new(),
@@ -195,11 +194,11 @@ impl Node {
         self.now = self.clock.advance(now);
         match event {
             Event::Frame { link, frame } => self.on_frame(link, frame),
-            Event::Met(member) => self.on_met(member),
+            Event::HandshakeCompleted(member) => self.on_met(member),
             Event::JoinThrough(member) => self.join_through(member),
             Event::Refused(node) => self.liveness.refused(self.now, node),
             Event::ProvedDead(node) => self.publish_death(node),
-            Event::WrongNumber { caller, wanted } => self.on_wrong_number(caller, wanted),
+            Event::MisdirectedDial { caller, wanted } => self.on_wrong_number(caller, wanted),
             Event::Heartbeats(nodes) => {
                 for (node, round_trip) in nodes {
                     self.liveness.heartbeat(self.now, node);
@@ -233,14 +232,14 @@ impl Node {
             self.tick();
         }
         self.act_on_speed();
-        self.act_on_verdicts();
+        self.act_on_health_report();
         self.make_room();
         self.start_repairs();
         let wakes = [
             self.send_convoys(),
             self.run_what_can_run(),
             self.advise_owners(),
-            self.send_rumours(),
+            self.send_gossip(),
             self.tend_subscriptions(),
             self.replicator.has_work().then_some(self.now),
             self.advance_reads(),
@@ -293,25 +292,29 @@ impl Node {
             self.prune_membership();
             self.subscriptions.remove_dead_watchers(
                 |watcher| self.transport.is_dead(watcher.into()),
-                |owner| !self.roster.standing(self.roster.node_of(owner)).is_running(),
+                |owner| !self.membership.status(self.membership.node_of(owner)).is_running(),
             );
         }
         self.tend_liveness();
     }
 
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
-        self.roster.listing(node).map(|listing| &listing.member)
+        self.membership.member_state(node).map(|member_state| &member_state.member)
     }
 
     /// Every node, less those that have expired.
-    pub fn roster(&self) -> Vec<Listing> {
-        self.roster.listings().filter(|listing| listing.standing != Standing::Expired).cloned().collect()
+    pub fn membership(&self) -> Vec<MemberState> {
+        self.membership
+            .member_states()
+            .filter(|member_state| member_state.status != MemberStatus::Expired)
+            .cloned()
+            .collect()
     }
 
-    pub fn report(&self) -> Report {
+    pub fn report(&self) -> NodeReport {
         let tasks_queued = self.tasks.values().filter(|task| task.worker().is_none()).count();
-        Report {
-            listing: self.roster.own().clone(),
+        NodeReport {
+            member_state: self.membership.own().clone(),
             available: self.slots.available(),
             workers: self.workers.count(),
             tasks_queued,
@@ -329,10 +332,11 @@ impl Node {
     }
 
     /// Every piece that the store has kept, with its index and where its bytes are. The simulator checks its ledger against this.
-    pub fn stored_pieces(&self) -> impl Iterator<Item = (Version, u32, Extent)> {
-        let kept = self.store.iter().filter(|(version, part)| !self.upkeep.is_awaiting_room(*version, part.stamp));
-        kept.flat_map(|(version, part)| {
-            part.contents.iter().map(move |(index, range)| (version, index, part.extent(range)))
+    pub fn stored_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {
+        let kept =
+            self.store.iter().filter(|(attempt_id, part)| !self.upkeep.is_awaiting_room(*attempt_id, part.stamp));
+        kept.flat_map(|(attempt_id, part)| {
+            part.contents.iter().map(move |(index, range)| (attempt_id, index, part.extent(range)))
         })
     }
 

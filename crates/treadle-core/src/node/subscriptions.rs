@@ -6,10 +6,10 @@ use std::mem;
 use smallvec::SmallVec;
 
 use super::Node;
-use crate::ids::{NodeId, OwnerId, RecordId};
-use crate::message::{LIST_LIMIT, NodeToOwner, Runs, SHORT_LIST, Sources};
-use crate::outcome::Outcome;
-use crate::time::Time;
+use crate::protocol::ids::{NodeId, OwnerId, RecordId};
+use crate::protocol::message::{IdRuns, LIST_LIMIT, NodeToOwner, SHORT_LIST, Sources};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::time::Time;
 use crate::{BUDGET, Map};
 
 /// The local processes that wait for each record of one owner, by serial and item.
@@ -87,7 +87,7 @@ impl Node {
     fn send_subscriptions(&mut self) {
         for (owner, records) in mem::take(&mut self.subscriptions.unsent) {
             for records in records.chunks(LIST_LIMIT) {
-                self.tell_owner(owner, NodeToOwner::Subscribe(Runs::of(records)));
+                self.tell_owner(owner, NodeToOwner::Subscribe(IdRuns::of(records)));
             }
         }
     }

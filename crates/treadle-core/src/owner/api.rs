@@ -6,23 +6,23 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Outage;
-use crate::failure::{Failure, Interruption};
-use crate::frame::Frame;
-use crate::ids::{Attempt, ObjectId, RecordId, Span, Ticket};
-use crate::member::{Listing, Member};
-use crate::message::{Finding, HistoryPage, Sources};
-use crate::node::Report;
-use crate::piece::IdHash;
-use crate::segment::Segment;
-use crate::task::{Function, Template};
-use crate::wire::Blob;
+use crate::protocol::failure::{Failure, Interruption};
+use crate::protocol::frame::Frame;
+use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::member::{Member, MemberState};
+use crate::protocol::message::{Explanation, HistoryPage, NamedActor, Sources};
+use crate::protocol::piece::IdHash;
+use crate::protocol::report::NodeReport;
+use crate::protocol::segment::Segment;
+use crate::protocol::task::{Function, Template};
+use crate::protocol::wire::Blob;
 
 #[derive(Debug)]
 pub enum Effect {
     /// To this process's node.
     Send(Frame),
     /// Whoever holds this ticket should look again.
-    Wake(Ticket),
+    Wake(OperationId),
     /// `next_task` may have something new.
     TaskArrived,
     /// This running task was cancelled. For a function, repeated until it ends.
@@ -69,7 +69,7 @@ impl Target {
 
 /// The backlog is full. Nothing was submitted; the ticket is woken when there is room.
 #[derive(Debug)]
-pub struct Backpressure(pub Ticket);
+pub struct Backpressure(pub OperationId);
 
 /// A method cannot be cancelled by force.
 #[derive(Debug)]
@@ -102,14 +102,14 @@ pub enum Waited {
     /// Not enough are ready, and these are lost.
     Lost(Vec<(Span, Arc<Failure>)>),
     /// Ask again when this is woken, and `forget` it.
-    Pending(Ticket),
+    Pending(OperationId),
 }
 
 #[derive(Debug)]
 pub enum Step {
     Done(Answer),
     /// When this is woken, `take_answer` has the answer.
-    Pending(Ticket),
+    Pending(OperationId),
 }
 
 #[derive(Debug)]
@@ -121,18 +121,11 @@ pub enum Answer {
     Failed(ObjectId, Arc<Failure>),
     /// Who has the name. After a claim, `None` means that the claim succeeded.
     Name(Option<NamedActor>),
-    Roster(Vec<Listing>),
+    Membership(Vec<MemberState>),
     /// From each node that is answering.
-    Reports(Vec<Report>),
-    Finding(Finding),
+    Reports(Vec<NodeReport>),
+    Finding(Explanation),
     History(HistoryPage),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NamedActor {
-    pub actor: RecordId,
-    /// What Python needs to make a handle, less the ref itself: a name does not keep an actor alive.
-    pub description: Blob,
 }
 
 /// A task for this worker to run.
@@ -188,9 +181,9 @@ pub struct Census {
     pub borrowed_records: usize,
     /// The records that this process keeps as an heir, or has asked for.
     pub standby_records: usize,
-    pub tables: usize,
+    pub input_lists: usize,
     pub loans: usize,
-    pub tickets: usize,
+    pub operations: usize,
     pub backlog_bytes: usize,
     pub messages_sent: u64,
     pub packets_sent: u64,

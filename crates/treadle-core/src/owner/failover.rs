@@ -7,10 +7,10 @@
 
 use std::sync::Arc;
 
-use crate::ids::NodeId;
-use crate::member::Member;
-use crate::time::Time;
-use crate::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER, STAY_AFTER_FAILED_MOVE};
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::Member;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{FAILOVER_RETRY_EVERY, GIVE_UP_AFTER, STAY_AFTER_FAILED_MOVE};
 use crate::{Map, Set};
 
 /// How many other nodes are offered at a time. They are dialled one after another.

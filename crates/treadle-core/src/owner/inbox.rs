@@ -2,16 +2,16 @@
 
 use super::tray::Mail;
 use super::{Answer, Effect, Owner};
-use crate::frame::Frame;
-use crate::ids::{NodeId, OwnerId, Party};
-use crate::message::{Message, NodeToOwner, OwnerToOwner};
-use crate::time::Time;
+use crate::protocol::frame::Frame;
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::message::{Message, NodeToOwner, OwnerToOwner};
+use crate::protocol::time::Time;
 
 impl Owner {
     /// Takes a frame from this process's node.
     pub fn handle(&mut self, now: Time, frame: Frame) {
         self.now = self.clock.advance(now);
-        let answer = matches!(frame, Frame::Verdicts(_) | Frame::Receiving);
+        let answer = matches!(frame, Frame::HealthReport(_) | Frame::KeepAlive);
         self.acknowledge_bytes(matches!(frame, Frame::Ping));
         match frame {
             Frame::Packet(packet) => {
@@ -21,16 +21,18 @@ impl Owner {
                     self.accept(Mail::Message(from, message));
                 }
             }
-            Frame::Gone { owner, .. } if owner == self.id => self.on_taken_for_dead(),
-            Frame::Receiving | Frame::Ping => {}
-            Frame::Gone { owner, .. } => self.accept(Mail::Gone(owner)),
-            Frame::Verdicts(verdicts) | Frame::Alert(verdicts) => self.accept(Mail::Verdicts(verdicts)),
-            Frame::CutOff { is_degraded } => self.on_node_cut_off(is_degraded),
+            Frame::OwnerDied { owner, .. } if owner == self.id => self.on_taken_for_dead(),
+            Frame::KeepAlive | Frame::Ping => {}
+            Frame::OwnerDied { owner, .. } => self.accept(Mail::OwnerDied(owner)),
+            Frame::HealthReport(health_report) | Frame::HealthChanged(health_report) => {
+                self.accept(Mail::HealthReport(health_report))
+            }
+            Frame::NodeIsolated { is_degraded } => self.on_node_cut_off(is_degraded),
             Frame::Goodbye => self.effects.push(Effect::Stopped),
-            Frame::Pulse { .. }
-            | Frame::Via { .. }
-            | Frame::Way { .. }
-            | Frame::Direct { .. }
+            Frame::WatchRequest { .. }
+            | Frame::Relay { .. }
+            | Frame::RelayStatus { .. }
+            | Frame::UseDirectLink { .. }
             | Frame::Probes(_)
             | Frame::TestTransfer { .. } => {
                 debug_assert!(false, "a node sent an owner {frame:?}")
@@ -57,15 +59,15 @@ impl Owner {
         match mail {
             Mail::Message(from, _) if self.transport.is_dead(from) => {}
             Mail::Message(from, message) => self.on_message(from, message),
-            Mail::Gone(owner) => self.on_death(owner.into()),
-            Mail::Verdicts(verdicts) => self.on_verdicts(verdicts),
+            Mail::OwnerDied(owner) => self.on_death(owner.into()),
+            Mail::HealthReport(health_report) => self.on_health_report(health_report),
         }
     }
 
-    fn on_message(&mut self, from: Party, message: Message) {
+    fn on_message(&mut self, from: Endpoint, message: Message) {
         match (from, message) {
-            (Party::Node(node), Message::NodeToOwner(message)) => self.on_node_message(node, message),
-            (Party::Owner(owner), Message::OwnerToOwner(message)) => self.on_owner_message(owner, message),
+            (Endpoint::Node(node), Message::NodeToOwner(message)) => self.on_node_message(node, message),
+            (Endpoint::Owner(owner), Message::OwnerToOwner(message)) => self.on_owner_message(owner, message),
             (_, message) => debug_assert!(false, "{from:?} sent an owner {message:?}"),
         }
     }
@@ -73,50 +75,50 @@ impl Owner {
     fn on_node_message(&mut self, node: NodeId, message: NodeToOwner) {
         use NodeToOwner::*;
         match message {
-            Ended(ended) => self.on_ended(node, ended),
-            Blocked(version) => self.on_blocked(version),
-            WorkerFrozen { version, is_given_up } => self.on_worker_frozen(version, is_given_up),
-            Full(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
-            Free(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
-            Recalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),
+            AttemptEnded(report) => self.on_attempt_ended(node, report),
+            TaskBlocked(attempt_id) => self.on_blocked(attempt_id),
+            WorkerFrozen { attempt_id, is_given_up } => self.on_worker_frozen(attempt_id, is_given_up),
+            ResourcesBusy(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(true)),
+            ResourcesAvailable(demand) => self.shapes.update_seats(node, &demand, |seat| seat.set_full(false)),
+            QueuedTasksRecalled { demand, more } => self.shapes.update_seats(node, &demand, |seat| seat.recalled(more)),
             ActorEnded { actor, epoch, reason, may_restart } => self.on_actor_ended(actor, epoch, reason, may_restart),
             ActorFrozen { actor, epoch, is_frozen } => self.on_actor_frozen(actor, epoch, is_frozen),
             RenewLease { asked } => self.on_renew_lease(node, asked),
 
             Subscribe(records) => self.on_subscribe(node, records.unfold()),
             Fetch { id, objects } => self.on_fetch(node, id, &objects),
-            Replicas { stamp, replicas } => self.on_replicas(node, stamp, replicas),
-            CopyLost { version, indices } => self.on_copy_lost(node, version, indices),
+            ReplicaReport { stamp, replicas } => self.on_replica_report(node, stamp, replicas),
+            CopyLost { attempt_id, indices } => self.on_copy_lost(node, attempt_id, indices),
             DiskStalled { copies, stalled_for } => self.on_disk_stalled(node, stalled_for, copies),
-            DiskStirred => self.forget_stall(node),
+            DiskRecovered => self.forget_stall(node),
             ReportsFlushed(id) => self.on_reports_flushed(node, id),
-            Roll { id, parties } => self.on_roll(node, id, parties),
-            Report(ticket, report) => self.on_report(ticket, *report),
-            Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
-            History(ticket, page) => self.answer(ticket, Answer::History(page)),
+            BarrierParticipants { id, endpoints } => self.on_barrier_participants(node, id, endpoints),
+            Report(operation, report) => self.on_report(operation, *report),
+            Explained(operation, explanation) => self.answer(operation, Answer::Finding(*explanation)),
+            History(operation, page) => self.answer(operation, Answer::History(page)),
 
             Outcomes(outcomes) => outcomes.0.into_iter().for_each(|(record, outcome)| self.learn(record, outcome)),
-            Gathered { id, result } => {
+            ReadResult { id, result } => {
                 let result = self.streamed.complete_read(id, result);
-                self.on_gathered(id, result);
+                self.on_read_result(id, result);
             }
             Streamed { stream, positions, pieces } => self.on_streamed(stream, positions, pieces),
-            DropInputs(version) => self.streamed.drop_inputs(version),
-            Uncrowded => self.view.has_node_to_itself = true,
+            DropInputs(attempt_id) => self.streamed.drop_inputs(attempt_id),
+            PreferLocalNode => self.view.has_node_to_itself = true,
             NodeSet(set) if node == self.node().id => self.on_node_set(set),
             NodeSet(_) => {}
-            Roster(listings) => self.on_roster(listings),
-            StillHeard(_) if node != self.node().id => {}
-            StillHeard(nodes) => self.view.set_still_heard(nodes),
-            Job(job) => self.job = Some(job),
-            Define(function) => self.work.define(function),
+            Membership(member_states) => self.on_membership(member_states),
+            StillReachable(_) if node != self.node().id => {}
+            StillReachable(nodes) => self.view.set_still_reachable(nodes),
+            DefineJob(job) => self.job = Some(job),
+            DefineFunction(function) => self.work.define(function),
             ForgetFunctions => self.work.forget_functions(),
             Execute { batch, mut executions } => {
                 self.streamed.complete_inputs(&mut executions);
                 self.on_execute(batch, executions);
             }
-            Interrupt { version, children } => self.on_interrupt(version, children),
-            Discarded(version) => self.end_result_loan(version),
+            Interrupt { attempt_id, children } => self.on_interrupt(attempt_id, children),
+            ResultDiscarded(attempt_id) => self.end_result_loan(attempt_id),
             LeaseUntil(until) => self.on_lease(until),
             ResumeCalls(caller) => self.work.resume_calls(caller),
             Retire(when) => self.on_retire(when),
@@ -126,33 +128,33 @@ impl Owner {
     pub(super) fn on_owner_message(&mut self, from: OwnerId, message: OwnerToOwner) {
         use OwnerToOwner::*;
         match message {
-            Hold { id, spans } => self.on_hold(from, id, &spans.unfold()),
-            Held(id) => self.holds.confirm(id),
-            Release(spans) => self.on_release(from, &spans.unfold()),
-            Settle(version) => self.holds.once_registered(from, Settled(version)),
-            Settled(version) => self.end_argument_loan(version),
-            Unpin(version) => self.end_result_loan(version),
-            Call(id) => self.holds.once_registered(from, Present(id)),
-            Present(id) => _ = self.grace.answered(id, from.into()),
+            AddBorrows { id, spans } => self.on_add_borrows(from, id, &spans.unfold()),
+            BorrowsAdded(id) => self.holds.confirm(id),
+            RemoveBorrows(spans) => self.on_remove_borrows(from, &spans.unfold()),
+            FlushBorrows(attempt_id) => self.holds.once_registered(from, BorrowsFlushed(attempt_id)),
+            BorrowsFlushed(attempt_id) => self.end_argument_loan(attempt_id),
+            UnpinResultRefs(attempt_id) => self.end_result_loan(attempt_id),
+            BorrowBarrier(id) => self.holds.once_registered(from, BorrowBarrierReached(id)),
+            BorrowBarrierReached(id) => _ = self.grace.answered(id, from.into()),
             Inheritance(message) => self.on_inheritance_message(from, message),
 
             Locate(object) => self.on_locate(from, object),
-            Gone(object) => self.on_gone(object),
+            PieceFreed(object) => self.on_piece_freed(object),
             Located { record, outcome } => self.on_located(record, outcome),
             Lost { record, cause } => self.on_lost(record, cause),
             PartlyLost { record, outcome, pieces } => self.on_partly_lost(record, outcome, pieces),
-            Blocked { record, loss } => self.on_borrowed_record_blocked(record, loss),
+            RecordBlocked { record, loss } => self.on_borrowed_record_blocked(record, loss),
             Cancel { record, force, children } => _ = self.stop(record, force, children),
 
-            FollowActor(actor) => self.on_follow_actor(from, actor),
-            Actor { actor, whereabouts } => self.callers.update(actor, whereabouts),
+            SubscribeToActor(actor) => self.on_subscribe_to_actor(from, actor),
+            ActorState { actor, actor_state } => self.callers.update(actor, actor_state),
             KillActor { actor, restart } => self.on_kill_actor(actor, restart),
-            Name { ticket, name, claim } => self.on_name(from, ticket, name, claim),
-            Named { ticket, holder } => self.on_named(ticket, holder),
-            Unname(actor) => self.names.remove(actor),
+            ResolveActorName { operation, name, claim } => self.on_resolve_actor_name(from, operation, name, claim),
+            ActorNameResolved { operation, existing } => self.on_actor_name_resolved(operation, existing),
+            RemoveActorName(actor) => self.names.remove(actor),
 
-            Explain(ticket, lead) => self.tell_owner(from, Explained(ticket, self.finding(lead).into())),
-            Explained(ticket, finding) => self.answer(ticket, Answer::Finding(*finding)),
+            Explain(operation, target) => self.tell_owner(from, Explained(operation, self.explanation(target).into())),
+            Explained(operation, explanation) => self.answer(operation, Answer::Finding(*explanation)),
             Printed(printed) => self.thin(printed),
         }
     }

@@ -8,15 +8,15 @@ use std::time::Duration;
 use super::failover::{Candidate, Reason};
 use super::{Effect, Owner};
 use crate::Set;
-use crate::frame::Frame;
-use crate::ids::Party;
-use crate::member::{Health, Member, Standing};
 use crate::node::health_after;
-use crate::time::Time;
-use crate::timing::{BEAT, SUSPECT_AFTER};
+use crate::protocol::frame::Frame;
+use crate::protocol::ids::Endpoint;
+use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER};
 
 /// A holder's death is announced, and delays nobody, so holders are asked after only on every so many pulses.
-const ASK_AFTER_HOLDERS_EVERY: u64 = 64;
+const WATCH_BORROWERS_EVERY: u64 = 64;
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -33,13 +33,13 @@ pub(super) struct Link {
     heard_at: Time,
     /// When we last told the node that we are in the middle of a frame.
     receiving_at: Time,
-    pulsed_at: Option<Time>,
-    pulses: u64,
+    watch_requested_at: Option<Time>,
+    watch_requests: u64,
 }
 
 impl Link {
     pub fn new(node: Arc<Member>) -> Self {
-        let (unanswered_since, heard_at, receiving_at, pulsed_at) = Default::default();
+        let (unanswered_since, heard_at, receiving_at, watch_requested_at) = Default::default();
         Self {
             node,
             health: Health::Healthy,
@@ -50,8 +50,8 @@ impl Link {
             unanswered_since,
             heard_at,
             receiving_at,
-            pulsed_at,
-            pulses: 0,
+            watch_requested_at,
+            watch_requests: 0,
         }
     }
 
@@ -92,9 +92,9 @@ impl Owner {
     /// Tells the node that its bytes are arriving: at once if it has asked, and otherwise once a beat, because its ping
     /// may be far behind the bytes that are arriving now.
     pub(super) fn acknowledge_bytes(&mut self, is_ping: bool) {
-        if is_ping || self.now - self.link.receiving_at >= BEAT {
+        if is_ping || self.now - self.link.receiving_at >= HEARTBEAT_INTERVAL {
             self.link.receiving_at = self.now;
-            self.effects.push(Effect::Send(Frame::Receiving));
+            self.effects.push(Effect::Send(Frame::KeepAlive));
         }
     }
 
@@ -106,13 +106,13 @@ impl Owner {
         self.view.nodes_just_left().for_each(|node| self.transport.probe(self.now, node.into()));
         self.transport.resend(|_| true);
         self.view.following = false;
-        self.follow_roster();
-        self.scoring.tell_again();
+        self.subscribe_to_membership();
+        self.task_counter.tell_again();
         self.declare_demand_again();
         self.watch_again();
         self.read_again();
         self.put_again();
-        self.pulse();
+        self.watch_request();
     }
 
     /// The process is about to end in good order. Poll, and send what comes out.
@@ -146,8 +146,8 @@ impl Owner {
     pub(super) fn tend_link(&mut self) {
         self.view.tick(self.now);
         self.judge_link();
-        if self.link.pulsed_at.is_none_or(|at| self.now - at >= BEAT) {
-            self.pulse();
+        if self.link.watch_requested_at.is_none_or(|at| self.now - at >= HEARTBEAT_INTERVAL) {
+            self.watch_request();
         }
     }
 
@@ -163,7 +163,7 @@ impl Owner {
         if mem::replace(&mut self.link.health, health) != health {
             self.view.note_change_in_everyone();
         }
-        let has_left = self.view.standing(self.link.node.id) == Some(Standing::Dead);
+        let has_left = self.view.status(self.link.node.id) == Some(MemberStatus::Dead);
         match health {
             Health::Healthy => {}
             _ if self.link.broken && !has_left => self.look_for_another_node(Reason::LinkClosed),
@@ -191,7 +191,7 @@ impl Owner {
         let others = self.view.members().into_iter().filter(|member| member.id != self.link.node.id);
         // A node that is cut off suspects everyone, so its verdicts say nothing about the others.
         let looks_healthy = |node| match reason {
-            Reason::NodeCutOff => self.view.standing(node) == Some(Standing::Alive),
+            Reason::NodeCutOff => self.view.status(node) == Some(MemberStatus::Alive),
             Reason::LinkClosed | Reason::NodeLost => self.view.looks_well(node),
         };
         let mut others: Vec<Candidate> =
@@ -201,24 +201,24 @@ impl Owner {
         self.effects.extend((!candidates.is_empty()).then_some(Effect::Reattach(candidates)));
     }
 
-    fn pulse(&mut self) {
-        let mut watching: Set<Party> = Set::default();
-        watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Party::Node));
-        watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Party::Node));
-        watching.extend(self.lenders_to_watch().map(Party::Owner));
-        watching.extend(self.loans.borrowers().chain(self.view.nodes_just_left().map(Party::Node)));
+    fn watch_request(&mut self) {
+        let mut watching: Set<Endpoint> = Set::default();
+        watching.extend(self.flights.busy_nodes().chain(self.repairs.holders()).map(Endpoint::Node));
+        watching.extend(self.actors.hosts().chain(self.callers.hosts()).map(Endpoint::Node));
+        watching.extend(self.lenders_to_watch().map(Endpoint::Owner));
+        watching.extend(self.loans.borrowers().chain(self.view.nodes_just_left().map(Endpoint::Node)));
         watching.extend(self.inheritance_watch_list());
-        watching.extend(self.tickets.awaited().into_iter().chain(self.look_ahead.holders().map(Party::Node)));
-        self.link.pulses += 1;
-        if self.link.pulses.is_multiple_of(ASK_AFTER_HOLDERS_EVERY) {
-            watching.extend(self.borrowers.iter().map(Party::Owner).chain(self.transport.undelivered()));
+        watching.extend(self.operations.awaited().into_iter().chain(self.look_ahead.holders().map(Endpoint::Node)));
+        self.link.watch_requests += 1;
+        if self.link.watch_requests.is_multiple_of(WATCH_BORROWERS_EVERY) {
+            watching.extend(self.borrowers.iter().map(Endpoint::Owner).chain(self.transport.undelivered()));
         }
-        watching.retain(|&party| party != self.id.into() && !self.transport.is_dead(party));
+        watching.retain(|&endpoint| endpoint != self.id.into() && !self.transport.is_dead(endpoint));
 
-        self.link.pulsed_at = Some(self.now);
-        if !watching.is_empty() || !self.tickets.is_empty() || self.id.is_driver() {
+        self.link.watch_requested_at = Some(self.now);
+        if !watching.is_empty() || !self.operations.is_empty() || self.id.is_driver() {
             self.link.unanswered_since.get_or_insert(self.now);
-            self.effects.push(Effect::Send(Frame::Pulse { watching: watching.into_iter().collect() }));
+            self.effects.push(Effect::Send(Frame::WatchRequest { watching: watching.into_iter().collect() }));
         }
     }
 }
@@ -226,7 +226,7 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{NodeId, OwnerId};
+    use crate::protocol::ids::{NodeId, OwnerId};
 
     #[test]
     fn a_driver_is_warned_that_its_job_has_ended_unless_it_asked_for_that() {
@@ -246,10 +246,10 @@ mod tests {
         let id = NodeId::from_bits(1);
         let (mut worker, mut effects) =
             (Owner::worker(OwnerId::worker(id, 1), Member::sample(id), 0, Time(0)), Vec::new());
-        for now in (1..=20).map(|nth| Time(0) + BEAT * nth / 4) {
+        for now in (1..=20).map(|nth| Time(0) + HEARTBEAT_INTERVAL * nth / 4) {
             worker.mid_frame(now);
             worker.poll(now, &mut effects);
         }
-        assert_eq!(effects.iter().filter(|effect| matches!(effect, Effect::Send(Frame::Receiving))).count(), 5);
+        assert_eq!(effects.iter().filter(|effect| matches!(effect, Effect::Send(Frame::KeepAlive))).count(), 5);
     }
 }

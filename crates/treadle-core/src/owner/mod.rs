@@ -46,13 +46,13 @@ pub use self::faults::look_ahead::LONG_GET_FAILED;
 use self::inheritance::lookup::Lender;
 pub use self::tasks::permit::Permit;
 use crate::Map;
-use crate::ids::{NodeId, OwnerId, RecordId};
-use crate::member::Member;
-use crate::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
-use crate::task::Job;
-use crate::time::{RunningClock, Time};
+use crate::protocol::ids::{NodeId, OwnerId, RecordId};
+use crate::protocol::member::Member;
+use crate::protocol::message::{Message, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::task::Job;
+use crate::protocol::time::{RunningClock, Time};
+use crate::protocol::wire::Blob;
 use crate::transport::Transport;
-use crate::wire::Blob;
 
 #[derive(Debug)]
 pub struct Owner {
@@ -91,7 +91,7 @@ pub struct Owner {
     puts: objects::puts::Puts,
     readiness: waiting::readiness::Readiness,
     subscriptions: waiting::subscriptions::Subscriptions,
-    tickets: waiting::tickets::Tickets,
+    operations: waiting::operations::Operations,
     streamed: waiting::streamed::StreamedPieces,
     recovery: faults::recovery::Recovery,
     blocked: faults::blocked::BlockedRecords,
@@ -101,7 +101,7 @@ pub struct Owner {
     detours: faults::detours::Detours,
 
     tasks: tasks::submit::Tasks,
-    tables: tasks::tables::Tables,
+    input_lists: tasks::input_lists::InputLists,
     loose: tasks::loose::Loose,
     shapes: placing::backlog::Shapes,
     sharing: placing::node_set::Sharing,
@@ -116,14 +116,14 @@ pub struct Owner {
     work: worker::work::Work,
     retirement: worker::retirement::Retirement,
     printing: insight::printing::Printing,
-    scoring: insight::score::Scoring,
+    task_counter: insight::task_counts::TaskCounter,
 }
 
 impl Owner {
     pub fn driver(job: Job, node: Arc<Member>, seed: u64, now: Time) -> Self {
         let mut owner = Self::worker(job.id.driver, node, seed, now);
         owner.job = Some(Arc::new(job));
-        owner.follow_roster();
+        owner.subscribe_to_membership();
         owner
     }
 
@@ -160,7 +160,7 @@ impl Owner {
             puts: Default::default(),
             readiness: Default::default(),
             subscriptions: Default::default(),
-            tickets: Default::default(),
+            operations: Default::default(),
             streamed: Default::default(),
             recovery: Default::default(),
             blocked: Default::default(),
@@ -169,7 +169,7 @@ impl Owner {
             drops: Default::default(),
             detours: Default::default(),
             tasks: Default::default(),
-            tables: Default::default(),
+            input_lists: Default::default(),
             loose: Default::default(),
             shapes: Default::default(),
             sharing: Default::default(),
@@ -184,7 +184,7 @@ impl Owner {
             work: Default::default(),
             retirement: Default::default(),
             printing: Default::default(),
-            scoring: Default::default(),
+            task_counter: Default::default(),
         }
     }
 
@@ -192,7 +192,7 @@ impl Owner {
     #[cfg(test)]
     fn sample_worker() -> Self {
         let node = NodeId::from_bits(1);
-        let id = crate::ids::JobId { driver: OwnerId::driver(node, 0) };
+        let id = crate::protocol::ids::JobId { driver: OwnerId::driver(node, 0) };
         let job = Some(Arc::new(Job { id, origin: Default::default(), setup: Default::default() }));
         Self { job, ..Self::worker(OwnerId::worker(node, 1), Member::sample(node), 0, Time(0)) }
     }
@@ -220,9 +220,9 @@ impl Owner {
             owned_records: self.records.len() - borrowed_records,
             borrowed_records,
             standby_records: self.standby.len(),
-            tables: self.tables.len(),
+            input_lists: self.input_lists.len(),
             loans: self.loans.len(),
-            tickets: self.tickets.len(),
+            operations: self.operations.len(),
             backlog_bytes: self.tasks.backlog_bytes,
             messages_sent: self.transport.messages_sent,
             packets_sent: self.transport.packets_sent,
@@ -232,7 +232,7 @@ impl Owner {
     }
 
     /// What this process has recorded, whatever it believes of anyone's health. The simulator's ledger reads this.
-    pub fn recorded_outcome(&self, record: RecordId) -> Option<crate::outcome::Outcome> {
+    pub fn recorded_outcome(&self, record: RecordId) -> Option<crate::protocol::outcome::Outcome> {
         self.records.get(&record)?.outcome()
     }
 

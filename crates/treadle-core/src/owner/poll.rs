@@ -2,9 +2,9 @@
 
 use super::{Effect, Owner};
 use crate::BUDGET;
-use crate::frame::Frame;
-use crate::time::Time;
-use crate::timing::TICK;
+use crate::protocol::frame::Frame;
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
 
 impl Owner {
     /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more,
@@ -52,7 +52,7 @@ impl Owner {
         }
         self.fire_one()
             || self.step_inheritance()
-            || self.examine_one_table()
+            || self.examine_one_input_list()
             || self.review_one_task()
             || self.fail_one_doomed_task()
             || self.release_one()
@@ -71,7 +71,7 @@ impl Owner {
             || self.tray.has_work()
             || self.readiness.has_work()
             || self.subscriptions.has_work(&self.transport)
-            || self.tables.has_work()
+            || self.input_lists.has_work()
             || self.loose.has_work()
             || self.tasks.has_work()
             || self.lifetimes.has_work()
@@ -89,7 +89,7 @@ impl Owner {
         self.transport.tick(self.now);
         self.tend_lull();
         self.tend_link();
-        self.tend_score();
+        self.tend_task_counts();
         self.tend_grace();
         self.tend_inheritance();
         self.tend_holds();
@@ -118,7 +118,7 @@ impl Owner {
         self.id.is_driver()
             || self.transport.needs_ticks()
             || !self.records.is_empty()
-            || !self.tickets.is_empty()
+            || !self.operations.is_empty()
             || !self.loans.is_empty()
             || !self.standby.is_empty()
             || self.lookups.needs_ticks()
@@ -127,7 +127,7 @@ impl Owner {
             || self.drops.needs_ticks()
             || self.holds.needs_ticks()
             || self.printing.needs_ticks()
-            || self.scoring.has_news()
+            || self.task_counter.has_news()
             || self.retirement.is_under_way()
             || !self.work.interrupted.is_empty()
     }

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use crate::frame::Verdicts;
-use crate::ids::{OwnerId, Party};
-use crate::message::{Message, NodeToOwner, SHORT_LIST};
+use crate::protocol::frame::HealthReport;
+use crate::protocol::ids::{Endpoint, OwnerId};
+use crate::protocol::message::{Message, NodeToOwner, SHORT_LIST};
 
 /// How much mail is dealt with for each poll, by weight: about as much work as the poll itself may do.
 const ALLOWANCE: usize = 256 << 10;
@@ -16,9 +16,9 @@ const CAPACITY: usize = 256 << 20;
 /// News of a party waits its turn too, so that its last messages are heard before its death.
 #[derive(Debug)]
 pub(super) enum Mail {
-    Message(Party, Message),
-    Gone(OwnerId),
-    Verdicts(Verdicts),
+    Message(Endpoint, Message),
+    OwnerDied(OwnerId),
+    HealthReport(HealthReport),
 }
 
 impl Mail {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ptr;
 
 use bytes::Bytes;
-use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 const MOST_ENTRIES: usize = 4;
 /// In all. So none of them is in shared memory, and costs an idle link a descriptor.

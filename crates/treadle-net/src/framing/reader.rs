@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use treadle_core::wire;
+use treadle_core::protocol::wire;
 
 use super::kept::Kept;
 use super::{HATCH_MARK, Kind, LABEL_BYTES, LONGEST_HEAD, Label, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES};

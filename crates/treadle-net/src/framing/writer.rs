@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
-use treadle_core::wire::{self, Attachment, SHARE_FROM_BYTES};
+use treadle_core::protocol::wire::{self, Attachment, SHARE_FROM_BYTES};
 
 use super::kept::Kept;
 use super::{Kind, LABEL_BYTES, Label, MOST_DESCRIPTORS};
@@ -59,19 +59,19 @@ impl FrameWriter {
     }
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
-        let wire::Encoded { head, attachments, recurring, is_kept_for_long } = wire::encode(value);
+        let wire::Encoded { head, attachments, deduplicated, is_kept_for_long } = wire::encode(value);
         let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
         self.copy([length(head.len()), length(attachments.len())].as_flattened());
         self.append(head.into());
         for (nth, attachment) in attachments.into_iter().enumerate() {
             match &attachment[..] {
-                [only] if recurring.binary_search(&nth).is_ok() => self.attach_recurring(only),
+                [only] if deduplicated.binary_search(&nth).is_ok() => self.attach_deduplicated(only),
                 _ => self.attach(attachment, false, !is_kept_for_long),
             }
         }
     }
 
-    fn attach_recurring(&mut self, bytes: &Bytes) {
+    fn attach_deduplicated(&mut self, bytes: &Bytes) {
         if let Some(place) = self.kept.place_of(bytes) {
             return self.copy(&Label { kind: Kind::Repeat { place }, len: bytes.len(), keep: false }.to_bytes());
         }

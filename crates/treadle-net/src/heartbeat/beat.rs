@@ -1,8 +1,8 @@
 //! One heartbeat datagram: five numbers and a proof of the key.
 
-use treadle_core::ids::NodeId;
-use treadle_core::link_quality::StallNotice;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::time::Time;
 
 use crate::key::{ClusterKey, Proof, Purpose};
 
@@ -32,14 +32,14 @@ const SENDING_STALLED: u64 = 2;
 const DEGRADED: u64 = 4;
 
 fn encode_notice(notice: StallNotice) -> u64 {
-    let degraded = notice.degraded_edition.map_or(0, |edition| DEGRADED | u64::from(edition) << 32);
+    let degraded = notice.degraded_incarnation.map_or(0, |incarnation| DEGRADED | u64::from(incarnation) << 32);
     HAS_NOTICE | degraded | if notice.is_sending_stalled { SENDING_STALLED } else { 0 }
 }
 
 fn decode_notice(word: u64) -> Option<StallNotice> {
-    let degraded_edition = (word & DEGRADED != 0).then_some((word >> 32) as u32);
+    let degraded_incarnation = (word & DEGRADED != 0).then_some((word >> 32) as u32);
     (word & HAS_NOTICE != 0)
-        .then_some(StallNotice { is_sending_stalled: word & SENDING_STALLED != 0, degraded_edition })
+        .then_some(StallNotice { is_sending_stalled: word & SENDING_STALLED != 0, degraded_incarnation })
 }
 
 impl Beat {
@@ -72,7 +72,7 @@ mod tests {
     #[test]
     fn only_an_untouched_beat_with_our_key_opens() {
         let key = ClusterKey::generate();
-        let notice = Some(StallNotice { is_sending_stalled: true, degraded_edition: Some(7) });
+        let notice = Some(StallNotice { is_sending_stalled: true, degraded_incarnation: Some(7) });
         let beat =
             Beat { kind: Kind::Answer, from: NodeId::from_bits(1), to: NodeId::from_bits(2), stamp: Time(3), notice };
         let sealed = beat.seal(&key);

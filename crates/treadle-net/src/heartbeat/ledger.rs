@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use treadle_core::Map;
-use treadle_core::ids::NodeId;
-use treadle_core::time::Time;
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::Metrics;
 
@@ -46,7 +46,7 @@ impl Ledger {
     pub fn watch(&mut self, nodes: Vec<(NodeId, SocketAddr)>, now: Time) {
         let mut before = mem::take(&mut self.watched);
         if before.is_empty() {
-            self.next_round = now + BEAT;
+            self.next_round = now + HEARTBEAT_INTERVAL;
         }
         for (node, address) in nodes {
             let watched = before.remove(&node).unwrap_or_else(|| {
@@ -71,12 +71,12 @@ impl Ledger {
             return pings;
         }
         // After a pause, rounds are skipped rather than sent in a burst.
-        let due = if now - self.next_round < BEAT { self.next_round } else { now };
-        self.next_round = due + BEAT;
+        let due = if now - self.next_round < HEARTBEAT_INTERVAL { self.next_round } else { now };
+        self.next_round = due + HEARTBEAT_INTERVAL;
         for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.asked < due) {
             if watched.settled == watched.asked {
                 self.awaited += 1;
-            } else if due - watched.asked >= BEAT {
+            } else if due - watched.asked >= HEARTBEAT_INTERVAL {
                 self.metrics.missed.inc();
             }
             watched.asked = due;
@@ -122,9 +122,9 @@ mod tests {
         let (mut ledger, [node]) = watching();
         ledger.answered(node, START, START);
         assert_eq!(ledger.take_answered(START), Some(vec![(node, Duration::ZERO)]));
-        ledger.take_due(START + BEAT);
-        ledger.answered(node, START, START + BEAT);
-        assert_eq!(ledger.take_answered(START + BEAT * 2), None);
+        ledger.take_due(START + HEARTBEAT_INTERVAL);
+        ledger.answered(node, START, START + HEARTBEAT_INTERVAL);
+        assert_eq!(ledger.take_answered(START + HEARTBEAT_INTERVAL * 2), None);
     }
 
     #[test]
@@ -134,17 +134,17 @@ mod tests {
         assert_eq!(ledger.take_answered(START), None);
         assert_eq!(ledger.next_turn(), Some(START + GATHER_FOR));
         assert_eq!(ledger.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
-        assert_eq!(ledger.take_due(START + BEAT).len(), 2);
+        assert_eq!(ledger.take_due(START + HEARTBEAT_INTERVAL).len(), 2);
         assert_eq!(ledger.metrics.missed.get(), 1);
     }
 
     #[test]
     fn a_pause_is_followed_by_one_round() {
         let (mut ledger, [node]) = watching();
-        let later = START + BEAT * 20;
+        let later = START + HEARTBEAT_INTERVAL * 20;
         assert_eq!(ledger.take_due(later).len(), 1);
         assert_eq!(ledger.take_due(later), []);
         ledger.answered(node, START, later);
-        assert_eq!(ledger.take_answered(later + BEAT), None, "that answer is stale");
+        assert_eq!(ledger.take_answered(later + HEARTBEAT_INTERVAL), None, "that answer is stale");
     }
 }

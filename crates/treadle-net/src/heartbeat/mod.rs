@@ -18,11 +18,11 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use treadle_core::Map;
-use treadle_core::ids::NodeId;
-use treadle_core::link_quality::StallNotice;
 use treadle_core::node::Event;
-use treadle_core::time::Time;
-use treadle_core::timing::SUSPECT_AFTER;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::SUSPECT_AFTER;
 
 use self::beat::{Beat, Kind};
 use self::ledger::Ledger;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 const SECONDS: usize = 5;
 

@@ -1,7 +1,7 @@
 //! A daemon's end of a link. One task drives both directions, so nothing in it is locked.
 
+mod connector;
 mod encrypted;
-mod endpoint;
 mod progress;
 
 use std::io;
@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 
-pub(crate) use endpoint::dial_tls;
-pub use endpoint::{Arrival, Endpoint};
+pub(crate) use connector::dial_tls;
+pub use connector::{Arrival, Connector};
 pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;

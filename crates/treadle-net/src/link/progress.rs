@@ -4,7 +4,7 @@ use std::mem::{self, offset_of};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
-use treadle_core::link_quality::LinkSample;
+use treadle_core::protocol::link_quality::LinkSample;
 
 /// The counters of one socket as they were at its last sample.
 #[derive(Debug, Default)]
@@ -66,7 +66,7 @@ mod tests {
     use std::os::fd::AsFd;
     use std::thread::sleep;
 
-    use treadle_core::timing::LINK_SAMPLE_PERIOD;
+    use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 
     use super::*;
 

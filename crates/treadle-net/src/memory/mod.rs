@@ -18,7 +18,7 @@ use std::{io, slice};
 use bytes::Bytes;
 use rustix::mm::Advice;
 use rustix::param::page_size;
-use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;

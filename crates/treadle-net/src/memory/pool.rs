@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::mm::Advice;
 use rustix::param::page_size;
-use treadle_core::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
+use treadle_core::protocol::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
 
 use super::mapping::{Mapping, advise, pointer};
 use super::ranges::Ranges;

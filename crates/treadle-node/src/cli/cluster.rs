@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use treadle_core::ids::JobId;
-use treadle_core::member::{Listing, Member};
-use treadle_core::node::DrainReport;
-use treadle_core::timing::PROMISED_LIMIT;
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::report::DrainReport;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{Account, Reply, Request};
@@ -48,31 +48,35 @@ impl ClusterOptions {
 
     /// Asks each node that `first` lists as alive.
     pub fn survey(&self, first: &mut Admin) -> Result<Overview, Error> {
-        let roster = first.roster()?;
-        self.survey_those(roster, |_| true)
+        let membership = first.membership()?;
+        self.survey_those(membership, |_| true)
     }
 
     /// Asks only the nodes that were restarted at the address of another, since those may be catching up.
     pub fn survey_restarted(&self, first: &mut Admin) -> Result<Overview, Error> {
-        let (roster, mut tenants) = (first.roster()?, HashMap::<String, usize>::new());
-        roster.iter().for_each(|listing| *tenants.entry(listing.member.address()).or_default() += 1);
-        if tenants.len() == roster.len() {
-            return Ok(Overview::new(roster, &Default::default()));
+        let (membership, mut tenants) = (first.membership()?, HashMap::<String, usize>::new());
+        membership.iter().for_each(|member_state| *tenants.entry(member_state.member.address()).or_default() += 1);
+        if tenants.len() == membership.len() {
+            return Ok(Overview::new(membership, &Default::default()));
         }
-        self.survey_those(roster, |member| tenants[&member.address()] > 1)
+        self.survey_those(membership, |member| tenants[&member.address()] > 1)
     }
 
-    fn survey_those(&self, roster: Vec<Listing>, is_asked: impl Fn(&Member) -> bool) -> Result<Overview, Error> {
+    fn survey_those(
+        &self,
+        membership: Vec<MemberState>,
+        is_asked: impl Fn(&Member) -> bool,
+    ) -> Result<Overview, Error> {
         let directory = self.directory()?;
         let ask = |member: &&Member| {
             let node = directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH).ok();
             // Another node may have started at its address since.
             Some((member.id, node.filter(|node| node.member().id == member.id)?.account().ok()?))
         };
-        let running = roster.iter().filter(|it| it.standing.is_running()).map(|it| &*it.member);
+        let running = membership.iter().filter(|it| it.status.is_running()).map(|it| &*it.member);
         let running: Vec<_> = running.filter(|member| is_asked(member)).collect();
         let accounts = in_parallel(&running, ask).into_iter().flatten().collect();
-        Ok(Overview::new(roster, &accounts))
+        Ok(Overview::new(membership, &accounts))
     }
 }
 
@@ -118,9 +122,9 @@ impl Admin {
         &self.connection.welcome.member
     }
 
-    pub fn roster(&mut self) -> Result<Vec<Listing>, Error> {
-        let Reply::Roster(roster) = self.ask(Request::Roster)? else { return Err(self.wrong_reply()) };
-        Ok(roster)
+    pub fn membership(&mut self) -> Result<Vec<MemberState>, Error> {
+        let Reply::Membership(membership) = self.ask(Request::Membership)? else { return Err(self.wrong_reply()) };
+        Ok(membership)
     }
 
     pub fn account(&mut self) -> Result<Account, Error> {

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use treadle_core::node::DrainReport;
-use treadle_core::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
+use treadle_core::protocol::report::DrainReport;
+use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 
 use super::cluster::{Admin, ClusterOptions, PATIENCE};
 use super::{Error, say};
@@ -62,9 +62,9 @@ impl Drain {
         if self.node.contains(':') {
             return self.cluster.connect(&self.node);
         }
-        let roster = self.cluster.connect(&self.cluster.address)?.roster()?;
-        let listing = roster.iter().find(|listing| listing.member.id.to_string() == self.node);
-        let member = &listing.ok_or_else(|| Error::NoSuchNode(self.node.clone()))?.member;
+        let membership = self.cluster.connect(&self.cluster.address)?.membership()?;
+        let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == self.node);
+        let member = &member_state.ok_or_else(|| Error::NoSuchNode(self.node.clone()))?.member;
         let node = self.cluster.directory()?.connect(&self.node, &member.address(), PATIENCE)?;
         // Another node may have started at its address since.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(self.node.clone()))

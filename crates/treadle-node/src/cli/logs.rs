@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::{Map, Value};
-use treadle_core::member::Standing;
+use treadle_core::protocol::member::MemberStatus;
 use treadle_net::discovery::Home;
 use treadle_node::logs::{Log, Mark, Tail};
 
@@ -112,9 +112,12 @@ impl Logs {
     }
 
     fn running_nodes(&self) -> Result<Vec<Source>, Error> {
-        let roster = self.cluster.connect(&self.cluster.address)?.roster()?;
+        let membership = self.cluster.connect(&self.cluster.address)?.membership()?;
         let directory = Arc::new(self.cluster.directory()?);
-        let members = roster.iter().filter(|listing| listing.standing != Standing::Dead).map(|listing| &listing.member);
+        let members = membership
+            .iter()
+            .filter(|member_state| member_state.status != MemberStatus::Dead)
+            .map(|member_state| &member_state.member);
         let all = members.map(|it| Source::new(it.id.to_string(), it.address(), Place::Running(directory.clone())));
         let chosen: Vec<_> =
             all.filter(|source| self.node.as_ref().is_none_or(|name| source.is_called(name))).collect();

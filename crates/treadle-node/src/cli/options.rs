@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use treadle_core::resources::{CPU, GPU, Resources};
+use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_node::memory_limits;
 
 use super::machine;

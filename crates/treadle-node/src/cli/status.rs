@@ -1,8 +1,8 @@
 //! `treadle status`: one node's roster, with each listed node's own account.
 
 use bytesize::ByteSize;
-use treadle_core::member::Standing;
-use treadle_core::resources::CPU;
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::resources::CPU;
 use treadle_node::overview::{CATCHING_UP, FailureRow, NodeRow, Overview, Usage};
 
 use super::cluster::ClusterOptions;
@@ -80,7 +80,7 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
     [
         row.node_id.clone(),
         row.address.clone(),
-        if asked && row.alive && row.state != Standing::Degraded.name() && row.usage.is_none() {
+        if asked && row.alive && row.state != MemberStatus::Degraded.name() && row.usage.is_none() {
             "no answer"
         } else {
             row.state

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use treadle_core::member::Standing;
+use treadle_core::protocol::member::MemberStatus;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
 
@@ -73,7 +73,7 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
     for node in &launched[1..] {
         entries.push(node.await_start()?);
     }
-    await_rosters(&entries)?;
+    await_memberships(&entries)?;
     launched.iter().try_for_each(|node| node.tether.release()).map_err(|_| Error::NodeSilent)?;
     Ok(entries)
 }
@@ -95,22 +95,23 @@ fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
     Ok(())
 }
 
-fn await_rosters(nodes: &[Entry]) -> Result<(), Error> {
+fn await_memberships(nodes: &[Entry]) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
     let ours: HashSet<&String> = nodes.iter().map(|node| &node.node_id).collect();
     let deadline = Instant::now() + PATIENCE;
-    let await_roster = |node: &Entry| {
+    let await_membership = |node: &Entry| {
         let mut admin = directory.connect(&node.node_id, &node.address, PATIENCE)?;
         loop {
-            let alive = admin.roster()?.into_iter().filter(|listing| listing.standing == Standing::Alive);
-            match ours.len() - alive.filter(|listing| ours.contains(&listing.member.id.to_string())).count() {
+            let alive =
+                admin.membership()?.into_iter().filter(|member_state| member_state.status == MemberStatus::Alive);
+            match ours.len() - alive.filter(|member_state| ours.contains(&member_state.member.id.to_string())).count() {
                 0 => return Ok(()),
                 _ if Instant::now() < deadline => sleep(POLL),
                 missing => return Err(Error::NotJoined { address: node.address.clone(), missing }),
             }
         }
     };
-    in_parallel(nodes, await_roster).into_iter().collect()
+    in_parallel(nodes, await_membership).into_iter().collect()
 }
 
 /// Leaves nothing of a start that has failed, some of whose nodes may still be trying to join.

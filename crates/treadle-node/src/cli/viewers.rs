@@ -1,6 +1,6 @@
 //! `treadle dashboard` and `treadle prometheus`: a way in for those who should see the cluster and not hold its key.
 
-use treadle_core::member::Standing;
+use treadle_core::protocol::member::MemberStatus;
 use treadle_net::token::Scope;
 
 use super::cluster::ClusterOptions;
@@ -35,14 +35,14 @@ pub struct Prometheus {
 
 impl Prometheus {
     pub fn run(self) -> Result<(), Error> {
-        let mut roster = self.cluster.connect(&self.cluster.address)?.roster()?;
-        roster.retain(|listing| listing.standing == Standing::Alive);
-        roster.sort_by_key(|listing| listing.member.address());
+        let mut membership = self.cluster.connect(&self.cluster.address)?.membership()?;
+        membership.retain(|member_state| member_state.status == MemberStatus::Alive);
+        membership.sort_by_key(|member_state| member_state.member.address());
         let token = Scope::Targets.issue(&self.cluster.key()?, u64::MAX);
         say("scrape_configs:\n  - job_name: treadle\n    http_sd_configs:")?;
         // Far apart in the list, and so on different machines if there are several.
-        for listing in roster.iter().step_by(roster.len().div_ceil(SOURCES).max(1)) {
-            say(format_args!("      - url: http://{}/targets", listing.member.http_address()))?;
+        for member_state in membership.iter().step_by(membership.len().div_ceil(SOURCES).max(1)) {
+            say(format_args!("      - url: http://{}/targets", member_state.member.http_address()))?;
             say(format_args!(
                 "        refresh_interval: 15s\n        authorization: {{type: Bearer, credentials: {token}}}"
             ))?;

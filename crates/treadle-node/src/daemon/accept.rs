@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
-use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
+use treadle_core::protocol::ids::OwnerId;
 use treadle_net::{Arrival, Error, Hello, Welcome, now};
 
 use super::inbox::Input;
@@ -63,12 +63,12 @@ impl Door {
         let (from, handshake) = tokio::select! {
             caller = tcp.accept() => {
                 let (socket, from) = caller?;
-                let greet = async move { self.greet(self.context.endpoint.answer_tcp(socket)).await };
+                let greet = async move { self.greet(self.context.connector.answer_tcp(socket)).await };
                 (Some(from.ip()), tokio::spawn(greet))
             }
             caller = unix.accept() => {
                 let (socket, _) = caller?;
-                let greet = async move { self.greet(self.context.endpoint.answer_unix(socket)).await };
+                let greet = async move { self.greet(self.context.connector.answer_unix(socket)).await };
                 (None, tokio::spawn(greet))
             }
         };
@@ -105,7 +105,7 @@ impl Door {
             }
             // It was looking for another node, and our welcome has told it so.
             (Hello::Node { member, to: Some(wanted), .. }, _) => {
-                inbox.send(Event::WrongNumber { caller: Arc::new(member), wanted }).await;
+                inbox.send(Event::MisdirectedDial { caller: Arc::new(member), wanted }).await;
             }
             (Hello::Admin, _) => drop(tokio::spawn(admin::serve(*link, self.context.clone()))),
             _ => {}

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use treadle_core::ids::JobId;
-use treadle_core::job::Share;
-use treadle_core::member::Listing;
-use treadle_core::node::{DrainReport, Incident, Report};
+use treadle_core::node::Incident;
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::job::JobStats;
+use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::Link;
 
 use super::Context;
@@ -19,7 +20,7 @@ const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    Roster,
+    Membership,
     Account,
     /// The end of this log, or what follows the mark.
     Log(Log, Option<Mark>),
@@ -34,7 +35,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Roster(Vec<Listing>),
+    Membership(Vec<MemberState>),
     Account(Box<Account>),
     Log(Result<Tail, String>),
     /// The node has begun to do it.
@@ -46,8 +47,8 @@ pub enum Reply {
 /// All that a node can say of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Account {
-    pub report: Report,
-    pub shares: Vec<Share>,
+    pub report: NodeReport,
+    pub shares: Vec<JobStats>,
     pub incidents: Vec<Recent>,
     /// Of the last few seconds.
     pub slowest_heartbeat: Option<Duration>,

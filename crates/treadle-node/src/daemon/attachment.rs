@@ -9,9 +9,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
-use treadle_core::timing::GIVE_UP_AFTER;
+use treadle_core::protocol::ids::OwnerId;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
 use super::inbox::{Inbox, Input};
 use super::pump::{Outgoing, Pump};

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use treadle_core::resources::Resources;
+use treadle_core::protocol::resources::Resources;
 
 /// Whoever starts the daemon provides the folder for its files, and clears it afterwards.
 #[derive(Clone, Debug)]

@@ -7,9 +7,10 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use treadle_core::ids::Party;
-use treadle_core::node::{DrainReport, Effect, Event, Node};
-use treadle_core::time::Time;
+use treadle_core::node::{Effect, Event, Node};
+use treadle_core::protocol::ids::Endpoint;
+use treadle_core::protocol::report::DrainReport;
+use treadle_core::protocol::time::Time;
 use treadle_net::heartbeat::Slowest;
 use treadle_net::{now, random};
 
@@ -112,7 +113,7 @@ impl CoreLoop {
             Input::Event(event) => Some(event),
             Input::PeerLinked { member, lane, called_at, link } => {
                 self.peers.adopt(&member, lane, called_at, *link);
-                Some(Event::Met(member))
+                Some(Event::HandshakeCompleted(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => self.owners.attach(owner, moves, pid, *link),
             Input::DriverUnlinked { owner, moves } => self.owners.detach(owner, moves),
@@ -130,7 +131,7 @@ impl CoreLoop {
 
     fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
         let (reply, event) = match request {
-            Request::Roster => (Reply::Roster(self.node.roster()), None),
+            Request::Membership => (Reply::Membership(self.node.membership()), None),
             Request::Account | Request::AwaitDeparture => (Reply::Account(Box::new(self.account(now))), None),
             Request::Log(log, after) => {
                 let folder = self.logs.clone();
@@ -148,7 +149,7 @@ impl CoreLoop {
     fn account(&self, now: Time) -> Account {
         Account {
             report: self.node.report(),
-            shares: self.node.shares(),
+            shares: self.node.job_stats(),
             incidents: self.incidents.recent(now),
             slowest_heartbeat: self.slowest_heartbeat.get(now),
         }
@@ -156,8 +157,10 @@ impl CoreLoop {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Send { link: Party::Node(node), frame } => self.peers.send(node, frame, || self.node.member(node)),
-            Effect::Send { link: Party::Owner(owner), frame } => self.owners.send(owner, frame),
+            Effect::Send { link: Endpoint::Node(node), frame } => {
+                self.peers.send(node, frame, || self.node.member(node))
+            }
+            Effect::Send { link: Endpoint::Owner(owner), frame } => self.owners.send(owner, frame),
             Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),
             Effect::Watch(members) => self.watch.set(members),
             Effect::StallNotices(notices) => self.watch.set_notices(notices),

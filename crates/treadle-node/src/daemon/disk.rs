@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use treadle_core::Map;
 use treadle_core::node::{Caching, Extent, FileId, IoError, IoJob, IoResult};
-use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
 use super::direct_io;

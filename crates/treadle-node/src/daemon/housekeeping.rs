@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use treadle_core::node::Event;
-use treadle_core::time::Time;
-use treadle_core::timing::NODE_KEEPS_FREED_PAGES_FOR;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::NODE_KEEPS_FREED_PAGES_FOR;
 use treadle_net::memory;
 
 use crate::memory_limits;

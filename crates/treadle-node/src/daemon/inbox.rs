@@ -5,10 +5,10 @@ use std::sync::Arc;
 use rustix::process::Pid;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use treadle_core::frame::{Frame, Lane};
-use treadle_core::ids::{OwnerId, Party};
-use treadle_core::member::{Listing, Member};
 use treadle_core::node::Event;
+use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
+use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Link;
 
 use super::admin::{Account, Reply, Request};
@@ -20,7 +20,7 @@ pub const CAPACITY: usize = 64;
 pub enum Input {
     Event(Event),
     /// What one read of a link brought.
-    Frames(Party, Vec<Frame>),
+    Frames(Endpoint, Vec<Frame>),
     /// A link to a node that we did not dial for its own sake: it called us, or we joined through it.
     PeerLinked {
         member: Arc<Member>,
@@ -83,8 +83,8 @@ impl Inbox {
         replied.await.ok()
     }
 
-    pub async fn roster(&self) -> Option<Vec<Listing>> {
-        if let Reply::Roster(roster) = self.ask(Request::Roster).await? { Some(roster) } else { None }
+    pub async fn membership(&self) -> Option<Vec<MemberState>> {
+        if let Reply::Membership(membership) = self.ask(Request::Membership).await? { Some(membership) } else { None }
     }
 
     pub async fn account(&self) -> Option<Account> {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use treadle_core::node::{Event, Incident, Node};
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 use super::admin::Recent;
 

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::node::{Event, FileId, IoJob, IoJobId};
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::Error;
 use super::disk::Disk;
@@ -35,7 +35,7 @@ impl IoPool {
         let mut work = spawn_blocking(move || disk.perform(job, &|| progress.store(true, Ordering::Relaxed)));
         tokio::spawn(async move {
             loop {
-                match timeout(BEAT, &mut work).await {
+                match timeout(HEARTBEAT_INTERVAL, &mut work).await {
                     Ok(Ok(results)) => return inbox.send(Event::IoDone { id, results }).await,
                     Ok(Err(_shutting_down)) => return,
                     Err(_) if has_moved.swap(false, Ordering::Relaxed) => inbox.send(Event::IoProgress(id)).await,

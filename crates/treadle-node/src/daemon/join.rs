@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use treadle_core::frame::Lane;
 use treadle_core::node::Event;
+use treadle_core::protocol::frame::Lane;
 use treadle_net::Hello;
 
 use super::accept::in_time;
@@ -16,7 +16,7 @@ use super::{Context, Error};
 /// Long enough for machines that were all started at the same moment.
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
-const ROSTER_LIMIT: Duration = Duration::from_secs(30);
+const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
 
 pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot::Receiver<()>) -> Result<(), Error> {
     let reached = tokio::select! {
@@ -25,7 +25,7 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
         outcome = &mut joined => return outcome.map_err(|_| Error::Stopped),
     };
     let Some(address) = reached else { return Ok(()) };
-    match timeout(ROSTER_LIMIT, joined).await {
+    match timeout(MEMBERSHIP_LIMIT, joined).await {
         Ok(outcome) => outcome.map_err(|_| Error::Stopped),
         Err(_) => Err(Error::Join { address, cause: treadle_net::Error::TimedOut }),
     }
@@ -38,7 +38,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
     let mut failure = None;
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        match in_time(context.endpoint.dial(&address, &hello)).await {
+        match in_time(context.connector.dial(&address, &hello)).await {
             Ok((_, welcome)) if welcome.member.id == context.member.id => {}
             Ok((link, welcome)) => {
                 let (member, link) = (Arc::new(welcome.member), Box::new(link));

@@ -39,11 +39,12 @@ use std::{fs, io, panic, process};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
-use treadle_core::node::{DrainReport, Event};
-use treadle_core::resources::UNIT;
-use treadle_net::{ClusterKey, Endpoint, heartbeat, host_name, memory, random};
+use treadle_core::node::Event;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::report::DrainReport;
+use treadle_core::protocol::resources::UNIT;
+use treadle_net::{ClusterKey, Connector, heartbeat, host_name, memory, random};
 
 pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
@@ -64,7 +65,7 @@ pub struct Daemon {
 struct Context {
     member: Member,
     key: ClusterKey,
-    endpoint: Endpoint,
+    connector: Connector,
     heartbeats: heartbeat::Metrics,
     inbox: Inbox,
     threads: Threads,
@@ -110,9 +111,9 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         python: zygote::python_version(&config.python).await,
     };
     let (inbox, inputs) = inbox::channel();
-    let (endpoint, heartbeats) = (Endpoint::new(key.clone()), heartbeat::Metrics::default());
+    let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
     let (has_joined, departure) = Default::default();
-    let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, has_joined, departure, threads });
+    let context = Arc::new(Context { member, key, connector, heartbeats, inbox, has_joined, departure, threads });
     let watch = Watch::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));

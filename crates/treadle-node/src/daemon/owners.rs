@@ -3,9 +3,9 @@
 use rustix::process::Pid;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use treadle_core::frame::Frame;
-use treadle_core::ids::OwnerId;
 use treadle_core::node::Event;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::OwnerId;
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 

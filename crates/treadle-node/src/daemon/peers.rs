@@ -10,11 +10,11 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 use treadle_core::Map;
-use treadle_core::frame::{Frame, Lane};
-use treadle_core::ids::NodeId;
-use treadle_core::link_quality::LinkSample;
-use treadle_core::member::Member;
 use treadle_core::node::Event;
+use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::link_quality::LinkSample;
+use treadle_core::protocol::member::Member;
 use treadle_net::{Error, Hello, Link, random};
 
 use super::Context;
@@ -204,9 +204,9 @@ impl Dialler {
             if pause > 0 {
                 sleep(with_jitter(Duration::from_millis(pause))).await;
             }
-            match in_time(self.context.endpoint.dial(&self.member.address(), &hello)).await {
+            match in_time(self.context.connector.dial(&self.member.address(), &hello)).await {
                 Ok((link, welcome)) if welcome.member.id == node => {
-                    inbox.send(Event::Met(self.member.clone())).await;
+                    inbox.send(Event::HandshakeCompleted(self.member.clone())).await;
                     return Some(link);
                 }
                 // Anyone on the path can lead a call astray, so a successor must itself lay claim to the address.
@@ -243,25 +243,25 @@ fn with_jitter(pause: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
-    use treadle_core::ids::Party;
-    use treadle_net::{ClusterKey, Endpoint, Welcome};
+    use treadle_core::protocol::ids::Endpoint;
+    use treadle_net::{ClusterKey, Connector, Welcome};
 
     use super::super::inbox::{self, Inbox, Input};
     use super::super::threads::Threads;
     use super::*;
 
     /// Our end of a new call. The far end says something at once, and passes what it hears to `heard`, as from `name`.
-    async fn call(context: &Context, name: Party, heard: Inbox) -> Link {
+    async fn call(context: &Context, name: Endpoint, heard: Inbox) -> Link {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let answer = async {
-            let arrival = context.endpoint.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
+            let arrival = context.connector.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
             arrival.welcome(&Welcome { member: context.member.clone(), owner: None }).await.unwrap()
         };
         let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
-        let (ours, theirs) = tokio::join!(answer, context.endpoint.dial(&address, &hello));
+        let (ours, theirs) = tokio::join!(answer, context.connector.dial(&address, &hello));
         let mut far_end = Pump::new(theirs.unwrap().0, name, heard);
-        far_end.queue(&Frame::Receiving);
+        far_end.queue(&Frame::KeepAlive);
         tokio::spawn(async move {
             let (_kept_open, mut outgoing) = pump::outbox();
             far_end.run(Some(&mut outgoing)).await
@@ -275,14 +275,14 @@ mod tests {
         let id = NodeId::from_bits(1);
         let member = Member::clone(&Member::sample(id));
         let ((inbox, mut ours), (heard, mut theirs)) = (inbox::channel(), inbox::channel());
-        let (peer, endpoint, heartbeats) = (Arc::new(member.clone()), Endpoint::new(key.clone()), Default::default());
+        let (peer, connector, heartbeats) = (Arc::new(member.clone()), Connector::new(key.clone()), Default::default());
         let (has_joined, departure) = Default::default();
-        let context = Arc::new(Context { member, key, endpoint, heartbeats, inbox, threads, has_joined, departure });
+        let context = Arc::new(Context { member, key, connector, heartbeats, inbox, threads, has_joined, departure });
         let (mut peers, [first, slow, later]) = (Peers::new(context.clone()), [1, 2, 3].map(NodeId::from_bits));
         let mut link_in_use_after = async |name: NodeId, called_at| {
             peers.adopt(&peer, Lane::Main, called_at, call(&context, name.into(), heard.clone()).await);
             ours.recv().await;
-            peers.send(id, Frame::Receiving, || None);
+            peers.send(id, Frame::KeepAlive, || None);
             let Some(Input::Frames(link, _)) = theirs.recv().await else { panic!("nothing was sent") };
             link
         };

@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use rustix::net::{Shutdown, shutdown};
 use tokio::sync::mpsc;
-use treadle_core::frame::Frame;
-use treadle_core::ids::{OwnerId, Party};
 use treadle_core::node::Event;
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
@@ -54,7 +54,7 @@ enum Supply {
 #[derive(Debug)]
 pub struct Pump {
     link: Link,
-    party: Party,
+    endpoint: Endpoint,
     inbox: Inbox,
     received: Vec<Frame>,
     /// A driver that is in the middle of a frame, which the core has yet to hear; and when it last heard that.
@@ -70,11 +70,11 @@ pub struct Pump {
 }
 
 impl Pump {
-    pub fn new(link: Link, party: Party, inbox: Inbox) -> Self {
+    pub fn new(link: Link, endpoint: Endpoint, inbox: Inbox) -> Self {
         let (received, mid_frame, sampler, sample, send_failure, ending) = Default::default();
         Self {
             link,
-            party,
+            endpoint,
             inbox,
             received,
             mid_frame,
@@ -106,7 +106,7 @@ impl Pump {
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
         loop {
             if !self.received.is_empty() {
-                self.inbox.send_with(|| Input::Frames(self.party, mem::take(&mut self.received))).await;
+                self.inbox.send_with(|| Input::Frames(self.endpoint, mem::take(&mut self.received))).await;
             }
             if let Some(driver) = self.mid_frame.take() {
                 self.inbox.send(Event::MidFrame(driver)).await;
@@ -180,7 +180,7 @@ impl Pump {
 
     /// A read stops at each attachment. One frame a turn would leave an owner that hundreds read from ever further behind.
     fn receive_some(&mut self, cx: &mut Context<'_>) -> bool {
-        let reads = if matches!(self.party, Party::Owner(_)) { READS_FROM_AN_OWNER } else { 1 };
+        let reads = if matches!(self.endpoint, Endpoint::Owner(_)) { READS_FROM_AN_OWNER } else { 1 };
         for _ in 0..reads {
             let had = self.received.len();
             let has_more = self.receive(cx);
@@ -197,13 +197,13 @@ impl Pump {
         let Poll::Ready(result) = self.link.poll_receive(cx, &mut self.received) else { return false };
         if let Err(error) = result {
             if !matches!(error, Error::Closed | Error::TimedOut) {
-                tracing::warn!(party = ?self.party, %error, "closing a link");
+                tracing::warn!(endpoint = ?self.endpoint, %error, "closing a link");
             }
             self.ending = Some(Err(self.send_failure.take().unwrap_or(error)));
-        } else if let Party::Owner(owner) = self.party
+        } else if let Endpoint::Owner(owner) = self.endpoint
             && owner.is_driver()
             && self.link.is_mid_frame()
-            && self.mid_frame_at.elapsed() >= BEAT
+            && self.mid_frame_at.elapsed() >= HEARTBEAT_INTERVAL
         {
             (self.mid_frame, self.mid_frame_at) = (Some(owner), Instant::now());
         }
@@ -218,10 +218,10 @@ mod tests {
 
     use tokio::net::UnixListener;
     use tokio::task::{spawn_blocking, yield_now};
-    use treadle_core::ids::NodeId;
-    use treadle_core::member::Member;
+    use treadle_core::protocol::ids::NodeId;
+    use treadle_core::protocol::member::Member;
     use treadle_net::framing::Received;
-    use treadle_net::{ClusterKey, Endpoint, Hello, Welcome, connect_unix};
+    use treadle_net::{ClusterKey, Connector, Hello, Welcome, connect_unix};
 
     use super::super::inbox;
     use super::*;
@@ -230,11 +230,11 @@ mod tests {
     async fn a_long_queue_of_small_frames_does_not_keep_the_socket_from_its_turn() {
         let (folder, key) = (tempfile::tempdir().unwrap(), ClusterKey::generate());
         let path = folder.path().join("socket");
-        let (listener, endpoint) = (UnixListener::bind(&path).unwrap(), Endpoint::new(key.clone()));
+        let (listener, connector) = (UnixListener::bind(&path).unwrap(), Connector::new(key.clone()));
         let far_end = spawn_blocking(move || connect_unix(&path, &key, Hello::Admin, Duration::from_secs(60)).unwrap());
         let id = NodeId::from_bits(1);
         let member = Member::clone(&Member::sample(id));
-        let arrival = endpoint.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
+        let arrival = connector.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
         let link = arrival.welcome(&Welcome { member, owner: None }).await.unwrap();
         let mut far_end = far_end.await.unwrap();
 
@@ -242,7 +242,7 @@ mod tests {
         let (mut pump, mut arrived) = (Pump::new(link, id.into(), inbox), Vec::<Frame>::new());
         let mut run = pin!(pump.run(Some(&mut outgoing)));
         for _turn in 0..10 {
-            (0..1000).for_each(|_| outbox.send(Frame::Receiving));
+            (0..1000).for_each(|_| outbox.send(Frame::KeepAlive));
             poll_fn(|cx| Poll::Ready(run.as_mut().poll(cx).is_pending())).await;
             yield_now().await;
         }

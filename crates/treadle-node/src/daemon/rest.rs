@@ -8,8 +8,8 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{Instant, Sleep, sleep};
-use treadle_core::time::Time;
-use treadle_core::timing::TICK;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::TICK;
 use treadle_net::{Spin, now};
 
 use super::inbox::{CAPACITY, Input};

@@ -8,10 +8,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::time::{Instant, Sleep, sleep};
-use treadle_core::frame::{Frame, Lane};
-use treadle_core::ids::NodeId;
 use treadle_core::node::Event;
-use treadle_core::timing::LINK_SAMPLE_PERIOD;
+use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 use treadle_net::{Link, ProgressMeter};
 
 #[derive(Debug)]

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use tokio::task::spawn_blocking;
-use treadle_core::member::Member;
-use treadle_core::node::{Event, Speed};
-use treadle_core::resources::UNIT;
-use treadle_core::timing::{SPEED_TEST_LASTS, SPEED_TEST_LOADS_FOR, SPEED_TEST_WATCHES_FOR};
+use treadle_core::node::Event;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::UNIT;
+use treadle_core::protocol::speed::Speed;
+use treadle_core::protocol::timing::{SPEED_TEST_LASTS, SPEED_TEST_LOADS_FOR, SPEED_TEST_WATCHES_FOR};
 
 use super::inbox::Inbox;
 

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
-use treadle_core::frame::Lane;
+use treadle_core::protocol::frame::Lane;
 
 const MOST_THREADS: u64 = 8;
 const CPUS_A_THREAD: u64 = 4;

@@ -10,10 +10,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use treadle_core::Map;
-use treadle_core::ids::NodeId;
-use treadle_core::link_quality::StallNotice;
-use treadle_core::member::Member;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::time::Time;
 use treadle_net::heartbeat::Heartbeats;
 
 use super::Context;

@@ -19,9 +19,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, OwnerId};
 use treadle_core::node::Event;
-use treadle_core::wire::Blob;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::wire::Blob;
 
 use super::Config;
 use super::inbox::{Inbox, Input};
@@ -49,7 +49,7 @@ enum Order {
 }
 
 impl Zygote {
-    /// `preload` is a request from [`treadle_core::task::Template::preload`], which only Python reads.
+    /// `preload` is a request from [`treadle_core::protocol::task::Template::preload`], which only Python reads.
     pub fn start(config: &Config, node: NodeId, inbox: Inbox, preload: Blob) -> Self {
         let ((orders, ordered), unreported) = (mpsc::unbounded_channel(), Arc::default());
         let (config, workers) = (config.clone(), Set::default());

@@ -2,8 +2,8 @@
 //!
 //! Each is a process of its own, so that one which is importing, or has crashed, delays no other's workers.
 
-use treadle_core::ids::{NodeId, OwnerId};
-use treadle_core::wire::Blob;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::wire::Blob;
 
 use super::Config;
 use super::inbox::Inbox;

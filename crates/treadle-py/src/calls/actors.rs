@@ -2,7 +2,8 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use treadle_core::owner::{Answer, NamedActor, Submission};
+use treadle_core::owner::{Answer, Submission};
+use treadle_core::protocol::message::NamedActor;
 
 use super::failure::Failure;
 use crate::refs::ObjectRef;

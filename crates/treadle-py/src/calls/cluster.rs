@@ -2,9 +2,9 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use treadle_core::member::Listing;
-use treadle_core::node::{Counters, Report};
 use treadle_core::owner::{Answer, Owner};
+use treadle_core::protocol::member::MemberState;
+use treadle_core::protocol::report::{Counters, NodeReport};
 
 use super::failure::Failure;
 use crate::convert::amounts;
@@ -16,9 +16,11 @@ macro_rules! fill {
 }
 
 #[pyfunction]
-pub fn roster(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
-    match session::connect::current(py)?.ask(py, Owner::roster)? {
-        Answer::Roster(listings) => listings.iter().map(|listing| describe_listing(py, listing)).collect(),
+pub fn membership(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
+    match session::connect::current(py)?.ask(py, Owner::membership)? {
+        Answer::Membership(member_states) => {
+            member_states.iter().map(|member_state| describe_member_state(py, member_state)).collect()
+        }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("the roster came as {answer:?}"),
     }
@@ -39,23 +41,26 @@ pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     session.take_in_drops()?;
     session.flush();
     let (census, dict) = (session.with(|owner| owner.census())?, PyDict::new(py));
-    fill!(dict, census, owned_records, borrowed_records, tables, loans, tickets, backlog_bytes);
+    fill!(dict, census, owned_records, borrowed_records, input_lists, loans, operations, backlog_bytes);
     fill!(dict, census, messages_sent, packets_sent, reruns, backups);
     Ok(dict)
 }
 
-fn describe_listing<'py>(py: Python<'py>, Listing { member, standing, .. }: &Listing) -> PyResult<Bound<'py, PyDict>> {
+fn describe_member_state<'py>(
+    py: Python<'py>,
+    MemberState { member, status, .. }: &MemberState,
+) -> PyResult<Bound<'py, PyDict>> {
     let dict = PyDict::new(py);
     fill!(dict, member, host, port, http_port, pid, store_bytes, memory_limit_bytes, python);
     dict.set_item("node_id", member.id.to_string())?;
     dict.set_item("address", member.address())?;
     dict.set_item("resources", amounts(&member.resources))?;
-    dict.set_item("standing", standing.name())?;
+    dict.set_item("status", status.name())?;
     Ok(dict)
 }
 
-fn describe_report<'py>(py: Python<'py>, report: &Report) -> PyResult<Bound<'py, PyDict>> {
-    let dict = describe_listing(py, &report.listing)?;
+fn describe_report<'py>(py: Python<'py>, report: &NodeReport) -> PyResult<Bound<'py, PyDict>> {
+    let dict = describe_member_state(py, &report.member_state)?;
     fill!(dict, report, workers, tasks_queued, tasks_running, stored_parts, memory_bytes, spilled_bytes, subscriptions);
     dict.set_item("available", amounts(&report.available))?;
     dict.set_item("jobs", report.jobs.iter().map(|job| job.driver.to_string()).collect::<Vec<_>>())?;

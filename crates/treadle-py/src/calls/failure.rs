@@ -1,9 +1,9 @@
 //! Why an object has no value, laid out for Python to make an exception from.
 
 use pyo3::prelude::*;
-use treadle_core::failure::{self, Interruption, Loss};
-use treadle_core::ids::ObjectId;
-use treadle_core::wire;
+use treadle_core::protocol::failure::{self, Interruption, Loss};
+use treadle_core::protocol::ids::ObjectId;
+use treadle_core::protocol::wire;
 
 use crate::{clock, hooks};
 

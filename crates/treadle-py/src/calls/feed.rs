@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use treadle_core::ids::{RecordId, Span, Ticket};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{OperationId, RecordId, Span};
+use treadle_core::protocol::time::Time;
 
 use crate::clock;
 use crate::refs::ObjectRef;
@@ -20,17 +20,17 @@ pub const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub struct Feed {
     session: Arc<Session>,
-    ticket: Ticket,
+    operation: OperationId,
 }
 
 impl Feed {
     fn open(session: &Arc<Session>) -> PyResult<Self> {
-        Ok(Self { ticket: session.with(|owner| owner.open_feed())?, session: Arc::clone(session) })
+        Ok(Self { operation: session.with(|owner| owner.open_feed())?, session: Arc::clone(session) })
     }
 
     fn follow_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>) -> PyResult<()> {
         let records = records.into_iter();
-        self.session.with(|owner| records.for_each(|(record, token)| owner.follow(self.ticket, record, token)))?;
+        self.session.with(|owner| records.for_each(|(record, token)| owner.follow(self.operation, record, token)))?;
         self.session.flush_soon();
         Ok(())
     }
@@ -44,19 +44,19 @@ impl Feed {
         Ok(feed)
     }
 
-    pub fn ticket(&self) -> Ticket {
-        self.ticket
+    pub fn operation(&self) -> OperationId {
+        self.operation
     }
 
     /// `None` if time ran out.
     pub fn take_by(&self, py: Python<'_>, most: usize, deadline: Time) -> PyResult<Option<Vec<u64>>> {
         self.session.block_on(py, deadline, |state, visit| {
-            let tokens = state.owner.take_tokens(self.ticket, most);
+            let tokens = state.owner.take_tokens(self.operation, most);
             if !tokens.is_empty() {
                 return Look::Found(tokens);
             }
             visit.give_up_slot(&mut state.owner);
-            Look::Again(Bell::Ticket(self.ticket))
+            Look::Again(Bell::OperationId(self.operation))
         })
     }
 }
@@ -80,6 +80,6 @@ impl Feed {
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.session.ledger.push(Dropped::Ticket(self.ticket));
+        self.session.ledger.push(Dropped::OperationId(self.operation));
     }
 }

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use treadle_core::ids::{Span, Ticket};
 use treadle_core::owner::{Answer, LONG_GET_FAILED, Outage, Owner, Status, Step};
-use treadle_core::piece::IdHash;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{OperationId, Span};
+use treadle_core::protocol::piece::IdHash;
+use treadle_core::protocol::time::Time;
 
 use super::failure::Failure;
 use super::feed::Feed;
@@ -68,12 +68,12 @@ struct Reading<'py, 's> {
 /// The owner looks out for losses in the chunks that have yet to be read, until this is dropped.
 struct LongGet<'s> {
     session: &'s Session,
-    ticket: Ticket,
+    operation: OperationId,
 }
 
 impl Drop for LongGet<'_> {
     fn drop(&mut self) {
-        self.session.ledger.push(Dropped::Ticket(self.ticket));
+        self.session.ledger.push(Dropped::OperationId(self.operation));
     }
 }
 
@@ -92,7 +92,7 @@ impl<'py, 's> Reading<'py, 's> {
         let values = PyList::empty(self.py);
         for (place, chunk) in chunks.iter().enumerate() {
             let question = |owner: &mut Owner, retry| match &long_get {
-                Some(long_get) => owner.get_chunk(long_get.ticket, place, retry),
+                Some(long_get) => owner.get_chunk(long_get.operation, place, retry),
                 None => owner.get(chunk, retry),
             };
             for piece in self.checked(chunk, question)? {
@@ -106,8 +106,8 @@ impl<'py, 's> Reading<'py, 's> {
     /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
     fn settle(&self, spans: &[Span], chunks: &[Arc<[Span]>]) -> PyResult<LongGet<'s>> {
         let (feed, session) = (Feed::following(self.session, spans)?, self.session);
-        let ticket = session.with(|owner| owner.begin_long_get(chunks.to_vec(), feed.ticket()))?;
-        let long_get = LongGet { session, ticket };
+        let operation = session.with(|owner| owner.begin_long_get(chunks.to_vec(), feed.operation()))?;
+        let long_get = LongGet { session, operation };
         let mut left = spans.len();
         while left > 0 {
             let tokens = feed.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, OwnerId, Party};
-use treadle_core::message::{Cause, Finding, Lead, PastRun};
 use treadle_core::owner::{Answer, Owner, Step};
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::message::{ExplainTarget, Explanation, PastRun, PendingReason};
 
 use crate::clock;
 use crate::convert::{amounts, parse_node_id};
@@ -26,17 +26,17 @@ fn inquire(py: Python<'_>, session: &Session, ask: impl FnOnce(&mut Owner) -> St
 pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'py, PyDict>>> {
     let (object, session) = r#ref.locate()?;
     session.flush();
-    let (mut chain, mut seen, mut next) = (Vec::new(), Set::default(), Some(Lead::Owner(object.record)));
-    while let Some(lead) = next.take().filter(|_| chain.len() < MOST_CLUES) {
-        if !seen.insert(lead) {
-            chain.push(describe_clue(py, lead, "cycle")?);
+    let (mut chain, mut seen, mut next) = (Vec::new(), Set::default(), Some(ExplainTarget::Owner(object.record)));
+    while let Some(target) = next.take().filter(|_| chain.len() < MOST_CLUES) {
+        if !seen.insert(target) {
+            chain.push(describe_clue(py, target, "cycle")?);
             break;
         }
-        chain.push(match inquire(py, &session, |owner| owner.explain(lead))? {
-            None => describe_clue(py, lead, "silent")?,
-            Some(Answer::Finding(finding)) => {
-                next = finding.next;
-                describe_finding(py, lead, &finding)?
+        chain.push(match inquire(py, &session, |owner| owner.explain(target))? {
+            None => describe_clue(py, target, "silent")?,
+            Some(Answer::Finding(explanation)) => {
+                next = explanation.next;
+                describe_finding(py, target, &explanation)?
             }
             Some(answer) => unreachable!("a finding came as {answer:?}"),
         });
@@ -44,15 +44,15 @@ pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'p
     Ok(chain)
 }
 
-fn describe_clue<'py>(py: Python<'py>, lead: Lead, cause: &str) -> PyResult<Bound<'py, PyDict>> {
-    let node: NodeId = match lead.witness() {
-        Party::Node(node) => node,
-        Party::Owner(owner) => owner.home,
+fn describe_clue<'py>(py: Python<'py>, target: ExplainTarget, cause: &str) -> PyResult<Bound<'py, PyDict>> {
+    let node: NodeId = match target.endpoint() {
+        Endpoint::Node(node) => node,
+        Endpoint::Owner(owner) => owner.home,
     };
-    let witness = match lead {
-        Lead::Owner(_) => "owner",
-        Lead::Node(..) => "node",
-        Lead::Worker(..) => "worker",
+    let witness = match target {
+        ExplainTarget::Owner(_) => "owner",
+        ExplainTarget::Node(..) => "node",
+        ExplainTarget::Worker(..) => "worker",
     };
     let clue = PyDict::new(py);
     clue.set_item("witness", witness)?;
@@ -61,23 +61,27 @@ fn describe_clue<'py>(py: Python<'py>, lead: Lead, cause: &str) -> PyResult<Boun
     Ok(clue)
 }
 
-fn describe_finding<'py>(py: Python<'py>, lead: Lead, finding: &Finding) -> PyResult<Bound<'py, PyDict>> {
-    let (cause, demand) = match &finding.cause {
-        Cause::Ready => ("ready", None),
-        Cause::Input => ("input", None),
-        Cause::Actor => ("actor", None),
-        Cause::EarlierCall => ("earlier_call", None),
-        Cause::Infeasible(demand) => ("infeasible", Some(demand)),
-        Cause::Busy(demand) => ("busy", Some(demand)),
-        Cause::HandedOn => ("handed_on", None),
-        Cause::Fetching => ("fetching", None),
-        Cause::WorkerStarting => ("worker_starting", None),
-        Cause::Running => (if finding.next.is_some() { "blocked" } else { "running" }, None),
-        Cause::InTransit => ("in_transit", None),
+fn describe_finding<'py>(
+    py: Python<'py>,
+    target: ExplainTarget,
+    explanation: &Explanation,
+) -> PyResult<Bound<'py, PyDict>> {
+    let (cause, demand) = match &explanation.cause {
+        PendingReason::Ready => ("ready", None),
+        PendingReason::WaitingForInput => ("input", None),
+        PendingReason::WaitingForActor => ("actor", None),
+        PendingReason::WaitingForEarlierCall => ("earlier_call", None),
+        PendingReason::Infeasible(demand) => ("infeasible", Some(demand)),
+        PendingReason::WaitingForResources(demand) => ("busy", Some(demand)),
+        PendingReason::SentOnward => ("handed_on", None),
+        PendingReason::Fetching => ("fetching", None),
+        PendingReason::WorkerStarting => ("worker_starting", None),
+        PendingReason::Running => (if explanation.next.is_some() { "blocked" } else { "running" }, None),
+        PendingReason::InTransit => ("in_transit", None),
     };
-    let clue = describe_clue(py, lead, cause)?;
-    clue.set_item("name", &finding.name)?;
-    clue.set_item("seconds", finding.lasted.map(|lasted| lasted.as_secs_f64()))?;
+    let clue = describe_clue(py, target, cause)?;
+    clue.set_item("name", &explanation.name)?;
+    clue.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
     clue.set_item("demand", demand.map(amounts))?;
     Ok(clue)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use treadle_core::message::Printed;
+use treadle_core::protocol::message::PrintedLines;
 
 use crate::session::{self, Session};
 
@@ -20,7 +20,7 @@ impl Printout {
     }
 
     fn take(&self, py: Python<'_>) -> Vec<(String, bool, Vec<String>, u64)> {
-        let fields = |Printed { label, is_stderr, lines, omitted }| (label, is_stderr, lines, omitted);
+        let fields = |PrintedLines { label, is_stderr, lines, omitted }| (label, is_stderr, lines, omitted);
         py.detach(|| self.0.await_printed()).into_iter().map(fields).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use treadle_core::ids::RecordId;
+use treadle_core::protocol::ids::RecordId;
 
 use crate::refs::ObjectRef;
 use crate::refs::ledger::{Dropped, Ledger};

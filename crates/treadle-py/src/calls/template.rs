@@ -10,11 +10,11 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
-use treadle_core::ids::FunctionId;
 use treadle_core::owner::{Submission, Target};
-use treadle_core::piece;
-use treadle_core::resources::Resources;
-use treadle_core::task::{self, Kind, Returns, Strategy};
+use treadle_core::protocol::ids::FunctionId;
+use treadle_core::protocol::piece;
+use treadle_core::protocol::resources::Resources;
+use treadle_core::protocol::task::{self, Kind, Returns, Strategy};
 
 use super::actors;
 use super::stream::Stream;

@@ -12,10 +12,10 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use rustc_hash::FxBuildHasher;
 use treadle_core::Set;
-use treadle_core::failure;
-use treadle_core::ids::{ObjectId, Span};
 use treadle_core::owner::{Owner, Status, Waited};
-use treadle_core::time::Time;
+use treadle_core::protocol::failure;
+use treadle_core::protocol::ids::{ObjectId, Span};
+use treadle_core::protocol::time::Time;
 
 use super::failure::Failure;
 use super::feed::{Feed, LOOK_AGAIN_AFTER};
@@ -77,7 +77,7 @@ pub fn until_ready(
     let lost = session.block_on(py, deadline, |state, visit| match state.owner.wait(spans, needed) {
         Waited::Enough => Look::Found(Vec::new()),
         Waited::Lost(lost) => Look::Found(lost),
-        Waited::Pending(ticket) => visit.hold(&mut state.owner, ticket, slot),
+        Waited::Pending(operation) => visit.hold(&mut state.owner, operation, slot),
     })?;
     Ok(lost.unwrap_or_default())
 }

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use treadle_core::ids::{RecordId, Span, Ticket};
 use treadle_core::owner::Owner;
+use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 
 use crate::clock::{self, Alarm};
 use crate::lock;
@@ -25,7 +25,7 @@ static OPEN: AtomicU64 = AtomicU64::new(0);
 pub enum Dropped {
     Refs(Span),
     Stream(RecordId),
-    Ticket(Ticket),
+    OperationId(OperationId),
 }
 
 impl Dropped {
@@ -33,7 +33,7 @@ impl Dropped {
         match self {
             Self::Refs(span) => owner.release(span),
             Self::Stream(task) => owner.close_stream(task),
-            Self::Ticket(ticket) => owner.forget(ticket),
+            Self::OperationId(operation) => owner.forget(operation),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyGenericAlias, PyList, PyTuple, PyType};
 use rustc_hash::FxBuildHasher;
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
+use treadle_core::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
 
 use self::ledger::Ledger;
 use crate::hooks::{self, Problem};

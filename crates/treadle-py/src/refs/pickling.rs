@@ -8,8 +8,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple};
-use treadle_core::ids::ObjectId;
-use treadle_core::wire;
+use treadle_core::protocol::ids::ObjectId;
+use treadle_core::protocol::wire;
 
 use super::ObjectRef;
 use crate::session::{self, ClusterId};

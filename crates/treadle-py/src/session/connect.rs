@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use treadle_core::ids::{JobId, OwnerId};
 use treadle_core::owner::Owner;
-use treadle_core::task::Job;
+use treadle_core::protocol::ids::{JobId, OwnerId};
+use treadle_core::protocol::task::Job;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
 use super::intake::Intake;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use treadle_core::owner::Effect;
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 use treadle_net::framing::Received;
 
 use super::{Session, warn};

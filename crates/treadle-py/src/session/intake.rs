@@ -8,8 +8,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use treadle_core::ids::{OwnerId, RecordId};
 use treadle_core::owner::{Backpressure, Owner, Permit, Submission};
+use treadle_core::protocol::ids::{OwnerId, RecordId};
 
 use super::Session;
 use super::waiting::{Look, Slot};
@@ -62,7 +62,10 @@ impl Session {
     fn renew_permit(&self, py: Python<'_>) -> PyResult<()> {
         let renewed = self.block_on(py, clock::now() + BACKPRESSURE_LIMIT, |state, visit| {
             let renewal = state.owner.renew(&mut lock(&self.intake.0).permit);
-            renewal.map_or_else(|Backpressure(ticket)| visit.hold(&mut state.owner, ticket, Slot::GiveUp), Look::Found)
+            renewal.map_or_else(
+                |Backpressure(operation)| visit.hold(&mut state.owner, operation, Slot::GiveUp),
+                Look::Found,
+            )
         })?;
         renewed.ok_or_else(|| Problem::Backpressure.error(BACKLOG_FULL))
     }

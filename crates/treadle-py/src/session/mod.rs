@@ -19,9 +19,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard};
 
 use pyo3::prelude::*;
-use treadle_core::ids::Span;
-use treadle_core::message::Printed;
 use treadle_core::owner::{Hints, Owner};
+use treadle_core::protocol::ids::Span;
+use treadle_core::protocol::message::PrintedLines;
 use treadle_net::memory::Hatch;
 
 use self::intake::Intake;
@@ -153,7 +153,7 @@ impl Session {
     }
 
     /// Blocks until there are lines to show. Empty once the session has ended, and the last have been taken.
-    pub fn await_printed(&self) -> Vec<Printed> {
+    pub fn await_printed(&self) -> Vec<PrintedLines> {
         let is_quiet = |state: &mut State| !state.owner.has_printed() && self.ledger.is_open();
         let mut state = self.printed.wait_while(self.state.lock(), is_quiet).expect("no holder of the state panicked");
         if !self.ledger.is_open() {

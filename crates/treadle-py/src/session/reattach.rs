@@ -4,9 +4,9 @@ use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
-use treadle_core::timing::FAILOVER_DIAL_LIMIT;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
 use treadle_net::discovery::Home;
 use treadle_net::{ClusterKey, Connection, Hello};
 

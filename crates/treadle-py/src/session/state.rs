@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use treadle_core::Map;
-use treadle_core::ids::RecordId;
 use treadle_core::owner::{Effect, Owner};
+use treadle_core::protocol::ids::RecordId;
 
 use super::sleepers::Sleepers;
 use super::waiting::Bell;
@@ -39,7 +39,7 @@ impl State {
     /// Records an effect that is meant for this process's threads, and says who should hear of it.
     pub(super) fn note(&mut self, effect: &Effect) -> Option<Bell> {
         match effect {
-            Effect::Wake(ticket) => return Some(Bell::Ticket(*ticket)),
+            Effect::Wake(operation) => return Some(Bell::OperationId(*operation)),
             Effect::TaskArrived => {}
             Effect::Exit => self.dismissed = true,
             Effect::Interrupt(task) => {

@@ -7,9 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use treadle_core::ids::Ticket;
 use treadle_core::owner::{Answer, Owner, Step};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::OperationId;
+use treadle_core::protocol::time::Time;
 
 use super::sleepers::Sleeper;
 use super::{Session, State};
@@ -29,7 +29,7 @@ thread_local! {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bell {
-    Ticket(Ticket),
+    OperationId(OperationId),
     /// Something for a worker's main loop.
     Work,
 }
@@ -53,20 +53,20 @@ pub enum Slot {
 pub struct Visit<'s> {
     session: &'s Session,
     deadline: Time,
-    ticket: Option<Ticket>,
+    operation: Option<OperationId>,
     gave_up_slot: bool,
 }
 
 impl Visit<'_> {
     /// Waits for this ticket, in place of any earlier one.
-    pub fn hold<T>(&mut self, owner: &mut Owner, ticket: Ticket, slot: Slot) -> Look<T> {
-        if let Some(earlier) = self.ticket.replace(ticket) {
+    pub fn hold<T>(&mut self, owner: &mut Owner, operation: OperationId, slot: Slot) -> Look<T> {
+        if let Some(earlier) = self.operation.replace(operation) {
             owner.forget(earlier);
         }
         if slot == Slot::GiveUp {
             self.give_up_slot(owner);
         }
-        Look::Again(Bell::Ticket(ticket))
+        Look::Again(Bell::OperationId(operation))
     }
 
     pub fn give_up_slot(&mut self, owner: &mut Owner) {
@@ -88,12 +88,12 @@ impl Visit<'_> {
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        if (self.ticket.is_none() && !self.gave_up_slot) || !self.session.ledger.is_open() {
+        if (self.operation.is_none() && !self.gave_up_slot) || !self.session.ledger.is_open() {
             return;
         }
         let mut state = self.session.state.lock();
-        if let Some(ticket) = self.ticket {
-            state.owner.forget(ticket);
+        if let Some(operation) = self.operation {
+            state.owner.forget(operation);
         }
         if self.gave_up_slot {
             state.owner.set_blocked(false);
@@ -111,7 +111,7 @@ impl Session {
         deadline: Time,
         mut look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
     ) -> PyResult<Option<T>> {
-        let mut visit = Visit { session: self, deadline, ticket: None, gave_up_slot: false };
+        let mut visit = Visit { session: self, deadline, operation: None, gave_up_slot: false };
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
@@ -145,13 +145,15 @@ impl Session {
         idle: impl Fn(&Owner) -> bool,
     ) -> PyResult<Option<Answer>> {
         let mut question = Some(question);
-        self.block_on(py, deadline, |State { owner, .. }, visit| match visit.ticket {
-            Some(ticket) => owner.take_answer(ticket).map_or(Look::Again(Bell::Ticket(ticket)), Look::Found),
+        self.block_on(py, deadline, |State { owner, .. }, visit| match visit.operation {
+            Some(operation) => {
+                owner.take_answer(operation).map_or(Look::Again(Bell::OperationId(operation)), Look::Found)
+            }
             None => match question.take().expect("the first look leaves a ticket")(owner) {
                 Step::Done(answer) => Look::Found(answer),
-                Step::Pending(ticket) => {
+                Step::Pending(operation) => {
                     let slot = if running::holds_slot() && idle(owner) { Slot::GiveUp } else { Slot::Keep };
-                    visit.hold(owner, ticket, slot)
+                    visit.hold(owner, operation, slot)
                 }
             },
         })

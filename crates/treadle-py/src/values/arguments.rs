@@ -7,8 +7,8 @@ use bytes::Bytes;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use smallvec::SmallVec;
-use treadle_core::ids::{ObjectId, Span};
-use treadle_core::piece::{self, Header};
+use treadle_core::protocol::ids::{ObjectId, Span};
+use treadle_core::protocol::piece::{self, Header};
 
 use super::decode::{Checked, malformed};
 use super::encode::{Encoded, Part};

@@ -8,7 +8,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyTuple, PyType};
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::decode::malformed;
 use super::encode::Part;

@@ -7,8 +7,8 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString};
-use treadle_core::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
-use treadle_core::wire;
+use treadle_core::protocol::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
+use treadle_core::protocol::wire;
 use treadle_net::memory;
 
 use super::view::View;
@@ -81,16 +81,16 @@ impl Checked {
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
             Tag::Pickle => interpreter::call(loads(py)?, (View::brief(self.body.clone()),), None)?,
-            Tag::Parcel => self.unpack_parcel(py, session)?,
+            Tag::RoutedFrame => self.unpack_routed_frame(py, session)?,
             Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
         })
     }
 
     pub fn has_refs(&self) -> PyResult<bool> {
-        Ok(matches!(self.tag, Tag::Refs | Tag::Parcel) && !self.envelope()?.0.refs.is_empty())
+        Ok(matches!(self.tag, Tag::Refs | Tag::RoutedFrame) && !self.envelope()?.0.refs.is_empty())
     }
 
-    fn unpack_parcel<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+    fn unpack_routed_frame<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
         let (Envelope { refs, hints, lengths }, mut end) = self.envelope()?;
         let mut parts = lengths.into_iter().map(|length| {
             let start = end.next_multiple_of(ALIGNMENT);

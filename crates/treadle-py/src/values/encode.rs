@@ -10,9 +10,9 @@ use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use smallvec::{SmallVec, smallvec};
-use treadle_core::ids::Span;
-use treadle_core::piece::{self, ALIGNMENT, IdHash};
-use treadle_core::wire;
+use treadle_core::protocol::ids::Span;
+use treadle_core::protocol::piece::{self, ALIGNMENT, IdHash};
+use treadle_core::protocol::wire;
 
 use super::pack::Unfrozen;
 use super::table::{self, LastSchema};
@@ -174,7 +174,7 @@ impl Encoded {
         if parts.len() == 1 && refs.is_empty() {
             return Ok(Self::simple(Tag::Pickle, parts.remove(0)));
         }
-        Self::enveloped(Tag::Parcel, parts, Nested::of(refs)?, hints_from)
+        Self::enveloped(Tag::RoutedFrame, parts, Nested::of(refs)?, hints_from)
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 use smallvec::smallvec;
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::Tag;
 use super::decode::{Checked, malformed};

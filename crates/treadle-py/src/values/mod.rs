@@ -12,8 +12,8 @@ mod view;
 
 use serde::{Deserialize, Serialize};
 use strum::FromRepr;
-use treadle_core::ids::Span;
 use treadle_core::owner::Hints;
+use treadle_core::protocol::ids::Span;
 
 /// Copying or summing this much takes long enough that other threads should have the GIL meanwhile.
 const DETACH_FROM_BYTES: usize = 1 << 20;
@@ -35,7 +35,7 @@ enum Tag {
     /// A pickle with no refs or buffers in it.
     Pickle,
     /// An [`Envelope`], a pickle, and the pickle's buffers, each aligned.
-    Parcel,
+    RoutedFrame,
     /// Only among arguments: this many of them are the task's next inputs.
     Inputs,
     /// Only among arguments: the name of the next one.

@@ -5,10 +5,10 @@ use std::{io, mem};
 use bytes::{Bytes, BytesMut};
 use pyo3::prelude::*;
 use smallvec::SmallVec;
-use treadle_core::ids::RecordId;
-use treadle_core::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
-use treadle_core::segment::Segment;
-use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
+use treadle_core::protocol::segment::Segment;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::{self, Buffer, Hatch};
 
 use super::DETACH_FROM_BYTES;

@@ -7,7 +7,7 @@ use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
 use pyo3::{ffi, intern};
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_net::memory;
 
 /// It owns its bytes, so an array made on it outlives the ref, the session and the node.

@@ -10,10 +10,10 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
-use treadle_core::ids::RecordId;
 use treadle_core::owner::{Ending, Output};
-use treadle_core::task::{Kind, Returns, Template};
-use treadle_core::wire;
+use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::wire;
 
 use super::output::drain_output;
 use super::running;

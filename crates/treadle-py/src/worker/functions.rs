@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use pyo3::prelude::*;
 use treadle_core::Map;
-use treadle_core::ids::FunctionId;
-use treadle_core::task::Function;
+use treadle_core::protocol::ids::FunctionId;
+use treadle_core::protocol::task::Function;
 
 use crate::hooks::Problem;
 use crate::lock;

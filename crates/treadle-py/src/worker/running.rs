@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
-use treadle_core::task::Kind;
+use treadle_core::protocol::task::Kind;
 
 use super::task::Task;
 use crate::{hooks, lock, session};

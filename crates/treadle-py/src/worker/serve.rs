@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use treadle_core::Map;
-use treadle_core::ids::{FunctionId, RecordId};
 use treadle_core::owner::{Assignment, Owner};
-use treadle_core::task::{Kind, Template};
+use treadle_core::protocol::ids::{FunctionId, RecordId};
+use treadle_core::protocol::task::{Kind, Template};
 
 use super::running::{self, Cancellation};
 use super::task::Task;

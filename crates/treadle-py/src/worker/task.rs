@@ -8,11 +8,11 @@ use bytes::Bytes;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use treadle_core::ids::{Attempt, RecordId};
 use treadle_core::owner::{Answer, Assignment, Ending, Target};
-use treadle_core::piece::IdHash;
-use treadle_core::task::{Kind, Returns, Template};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{Attempt, RecordId};
+use treadle_core::protocol::piece::IdHash;
+use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::time::Time;
 
 use super::running::{self, Cancellation};
 use super::{ending, functions};

@@ -4,12 +4,12 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::ids::{JobId, ObjectId, OwnerId, RecordId};
 use treadle_core::owner::{Answer, Hints, LONG_GET_FAILED, Owner, Permit, Status, Step, Submission, Target};
-use treadle_core::task::{Function, Job, Kind, Returns, Strategy, Template};
-use treadle_core::time::Time;
-use treadle_core::timing::{BEAT, FORGET_AFTER, GIVE_UP_AFTER, LOSS_DEADLINE, PROMISED_LIMIT};
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::{JobId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER, HEARTBEAT_INTERVAL, LOSS_DEADLINE, PROMISED_LIMIT};
 
 use super::shuffle::{submit_as, template};
 use super::{Crowd, PATIENCE};
@@ -43,7 +43,7 @@ impl Crowd {
 fn poll_for(owner: &mut Owner, now: &mut Time, duration: Duration) {
     let end = *now + duration;
     while *now < end {
-        *now = *now + BEAT;
+        *now = *now + HEARTBEAT_INTERVAL;
         owner.poll(*now, &mut Vec::new());
     }
 }
@@ -68,9 +68,11 @@ fn a_rerun_waits_for_an_input_that_is_out_of_reach_and_keeps_its_lineage() {
 
     crowd.cut = Some(|one, _| one == 2);
     crowd.run_for(Duration::from_secs(5));
-    let Step::Pending(ticket) = crowd.hosts[DRIVER].driver(crowd.now).get(&[output.span(0..1)], None) else { panic!() };
-    crowd.run_for(BEAT);
-    assert!(matches!(crowd.hosts[DRIVER].driver(crowd.now).take_answer(ticket), Some(Answer::Pieces(..))));
+    let Step::Pending(operation) = crowd.hosts[DRIVER].driver(crowd.now).get(&[output.span(0..1)], None) else {
+        panic!()
+    };
+    crowd.run_for(HEARTBEAT_INTERVAL);
+    assert!(matches!(crowd.hosts[DRIVER].driver(crowd.now).take_answer(operation), Some(Answer::Pieces(..))));
 }
 
 #[test]
@@ -87,7 +89,7 @@ fn a_chain_of_tasks_is_told_at_one_deadline_though_each_rerun_of_its_input_meets
         last = submit_as(driver, template(1), &Default::default(), iter::once(vec![last.object(0)]))[0];
     }
     while crowd.status(last) == Status::Pending {
-        assert!(crowd.now - cut_at <= LOSS_DEADLINE + 2 * BEAT, "the end of the chain has not been told");
+        assert!(crowd.now - cut_at <= LOSS_DEADLINE + 2 * HEARTBEAT_INTERVAL, "the end of the chain has not been told");
         if crowd.now - cut_at == Duration::from_secs(14) {
             crowd.cut = Some(|one, _| (2..4).contains(&one));
         }
@@ -117,7 +119,7 @@ fn blocked_tasks_are_dropped_after_an_hour_unless_somebody_holds_their_results()
     assert_eq!(driver.census().owned_records, 1);
     assert!(is_transient(&driver.status(held)));
     driver.release(held.span(0..1));
-    poll_for(&mut driver, &mut now, BEAT);
+    poll_for(&mut driver, &mut now, HEARTBEAT_INTERVAL);
     assert_eq!((driver.census().owned_records, driver.census().backlog_bytes), (0, 0));
 }
 
@@ -144,7 +146,7 @@ fn calls_go_on_though_the_one_before_them_was_cancelled_while_its_report_could_n
         driver.submit(id, call);
         id
     });
-    crowd.run_for(BEAT);
+    crowd.run_for(HEARTBEAT_INTERVAL);
     crowd.cut = Some(|one, other| one == 2 && other != 2);
     crowd.run_for(PROMISED_LIMIT);
     assert!(is_transient(&crowd.status(first)) && is_transient(&crowd.status(second)));
@@ -182,15 +184,15 @@ fn a_long_get_that_is_held_up_hears_of_a_loss_in_a_later_chunk() {
         crowd.cut = Some(|one, _| one == 1);
         crowd.run_for(LOSS_DEADLINE);
         let driver = crowd.hosts[DRIVER].driver(crowd.now);
-        let answer = if let Some(Step::Pending(ticket)) = first {
-            driver.take_answer(ticket)
+        let answer = if let Some(Step::Pending(operation)) = first {
+            driver.take_answer(operation)
         } else {
             assert_eq!(driver.take_tokens(feed, 2), [LONG_GET_FAILED]);
             driver.take_answer(long_get)
         };
         assert!(matches!(answer, Some(Answer::Failed(object, _)) if object.record == doomed), "{answer:?}");
         driver.forget(feed);
-        assert_eq!(driver.census().tickets, 0);
+        assert_eq!(driver.census().operations, 0);
     }
 }
 
@@ -203,7 +205,7 @@ fn a_rerun_is_dropped_when_nobody_wants_its_result_any_more() {
     crowd.run_for(Duration::from_secs(5));
     assert_eq!(crowd.hosts[DRIVER].driver(crowd.now).census().reruns, 1);
     crowd.hosts[DRIVER].driver(crowd.now).release(record.span(0..1));
-    crowd.run_for(BEAT);
+    crowd.run_for(HEARTBEAT_INTERVAL);
     assert_eq!(crowd.hosts[DRIVER].driver(crowd.now).census().owned_records, 0);
 }
 
@@ -215,7 +217,7 @@ fn an_attempt_on_a_silent_node_does_not_put_off_the_news_that_an_input_is_lost()
     let template = Template { strategy: Strategy::OnNode { node: crowd.members[2].id, soft: false }, ..template(1) };
     let driver = crowd.hosts[DRIVER].driver(crowd.now);
     let task = submit_as(driver, template, &Default::default(), iter::once(vec![input.object(0)]))[0];
-    crowd.run_for(BEAT);
+    crowd.run_for(HEARTBEAT_INTERVAL);
     crowd.cut = Some(|one, _| one == 1);
     crowd.run_for(LOSS_DEADLINE / 2);
     crowd.cut = Some(|one, _| one == 1 || one == 2);

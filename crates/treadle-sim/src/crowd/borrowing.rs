@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::ids::Span;
-use treadle_core::link_quality::StallNotice;
-use treadle_core::member::Standing;
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Hints, Status, Step};
-use treadle_core::timing::{GIVE_UP_AFTER, HARMLESS_PAUSE, SUSPECT_AFTER};
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::Span;
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, HARMLESS_PAUSE, SUSPECT_AFTER};
 
 use super::shuffle::submit;
 use super::{Crowd, PATIENCE, STEP};
@@ -45,15 +45,15 @@ impl Crowd {
             let spans: Vec<Span> = owners.iter().map(|&owner| values[owner]).collect();
             let driver = self.hosts[reader].driver(self.now);
             driver.acquire(&spans, Hints::default());
-            if let Step::Pending(ticket) = driver.get(&spans, None) {
-                open.push((reader, ticket, owners));
+            if let Step::Pending(operation) = driver.get(&spans, None) {
+                open.push((reader, operation, owners));
             }
         }
         while !open.is_empty() {
             assert!(self.now - started < PATIENCE, "a reader has had no answer");
             self.step();
-            open.retain(|(reader, ticket, owners)| {
-                match self.hosts[*reader].driver(self.now).take_answer(*ticket) {
+            open.retain(|(reader, operation, owners)| {
+                match self.hosts[*reader].driver(self.now).take_answer(*operation) {
                     None => return true,
                     Some(Answer::Pieces(got, _)) => assert!(got.iter().map(|it| usize::from(it[0])).eq(owners.clone())),
                     Some(_) => failed += 1,
@@ -219,9 +219,9 @@ fn a_waiter_has_many_lenders_watched_from_the_start() {
     values.push(submit(crowd.hosts[0].driver(crowd.now), 1, [Vec::new()].into_iter())[0].object(0).span());
     let worker = crowd.hosts[22].worker(crowd.now);
     worker.acquire(&values, Hints::default());
-    let Step::Pending(ticket) = worker.get(&values, None) else { panic!("one is pending") };
+    let Step::Pending(operation) = worker.get(&values, None) else { panic!("one is pending") };
     crowd.run_for(GIVE_UP_AFTER + SUSPECT_AFTER);
-    let answer = crowd.hosts[22].worker(crowd.now).take_answer(ticket);
+    let answer = crowd.hosts[22].worker(crowd.now).take_answer(operation);
     assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }
 
@@ -254,17 +254,17 @@ fn a_small_put_that_was_freed_is_reported_at_once_though_its_neighbour_lives() {
 
     let driver = crowd.hosts[reader].driver(crowd.now);
     driver.acquire(&[dropped.span(), kept.span()], Hints::default());
-    let Step::Pending(ticket) = driver.get(&[dropped.span()], None) else { panic!() };
+    let Step::Pending(operation) = driver.get(&[dropped.span()], None) else { panic!() };
     let task = submit(driver, 1, std::iter::once(vec![dropped]))[0];
     crowd.run_for(2 * SUSPECT_AFTER);
     let driver = crowd.hosts[reader].driver(crowd.now);
-    let (freed, answer) = (Failure::Lost { object: dropped, cause: Loss::Freed }, driver.take_answer(ticket));
+    let (freed, answer) = (Failure::Lost { object: dropped, cause: Loss::Freed }, driver.take_answer(operation));
     assert!(matches!(&answer, Some(Answer::Failed(_, failure)) if **failure == freed), "{answer:?}");
     assert_eq!(driver.status(task), Status::Failed(freed.into()));
 
-    let Step::Pending(ticket) = driver.get(&[kept.span()], None) else { panic!() };
+    let Step::Pending(operation) = driver.get(&[kept.span()], None) else { panic!() };
     crowd.run_for(SUSPECT_AFTER);
-    let answer = crowd.hosts[reader].driver(crowd.now).take_answer(ticket);
+    let answer = crowd.hosts[reader].driver(crowd.now).take_answer(operation);
     assert!(matches!(&answer, Some(Answer::Pieces(got, _)) if got[0][..] == [2]), "{answer:?}");
 }
 
@@ -282,7 +282,11 @@ fn news_spreads_within_a_partition_that_has_cut_every_gossip_link() {
     crowd.run_for(HARMLESS_PAUSE);
     for (_, second) in pairs {
         assert!(
-            crowd.hosts[second].node.roster().iter().any(|it| it.member.id == dead && it.standing == Standing::Dead)
+            crowd.hosts[second]
+                .node
+                .membership()
+                .iter()
+                .any(|it| it.member.id == dead && it.status == MemberStatus::Dead)
         );
     }
 }
@@ -290,7 +294,7 @@ fn news_spreads_within_a_partition_that_has_cut_every_gossip_link() {
 #[test]
 fn a_second_copy_goes_to_a_degraded_machine_rather_than_stay_on_the_first_copys() {
     let mut crowd = Crowd::gather_on_machines_of(3, 4);
-    let notice = StallNotice { is_sending_stalled: false, degraded_edition: Some(1) };
+    let notice = StallNotice { is_sending_stalled: false, degraded_incarnation: Some(1) };
     crowd.hosts[0].inbox.push(Event::StallNotice(crowd.members[3].id, notice));
     crowd.hosts[0].driver(crowd.now).put(vec![0; LARGE_BYTES].into(), Vec::new(), true);
     crowd.run_for(SUSPECT_AFTER);

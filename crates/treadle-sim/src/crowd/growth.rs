@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use treadle_core::time::Time;
+use treadle_core::protocol::time::Time;
 
 use super::{Crowd, Host};
 
@@ -49,7 +49,7 @@ pub fn grow(nodes: usize) -> Growth {
 
 #[cfg(test)]
 mod tests {
-    use treadle_core::timing::BEAT;
+    use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
     use super::*;
 
@@ -73,7 +73,7 @@ mod tests {
         let mut crowd = Crowd::gather(100);
         for _ in 0..200 {
             crowd.start_node();
-            crowd.run_for(BEAT / 5);
+            crowd.run_for(HEARTBEAT_INTERVAL / 5);
         }
         assert!(crowd.mean(|host| host.linked.len()) < 10.0, "{}", crowd.mean(|host| host.linked.len()));
     }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::frame::Frame;
-use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
-use treadle_core::member::Member;
 use treadle_core::node::{Effect, Event, Node};
 use treadle_core::owner::{self, Assignment, Owner};
-use treadle_core::task::Job;
-use treadle_core::time::Time;
-use treadle_core::wire;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::task::Job;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::wire;
 
 use super::shuffle;
 
@@ -105,12 +105,12 @@ impl Host {
 
     fn obey(&mut self, now: Time, effect: Effect, weigh: bool) {
         match effect {
-            Effect::Send { link: Party::Node(to), frame } => {
+            Effect::Send { link: Endpoint::Node(to), frame } => {
                 self.frames += 1;
                 self.bytes += if weigh { wire::encode(&frame).head.len() } else { 0 };
                 self.outbox.push((to, frame));
             }
-            Effect::Send { link: Party::Owner(to), frame } => {
+            Effect::Send { link: Endpoint::Owner(to), frame } => {
                 self.processes.get_mut(&to).expect("no process ends here").owner.handle(now, frame);
             }
             Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),

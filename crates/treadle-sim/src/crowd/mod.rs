@@ -18,13 +18,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use treadle_core::frame::Frame;
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
 use treadle_core::node::{Event, Node};
-use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::Time;
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 pub use self::growth::{Growth, grow};
 use self::host::Host;
@@ -33,7 +33,7 @@ pub use self::shuffle::{Shuffled, shuffle};
 /// Every frame takes this long.
 const STEP: Duration = Duration::from_millis(5);
 const STARTS_A_STEP: usize = 5;
-const STEPS_A_BEAT: usize = (BEAT.as_millis() / STEP.as_millis()) as usize;
+const STEPS_A_BEAT: usize = (HEARTBEAT_INTERVAL.as_millis() / STEP.as_millis()) as usize;
 const STEPS_A_LOOK: usize = 10;
 const FRIENDS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -144,7 +144,7 @@ impl Crowd {
     fn deliver(&mut self, from: usize, to: NodeId, frame: Frame) {
         let (sender, receiver) = (&self.members[from], &mut self.hosts[place(to, self.nodes_a_machine)]);
         if receiver.linked.insert(sender.id) {
-            receiver.inbox.push(Event::Met(sender.clone()));
+            receiver.inbox.push(Event::HandshakeCompleted(sender.clone()));
         }
         receiver.inbox.push(Event::Frame { link: sender.id.into(), frame });
     }

@@ -4,15 +4,15 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::frame::Frame;
-use treadle_core::ids::{RecordId, Span};
-use treadle_core::message::{Message, NodeToNode};
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Hints, Status, Step};
-use treadle_core::task::{Strategy, Template};
-use treadle_core::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
-use treadle_core::wire::SHARE_FROM_BYTES;
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{RecordId, Span};
+use treadle_core::protocol::message::{Message, NodeToNode};
+use treadle_core::protocol::task::{Strategy, Template};
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 use super::shuffle::{number_in, submit_as, template};
 use super::{Crowd, PATIENCE, STEP};
@@ -64,9 +64,9 @@ impl Crowd {
     }
 
     fn read_round_the_cut(&mut self, spans: &[Span]) {
-        let Step::Pending(ticket) = self.hosts[FAR_READER].driver(self.now).get(spans, None) else { panic!() };
+        let Step::Pending(operation) = self.hosts[FAR_READER].driver(self.now).get(spans, None) else { panic!() };
         self.run_for(GIVE_UP_AFTER);
-        let answer = self.hosts[FAR_READER].driver(self.now).take_answer(ticket);
+        let answer = self.hosts[FAR_READER].driver(self.now).take_answer(operation);
         assert!(matches!(answer, Some(Answer::Pieces(..))), "{answer:?}");
         assert!(self.hosts[FAR_OWNER].node.report().counters.bytes_fetched >= 2 << 20, "it has met no cut");
     }
@@ -87,7 +87,7 @@ impl Crowd {
     /// Every reader must get every piece. Returns how long that took. `meddle` is called before each step.
     fn read_everywhere(&mut self, span: Span, mut meddle: impl FnMut(&mut Self)) -> Duration {
         let ask = |reader: usize| match self.hosts[reader].driver(self.now).get(&[span], None) {
-            Step::Pending(ticket) => (reader, ticket),
+            Step::Pending(operation) => (reader, operation),
             Step::Done(answer) => panic!("a stored object was not read: {answer:?}"),
         };
         let (mut open, started): (Vec<_>, _) = (READERS.map(ask).collect(), self.now);
@@ -95,8 +95,8 @@ impl Crowd {
             assert!(self.now - started < PATIENCE, "a reader has had no answer");
             meddle(self);
             self.step();
-            open.retain(|&(reader, ticket)| {
-                match self.hosts[reader].driver(self.now).take_answer(ticket) {
+            open.retain(|&(reader, operation)| {
+                match self.hosts[reader].driver(self.now).take_answer(operation) {
                     None => return true,
                     Some(Answer::Pieces(got, _)) => assert!(got.iter().map(number_in).eq(0..span.end.into())),
                     Some(other) => panic!("a reader was told {other:?} after {:?}", self.now - started),
@@ -241,14 +241,16 @@ fn the_owners_node_is_asked_for_a_little_at_a_time() {
     for piece_bytes in [SHARE_FROM_BYTES / 2, SHARE_FROM_BYTES] {
         let (mut crowd, span) = Crowd::with_a_loan(Template { second_copy: false, ..template(PIECES) }, piece_bytes);
         crowd.cut = Some(PARTED);
-        let Step::Pending(ticket) = crowd.hosts[READERS.start].driver(crowd.now).get(&[span], None) else { panic!() };
+        let Step::Pending(operation) = crowd.hosts[READERS.start].driver(crowd.now).get(&[span], None) else {
+            panic!()
+        };
         let fetched = |crowd: &Crowd, host: usize| crowd.hosts[host].node.report().counters.bytes_fetched;
         let (started, mut most_in_hand) = (crowd.now, 0);
         let answer = loop {
             assert!(crowd.now - started < GIVE_UP_AFTER, "the reader has had no answer");
             crowd.step();
             most_in_hand = most_in_hand.max(fetched(&crowd, OWNER) - fetched(&crowd, READERS.start));
-            if let Some(answer) = crowd.hosts[READERS.start].driver(crowd.now).take_answer(ticket) {
+            if let Some(answer) = crowd.hosts[READERS.start].driver(crowd.now).take_answer(operation) {
                 break answer;
             }
         };
@@ -317,10 +319,10 @@ fn a_short_cut_brings_no_reads_to_the_owners_node_though_many_vanished_earlier()
     crowd.run_for(PATIENCE);
 
     crowd.cut = Some(|one, other| VANISHED.contains(&one) || (one, other) == (READER, MAKER));
-    let Step::Pending(ticket) = crowd.hosts[READER].driver(crowd.now).get(&[span], None) else { panic!() };
+    let Step::Pending(operation) = crowd.hosts[READER].driver(crowd.now).get(&[span], None) else { panic!() };
     crowd.run_for(Duration::from_secs(4));
     crowd.cut = Some(|one, _| VANISHED.contains(&one));
     crowd.run_for(GIVE_UP_AFTER);
-    assert!(matches!(crowd.hosts[READER].driver(crowd.now).take_answer(ticket), Some(Answer::Pieces(..))));
+    assert!(matches!(crowd.hosts[READER].driver(crowd.now).take_answer(operation), Some(Answer::Pieces(..))));
     assert_eq!(crowd.fetches_by_the_owners_node(), 0);
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use treadle_core::ids::{FunctionId, ObjectId, RecordId};
 use treadle_core::owner::{Answer, Assignment, Ending, Output, Owner, Permit, Status, Step, Submission, Target};
-use treadle_core::piece;
-use treadle_core::resources::{CPU, Resources};
-use treadle_core::segment::Segment;
-use treadle_core::task::{Function, Kind, Returns, Strategy, Template};
+use treadle_core::protocol::ids::{FunctionId, ObjectId, RecordId};
+use treadle_core::protocol::piece;
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::segment::Segment;
+use treadle_core::protocol::task::{Function, Kind, Returns, Strategy, Template};
 
 use super::{Crowd, PATIENCE, STEP};
 
@@ -143,8 +143,8 @@ impl Crowd {
 
 #[cfg(test)]
 mod tests {
-    use treadle_core::time::Time;
-    use treadle_core::timing::{BEAT, GIVE_UP_AFTER, SUSPECT_AFTER};
+    use treadle_core::protocol::time::Time;
+    use treadle_core::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL, SUSPECT_AFTER};
 
     use super::*;
 
@@ -219,7 +219,7 @@ mod tests {
         let mut crowd = Crowd::gather(100);
         crowd.shuffle(400, |_| {});
         for _ in 0..2 {
-            crowd.run_for(BEAT);
+            crowd.run_for(HEARTBEAT_INTERVAL);
             crowd.hosts[0].away_until = crowd.now + Duration::from_secs(5);
             crowd.run_for(Duration::from_secs(22));
         }
@@ -244,7 +244,7 @@ mod tests {
         let shuffled = Crowd::gather(NODES).shuffle(SIZE, |crowd| {
             if has_begun_to_read(crowd) && crowd.hosts[100].away_until == Time(0) {
                 crowd.hosts[100].away_until = crowd.now + GIVE_UP_AFTER;
-                crowd.run_for(GIVE_UP_AFTER - BEAT);
+                crowd.run_for(GIVE_UP_AFTER - HEARTBEAT_INTERVAL);
                 assert!(crowd.hosts[100].linked.len() < NODES / 4, "{}", crowd.hosts[100].linked.len());
             }
         });

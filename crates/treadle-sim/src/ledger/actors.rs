@@ -1,7 +1,7 @@
 //! An actor has one instance at a time, which takes each caller's calls in order, but for those that may be passed.
 
-use treadle_core::ids::{Attempt, OwnerId, RecordId};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{Attempt, OwnerId, RecordId};
+use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
 use super::Ledger;

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
-use treadle_core::task::{Kind, Strategy};
-use treadle_core::time::Time;
-use treadle_core::timing::PROMISED_LIMIT;
+use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Strategy};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use super::Ledger;
 use super::reach::{Outage, Period};
@@ -80,7 +80,7 @@ impl Ledger {
                 return period;
             }
             let pauses = self.outages.iter().filter(|(it, outage)| {
-                let is_its_own = matches!(outage, Outage::Pause(parties) if parties.contains(&process.into()));
+                let is_its_own = matches!(outage, Outage::Pause(endpoints) if endpoints.contains(&process.into()));
                 is_its_own && it.from < period.from && period.from <= it.until
             });
             period.from = pauses.map(|(it, _)| it.from).min().unwrap_or(period.from).earlier_by(short_by);
@@ -117,9 +117,9 @@ impl Ledger {
 
     /// Whether the actor's process was frozen, or its owner or its node was cut off from the caller or from each other.
     fn actor_is_cut_off(&self, caller: OwnerId, actor: RecordId, time: Time) -> bool {
-        let (caller, owner) = (Party::from(caller), Party::from(actor.owner));
+        let (caller, owner) = (Endpoint::from(caller), Endpoint::from(actor.owner));
         let host = self.tasks.get(&actor).and_then(|task| task.attempts.iter().rfind(|it| it.sent_at <= time));
-        let is_cut_off = |host: Party| self.disconnected(caller, host, time) || self.disconnected(owner, host, time);
+        let is_cut_off = |host: Endpoint| self.disconnected(caller, host, time) || self.disconnected(owner, host, time);
         self.was_alive(owner, time)
             && (self.disconnected(caller, owner, time)
                 || self.actor_was_frozen(actor, time)
@@ -128,7 +128,7 @@ impl Ledger {
 
     /// Damage is found only by a read, so this counts only replicas that went with their nodes or are cut off.
     fn has_no_replica_in_reach(&self, process: OwnerId, object: ObjectId, time: Time) -> bool {
-        let is_cut_off = |node: Party| self.disconnected(process.into(), node, time);
+        let is_cut_off = |node: Endpoint| self.disconnected(process.into(), node, time);
         let replicas = self.replicas(object, time).filter(|_| self.was_saved(object.record, time));
         replicas.is_some_and(|all| all.iter().all(|it| is_cut_off(it.node.into()))) && !self.was_ever_damaged(object)
     }
@@ -160,7 +160,7 @@ impl Ledger {
 
     /// A task that no node can run yet has lost nothing. A call is never such a task, though its constructor may be.
     pub(super) fn cannot_run_yet(&self, id: RecordId, period: Period) -> bool {
-        let (task, owner) = (&self.tasks[&id], Party::from(id.owner));
+        let (task, owner) = (&self.tasks[&id], Endpoint::from(id.owner));
         let cannot_run = |time| {
             let is_tied_down = matches!(task.template.strategy, Strategy::OnNode { node, soft: false }
                 if self.obstructed(owner, node.into(), time) && !self.death_is_known(node));

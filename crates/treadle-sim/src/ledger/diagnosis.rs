@@ -1,7 +1,7 @@
 //! What is printed when nothing excuses an error. None of this decides whether a seed passes.
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::ids::ObjectId;
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::ObjectId;
 
 use super::Ledger;
 use super::errors::ErrorSeen;

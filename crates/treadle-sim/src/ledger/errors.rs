@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::ids::{ObjectId, OwnerId, RecordId};
-use treadle_core::task::Strategy;
-use treadle_core::wire;
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::Strategy;
+use treadle_core::protocol::wire;
 
 use super::diagnosis::REVIVED;
 use super::exceptions::Exception;

@@ -1,7 +1,7 @@
 //! Which callers have acknowledged the record of a ref that a task returned, so that it must outlive its owner.
 
-use treadle_core::ids::{ObjectId, OwnerId};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{ObjectId, OwnerId};
+use treadle_core::protocol::time::Time;
 
 use super::Ledger;
 use super::reach::{HEALING_TIME, Period};
@@ -25,9 +25,9 @@ impl Ledger {
     }
 
     pub(super) fn read_returned_ref(&mut self, result: ObjectId, stamp: u64, object: ObjectId) {
-        let accepted_worker = self.accepted_piece(result, self.now).and_then(|(version, _)| {
+        let accepted_worker = self.accepted_piece(result, self.now).and_then(|(attempt_id, _)| {
             let runs = &self.tasks.get(&result.record.task())?.runs;
-            runs.iter().rfind(|run| run.attempt == version.attempt).map(|run| run.worker)
+            runs.iter().rfind(|run| run.attempt == attempt_id.attempt).map(|run| run.worker)
         });
         let all = self.returned.get_mut(&object).into_iter().flatten();
         let all = all.filter(|returned| accepted_worker.is_none_or(|worker| worker == returned.worker));

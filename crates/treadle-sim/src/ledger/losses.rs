@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId};
-use treadle_core::task::{Kind, Returns, Strategy};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Returns, Strategy};
+use treadle_core::protocol::time::Time;
 
 use super::exceptions::Exception;
 use super::reach::Period;
@@ -59,10 +59,10 @@ impl Ledger {
         }
         let is_silent = |time| {
             let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
-            let mut parties = self.parties_reading(reader, period, time).into_iter().chain([actor.owner.into()]);
+            let mut endpoints = self.endpoints_reading(reader, period, time).into_iter().chain([actor.owner.into()]);
             self.actor_was_frozen(actor, time)
                 || host.is_some_and(|host| self.may_wait_for_frozen_worker(actor, host, time))
-                || host.is_some_and(|host| parties.any(|party| self.obstructed(party, host.node.into(), time)))
+                || host.is_some_and(|host| endpoints.any(|endpoint| self.obstructed(endpoint, host.node.into(), time)))
         };
         self.moments(period).any(is_silent).then_some(Exception::CopiesOutOfReach)
     }
@@ -122,16 +122,16 @@ impl Ledger {
 
     fn excuse_passing_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<Exception> {
         let at = |time| {
-            let owners: Vec<Party> = self.owners(object, time).map(Party::from).collect();
+            let owners: Vec<Endpoint> = self.owners(object, time).map(Endpoint::from).collect();
             // An owner that moves as a partition heals is out of reach until the links to its new node are dialled again.
-            let new_hosts: Vec<Party> = self
+            let new_hosts: Vec<Endpoint> = self
                 .owners(object, time)
                 .filter_map(|owner| self.moved_to(owner, period))
-                .map(Party::from)
+                .map(Endpoint::from)
                 .filter(|&node| self.was_alive(node, time))
                 .collect();
-            let readers = self.parties_reading(reader, period, time);
-            let is_cut_off = |&reader: &Party| {
+            let readers = self.endpoints_reading(reader, period, time);
+            let is_cut_off = |&reader: &Endpoint| {
                 // A process that has no node cannot be sent even the results of its own tasks.
                 let awaits_own = owners == [reader] && !self.was_saved(object.record, time);
                 awaits_own && self.had_no_node(reader, time)
@@ -142,7 +142,8 @@ impl Ledger {
             }
             // It is the owner that says where the replicas are, so its reach counts as well as the reader's.
             let replicas = self.replicas(object, time)?;
-            let reaches_none = |&party: &Party| replicas.iter().all(|it| self.is_out_of_reach(party, it, time));
+            let reaches_none =
+                |&endpoint: &Endpoint| replicas.iter().all(|it| self.is_out_of_reach(endpoint, it, time));
             if !replicas.is_empty() && readers.iter().chain(&owners).any(reaches_none) {
                 return Some(Exception::CopiesOutOfReach);
             }
@@ -151,8 +152,8 @@ impl Ledger {
         self.moments(period).find_map(at)
     }
 
-    pub(super) fn is_out_of_reach(&self, party: Party, replica: &Replica, time: Time) -> bool {
-        self.obstructed(party, replica.node.into(), time)
+    pub(super) fn is_out_of_reach(&self, endpoint: Endpoint, replica: &Replica, time: Time) -> bool {
+        self.obstructed(endpoint, replica.node.into(), time)
             || replica.on_disk && !self.could_read_its_disk(replica.node, time)
     }
 
@@ -168,7 +169,7 @@ impl Ledger {
     }
 
     /// A process or an attempt takes its node's verdicts. So a node that it came to later in `period` counts too.
-    fn parties_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Party> {
+    fn endpoints_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Endpoint> {
         let (process, sent_to) = match reader {
             Reader::Process(process) => (process, Vec::new()),
             Reader::Task(id) => {
@@ -180,8 +181,8 @@ impl Ledger {
         };
         let new_node =
             if self.was_alive(process.into(), time) { self.moved_to(process, period) } else { Some(process.home) };
-        let nodes = sent_to.into_iter().chain(new_node).map(Party::from);
-        nodes.chain([process.into()]).filter(|&party| self.was_alive(party, time)).collect()
+        let nodes = sent_to.into_iter().chain(new_node).map(Endpoint::from);
+        nodes.chain([process.into()]).filter(|&endpoint| self.was_alive(endpoint, time)).collect()
     }
 
     fn moved_to(&self, process: OwnerId, period: Period) -> Option<NodeId> {

@@ -26,8 +26,8 @@ use std::collections::BTreeSet;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party, RecordId, Version};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
 use self::actors::Actor;
@@ -62,7 +62,7 @@ pub struct Ledger {
     pub is_restarting_in_turn: bool,
     /// Each object for which a running task was waiting when the world last looked, with that task.
     pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
-    lives: Map<Party, Life>,
+    lives: Map<Endpoint, Life>,
     nodes: Vec<NodeId>,
     tasks: Map<RecordId, Task>,
     puts: Map<ObjectId, Put>,
@@ -72,7 +72,7 @@ pub struct Ledger {
     revived: Set<RecordId>,
     actors: Map<RecordId, Actor>,
     records: Map<RecordId, RecordHistory>,
-    pieces: Map<(Version, u32), PieceHistory>,
+    pieces: Map<(AttemptId, u32), PieceHistory>,
     returned: Map<ObjectId, Vec<ReturnedRef>>,
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
@@ -131,7 +131,7 @@ impl AddAssign for Tally {
 }
 
 impl Ledger {
-    pub fn born(&mut self, party: Party, site: Site) {
+    pub fn born(&mut self, endpoint: Endpoint, site: Site) {
         let life = Life {
             site,
             born: self.now,
@@ -141,8 +141,8 @@ impl Ledger {
             driver: None,
             ended: None,
         };
-        assert!(self.lives.insert(party, life).is_none(), "an id was used twice: {party:?}");
-        if let Party::Node(node) = party {
+        assert!(self.lives.insert(endpoint, life).is_none(), "an id was used twice: {endpoint:?}");
+        if let Endpoint::Node(node) = endpoint {
             self.nodes.push(node);
             self.changes.insert(self.now);
         }
@@ -192,8 +192,8 @@ impl Ledger {
         assert!(earlier.is_none_or(|earlier| earlier == driver), "a worker served two jobs: {owner:?}");
     }
 
-    pub fn ended(&mut self, party: Party, end: End) {
-        self.life_mut(party).ended = Some((self.now, end));
+    pub fn ended(&mut self, endpoint: Endpoint, end: End) {
+        self.life_mut(endpoint).ended = Some((self.now, end));
         self.changes.insert(self.now);
     }
 
@@ -209,12 +209,12 @@ impl Ledger {
         self.last_activity = self.last_activity.max(time);
     }
 
-    pub fn check_dead(&self, party: Party) {
-        assert!(!self.is_alive(party), "a living party was taken for dead: {party:?}");
+    pub fn check_dead(&self, endpoint: Endpoint) {
+        assert!(!self.is_alive(endpoint), "a living party was taken for dead: {endpoint:?}");
     }
 
-    pub fn is_alive(&self, party: Party) -> bool {
-        self.lives[&party].ended.is_none()
+    pub fn is_alive(&self, endpoint: Endpoint) -> bool {
+        self.lives[&endpoint].ended.is_none()
     }
 
     pub fn started_by(&self, node: NodeId, time: Time) -> bool {
@@ -225,8 +225,8 @@ impl Ledger {
         self.lives[&process.into()].driver
     }
 
-    pub fn site_of(&self, party: Party) -> Site {
-        self.lives[&party].site
+    pub fn site_of(&self, endpoint: Endpoint) -> Site {
+        self.lives[&endpoint].site
     }
 
     /// Living and dead.
@@ -234,7 +234,7 @@ impl Ledger {
         self.nodes.iter().copied()
     }
 
-    fn life_mut(&mut self, party: Party) -> &mut Life {
-        self.lives.get_mut(&party).expect("everything is born before it does anything")
+    fn life_mut(&mut self, endpoint: Endpoint) -> &mut Life {
+        self.lives.get_mut(&endpoint).expect("everything is born before it does anything")
     }
 }

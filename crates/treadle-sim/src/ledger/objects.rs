@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use treadle_core::failure::Failure;
-use treadle_core::ids::{ObjectId, OwnerId};
-use treadle_core::time::Time;
+use treadle_core::protocol::failure::Failure;
+use treadle_core::protocol::ids::{ObjectId, OwnerId};
+use treadle_core::protocol::time::Time;
 
 use super::errors::ErrorSeen;
 use super::{Ledger, Waiter};

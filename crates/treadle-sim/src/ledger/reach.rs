@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::{NodeId, OwnerId, Party};
-use treadle_core::time::Time;
-use treadle_core::timing::TICK;
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::TICK;
 
 use super::Ledger;
 use crate::world::{Site, Sites};
@@ -19,7 +19,7 @@ pub const HEALING_TIME: Duration = Duration::from_secs(5);
 /// A fault that destroys nothing, and ends by itself.
 #[derive(Debug)]
 pub enum Outage {
-    Pause(Vec<Party>),
+    Pause(Vec<Endpoint>),
     /// No connection works between the two sets, because packets are dropped in one direction or both.
     Partition(Sites, Sites),
     /// Some packets to and from these sites are dropped, so their connections stall or crawl.
@@ -70,26 +70,26 @@ impl Ledger {
         self.outages.iter().filter(move |(period, _)| period.from <= time && time < period.until).map(|(_, it)| it)
     }
 
-    pub(super) fn was_alive(&self, party: Party, time: Time) -> bool {
-        let life = &self.lives[&party];
+    pub(super) fn was_alive(&self, endpoint: Endpoint, time: Time) -> bool {
+        let life = &self.lives[&endpoint];
         life.born <= time && life.ended.is_none_or(|(ended, _)| time < ended)
     }
 
-    pub(super) fn was_paused(&self, party: Party, time: Time) -> bool {
-        self.outages_at(time).any(|outage| matches!(outage, Outage::Pause(parties) if parties.contains(&party)))
+    pub(super) fn was_paused(&self, endpoint: Endpoint, time: Time) -> bool {
+        self.outages_at(time).any(|outage| matches!(outage, Outage::Pause(endpoints) if endpoints.contains(&endpoint)))
     }
 
     pub(super) fn frozen_workers(&self, node: NodeId, time: Time) -> impl Iterator<Item = OwnerId> {
         let paused =
-            self.outages_at(time).flat_map(|it| if let Outage::Pause(parties) = it { &parties[..] } else { &[] });
-        paused.filter_map(move |party| match *party {
-            Party::Owner(worker) if worker.home == node && !worker.is_driver() => Some(worker),
+            self.outages_at(time).flat_map(|it| if let Outage::Pause(endpoints) = it { &endpoints[..] } else { &[] });
+        paused.filter_map(move |endpoint| match *endpoint {
+            Endpoint::Owner(worker) if worker.home == node && !worker.is_driver() => Some(worker),
             _ => None,
         })
     }
 
-    pub(super) fn was_running(&self, party: Party, time: Time) -> bool {
-        self.was_alive(party, time) && !self.was_paused(party, time)
+    pub(super) fn was_running(&self, endpoint: Endpoint, time: Time) -> bool {
+        self.was_alive(endpoint, time) && !self.was_paused(endpoint, time)
     }
 
     pub(super) fn running_nodes(&self, time: Time) -> impl Iterator<Item = NodeId> {
@@ -108,7 +108,7 @@ impl Ledger {
     }
 
     /// The nodes that could have taken a copy from this party.
-    pub(super) fn nodes_with_room(&self, from: Party, time: Time) -> impl Iterator<Item = NodeId> {
+    pub(super) fn nodes_with_room(&self, from: Endpoint, time: Time) -> impl Iterator<Item = NodeId> {
         let has_disk = move |node| {
             !self
                 .outages_at(time)
@@ -140,23 +140,23 @@ impl Ledger {
 
     /// The nodes through which a party may have been speaking. A driver is expected to leave a node that is dead,
     /// paused, beyond its reach, cut off from all the others or losing packets, and may then have chosen any other.
-    fn gateways(&self, party: Party, time: Time) -> Vec<NodeId> {
+    fn gateways(&self, endpoint: Endpoint, time: Time) -> Vec<NodeId> {
         let running = |node: NodeId| self.was_running(node.into(), time);
-        let driver = match party {
-            _ if !self.was_running(party, time) => return Vec::new(),
-            Party::Node(node) => return vec![node],
-            Party::Owner(worker) if !worker.is_driver() => {
+        let driver = match endpoint {
+            _ if !self.was_running(endpoint, time) => return Vec::new(),
+            Endpoint::Node(node) => return vec![node],
+            Endpoint::Owner(worker) if !worker.is_driver() => {
                 return Vec::from_iter(Some(worker.home).filter(|&it| running(it)));
             }
-            Party::Owner(driver) if self.was_offline(driver, time) => return Vec::new(),
-            Party::Owner(driver) if self.could_reach_only_strangers(driver, time) => return Vec::new(),
-            Party::Owner(driver) => driver,
+            Endpoint::Owner(driver) if self.was_offline(driver, time) => return Vec::new(),
+            Endpoint::Owner(driver) if self.could_reach_only_strangers(driver, time) => return Vec::new(),
+            Endpoint::Owner(driver) => driver,
         };
         let site = |node: NodeId| self.site_of(node.into());
         let nodes_with_a_peer = |joins: &dyn Fn(Site, Site) -> bool| -> Vec<NodeId> {
             let has_a_peer = |node| self.running_nodes(time).any(|peer| peer != node && joins(site(node), site(peer)));
             self.running_nodes(time)
-                .filter(|&node| joins(self.site_of(party), site(node)) && has_a_peer(node))
+                .filter(|&node| joins(self.site_of(endpoint), site(node)) && has_a_peer(node))
                 .collect()
         };
         let mut choices = nodes_with_a_peer(&|one, other| self.link_is_sound(one, other, time));
@@ -164,7 +164,7 @@ impl Ledger {
             choices = nodes_with_a_peer(&|one, other| !self.partitioned(one, other, time));
         }
         if choices.is_empty() {
-            choices = self.first_hops_from(self.site_of(party), time).collect();
+            choices = self.first_hops_from(self.site_of(endpoint), time).collect();
         }
         let attached = self.node_of(driver, time);
         if choices.contains(&attached) { vec![attached] } else { choices }
@@ -189,22 +189,22 @@ impl Ledger {
         attachments.rfind(|(since, _)| *since <= time).map_or(process.home, |&(_, node)| node)
     }
 
-    pub(super) fn had_no_node(&self, party: Party, time: Time) -> bool {
-        let is_sound = |&node: &NodeId| self.link_is_sound(self.site_of(party), self.site_of(node.into()), time);
-        let gateways = self.gateways(party, time);
+    pub(super) fn had_no_node(&self, endpoint: Endpoint, time: Time) -> bool {
+        let is_sound = |&node: &NodeId| self.link_is_sound(self.site_of(endpoint), self.site_of(node.into()), time);
+        let gateways = self.gateways(endpoint, time);
         gateways.is_empty() || !gateways.iter().all(is_sound)
     }
 
     /// Whether a fault, or the death of either party, was in the direct way between the two.
-    pub(super) fn obstructed(&self, one: Party, other: Party, time: Time) -> bool {
+    pub(super) fn obstructed(&self, one: Endpoint, other: Endpoint, time: Time) -> bool {
         if one == other {
             return false;
         }
         let (ours, theirs) = (self.gateways(one, time), self.gateways(other, time));
         let site = |node: &NodeId| self.site_of((*node).into());
         let is_unsound = |our| theirs.iter().any(|their| !self.link_is_sound(site(our), site(their), time));
-        let has_lossy_link = |party, nodes: &[NodeId]| {
-            nodes.iter().any(|node| !self.link_is_sound(self.site_of(party), site(node), time))
+        let has_lossy_link = |endpoint, nodes: &[NodeId]| {
+            nodes.iter().any(|node| !self.link_is_sound(self.site_of(endpoint), site(node), time))
         };
         ours.is_empty()
             || theirs.is_empty()
@@ -214,7 +214,7 @@ impl Ledger {
     }
 
     /// Whether no route was left between two parties, through however many nodes.
-    pub(super) fn disconnected(&self, one: Party, other: Party, time: Time) -> bool {
+    pub(super) fn disconnected(&self, one: Endpoint, other: Endpoint, time: Time) -> bool {
         if one == other {
             return false;
         }
@@ -229,14 +229,14 @@ impl Ledger {
     }
 
     /// Every node with which a party could have exchanged anything at all.
-    pub(super) fn first_hops(&self, party: Party, time: Time) -> Vec<NodeId> {
-        match party {
-            Party::Owner(driver)
-                if driver.is_driver() && self.was_running(party, time) && !self.was_offline(driver, time) =>
+    pub(super) fn first_hops(&self, endpoint: Endpoint, time: Time) -> Vec<NodeId> {
+        match endpoint {
+            Endpoint::Owner(driver)
+                if driver.is_driver() && self.was_running(endpoint, time) && !self.was_offline(driver, time) =>
             {
-                self.first_hops_from(self.site_of(party), time).collect()
+                self.first_hops_from(self.site_of(endpoint), time).collect()
             }
-            _ => self.gateways(party, time),
+            _ => self.gateways(endpoint, time),
         }
     }
 

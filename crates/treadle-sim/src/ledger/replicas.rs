@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use treadle_core::Map;
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
-use treadle_core::outcome::Outcome;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::outcome::Outcome;
+use treadle_core::protocol::time::Time;
 
 use super::exceptions::Exception;
 use super::reach::Period;
@@ -28,7 +28,7 @@ pub struct Replica {
 }
 
 /// Every replica in the cluster, by version and index.
-pub type Inventory = Map<(Version, u32), Vec<Replica>>;
+pub type Inventory = Map<(AttemptId, u32), Vec<Replica>>;
 
 #[derive(Debug, Default)]
 pub(super) struct PieceHistory {
@@ -48,7 +48,7 @@ pub(super) struct RecordHistory {
     pub failed_at: Option<Time>,
     pub failure_is_a_loss: bool,
     /// Each attempt that the owner has accepted and that lies in the stores, and since when.
-    accepted: Vec<(Time, Version)>,
+    accepted: Vec<(Time, AttemptId)>,
 }
 
 impl Ledger {
@@ -66,10 +66,10 @@ impl Ledger {
             *first = Some(self.now);
             self.changes.insert(self.now);
         }
-        if let Outcome::Stored(seal) = outcome
-            && history.accepted.last().is_none_or(|(_, version)| version.attempt != seal.attempt)
+        if let Outcome::Stored(locations) = outcome
+            && history.accepted.last().is_none_or(|(_, attempt_id)| attempt_id.attempt != locations.attempt)
         {
-            history.accepted.push((self.now, seal.version(record)));
+            history.accepted.push((self.now, locations.attempt_id(record)));
             self.changes.insert(self.now);
         }
     }
@@ -175,10 +175,10 @@ impl Ledger {
         self.records.get(&record)?.failed_at
     }
 
-    pub(super) fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(Version, u32)> {
+    pub(super) fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(AttemptId, u32)> {
         let accepted = &self.records.get(&object.record)?.accepted;
-        let (_, version) = accepted.iter().rev().find(|(since, _)| *since <= time).or(accepted.first())?;
-        Some((*version, object.index))
+        let (_, attempt_id) = accepted.iter().rev().find(|(since, _)| *since <= time).or(accepted.first())?;
+        Some((*attempt_id, object.index))
     }
 
     /// The intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the stores.

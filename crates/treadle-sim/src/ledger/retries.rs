@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, OwnerId, Party, RecordId};
-use treadle_core::task::Kind;
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, RecordId};
+use treadle_core::protocol::task::Kind;
 
 use super::reach::{HEALING_TIME, Outage, Period};
 use super::tasks::Dispatch;
@@ -81,10 +81,10 @@ impl Ledger {
     }
 
     /// Whether a disk was full or failing, and fewer than two nodes within reach had a sound one.
-    pub(super) fn had_too_little_room(&self, party: Party, period: Period) -> bool {
+    pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
         self.moments(period).any(|time| {
             let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
-            self.outages_at(time).any(is_a_disk) && self.nodes_with_room(party, time).count() < 2
+            self.outages_at(time).any(is_a_disk) && self.nodes_with_room(endpoint, time).count() < 2
         })
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, ObjectId, OwnerId, Party};
-use treadle_core::timing::PROMISED_LIMIT;
+use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId};
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use super::reach::{HEALING_TIME, Outage, Period};
 use super::{End, Ledger, Life};
@@ -19,10 +19,10 @@ impl Ledger {
         if outage.until - outage.from < AN_HOUR {
             return;
         }
-        for (party, _) in self.lives.iter().filter(|(_, life)| life.ended.is_none()) {
-            if let Party::Owner(driver) = *party
+        for (endpoint, _) in self.lives.iter().filter(|(_, life)| life.ended.is_none()) {
+            if let Endpoint::Owner(driver) = *endpoint
                 && driver.is_driver()
-                && self.first_hops(*party, self.now).is_empty()
+                && self.first_hops(*endpoint, self.now).is_empty()
             {
                 self.jobs_end_at.entry(driver).or_insert(outage.from + AN_HOUR);
             }
@@ -57,7 +57,7 @@ impl Ledger {
     pub fn drivers_that_ended_unseen(&self) -> impl Iterator<Item = OwnerId> {
         let is_unseen = |&driver: &OwnerId| {
             let Some((at, end)) = self.lives[&driver.into()].ended else { return false };
-            let node = Party::from(self.node_of(driver, at));
+            let node = Endpoint::from(self.node_of(driver, at));
             let is_remote = self.site_of(node) != self.site_of(driver.into());
             let soon_after = Period { from: at.earlier_by(HEALING_TIME), until: at + PROMISED_LIMIT };
             let is_in_trouble = |time| !self.was_alive(node, time) || self.outages_at(time).next().is_some();

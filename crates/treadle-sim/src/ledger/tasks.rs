@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use treadle_core::Set;
-use treadle_core::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
-use treadle_core::task::{Kind, Template};
-use treadle_core::time::Time;
-use treadle_core::timing::HOLD_GRACE;
+use treadle_core::protocol::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Template};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::DEAD_BORROWER_GRACE;
 
 use super::{End, Ledger};
 use crate::python::{Call, CallEnd};
@@ -144,7 +144,7 @@ impl Ledger {
 
     /// A small value can outlive its owner in a borrower's memory, but nothing then keeps the refs inside it alive.
     pub fn may_hold_dangling_refs(&self, object: ObjectId) -> bool {
-        let let_go = |(at, end): (Time, End)| end != End::Fault || self.now - at >= HOLD_GRACE;
+        let let_go = |(at, end): (Time, End)| end != End::Fault || self.now - at >= DEAD_BORROWER_GRACE;
         self.was_revived(object) || self.lives[&object.record.owner.into()].ended.is_some_and(let_go)
     }
 

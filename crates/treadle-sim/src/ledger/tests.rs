@@ -5,12 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::ids::{Attempt, FunctionId, NodeId, ObjectId, OwnerId, RecordId};
-use treadle_core::outcome::Outcome;
-use treadle_core::seal::Seal;
-use treadle_core::task::{Kind, Returns, Strategy, Template};
-use treadle_core::time::Time;
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::{Attempt, FunctionId, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::outcome::Outcome;
+use treadle_core::protocol::replica_locations::ReplicaLocations;
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
+use treadle_core::protocol::time::Time;
 
 use super::{End, Inventory, Ledger, Outage, Replica, Waiter};
 use crate::python::{Call, CallEnd};
@@ -117,8 +117,8 @@ impl Stage {
         self.run(id, 1);
         self.ledger.finished(id, worker(1));
         let (row, moved) = Default::default();
-        let seal = Seal { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), row, moved };
-        self.ledger.owner_has_recorded(id, &Outcome::Stored(Arc::new(seal)));
+        let locations = ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), row, moved };
+        self.ledger.owner_has_recorded(id, &Outcome::Stored(Arc::new(locations)));
         self.find_replicas(id.object(0), &[(1, true), (2, true)]);
         id.object(0)
     }

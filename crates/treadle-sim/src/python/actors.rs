@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use treadle_core::ids::RecordId;
-use treadle_core::owner::{NamedActor, Target};
-use treadle_core::resources::Resources;
-use treadle_core::task::{Kind, Returns, Strategy};
+use treadle_core::owner::Target;
+use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::message::NamedActor;
+use treadle_core::protocol::resources::Resources;
+use treadle_core::protocol::task::{Kind, Returns, Strategy};
 
 use super::Context;
 use super::calls::{draw_template, function_for};

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::ids::{FunctionId, ObjectId, RecordId};
 use treadle_core::owner::{Submission, Target};
-use treadle_core::resources::{CPU, Resources};
-use treadle_core::task::{Function, Kind, Returns, Strategy, Template};
+use treadle_core::protocol::ids::{FunctionId, ObjectId, RecordId};
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::task::{Function, Kind, Returns, Strategy, Template};
 
 use super::Context;
 use super::script::Script;

@@ -12,9 +12,9 @@ mod value;
 use std::fmt::Arguments;
 
 use treadle_core::Set;
-use treadle_core::ids::{ObjectId, RecordId, Ticket};
 use treadle_core::owner::{Owner, Permit};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
+use treadle_core::protocol::time::Time;
 
 pub use self::actors::STAGE;
 use self::script::{Role, Script};
@@ -49,7 +49,7 @@ impl Context<'_> {
 pub struct Interpreter {
     threads: Vec<Script>,
     instance: Option<Instance>,
-    woken: Set<Ticket>,
+    woken: Set<OperationId>,
     may_have_task: bool,
     told_to_exit: bool,
     left: bool,
@@ -111,8 +111,8 @@ impl Interpreter {
         self.threads.iter().filter_map(Script::due).chain(self.wants_task().then_some(Time(0))).min()
     }
 
-    pub fn wake(&mut self, ticket: Ticket) {
-        self.woken.insert(ticket);
+    pub fn wake(&mut self, operation: OperationId) {
+        self.woken.insert(operation);
     }
 
     pub fn task_arrived(&mut self) {

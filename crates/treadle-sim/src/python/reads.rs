@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use treadle_core::Set;
-use treadle_core::failure::Failure;
-use treadle_core::ids::{ObjectId, RecordId, Ticket};
 use treadle_core::owner::{Answer, Outage, Status, Step, Waited};
-use treadle_core::task::Kind;
-use treadle_core::time::Time;
+use treadle_core::protocol::failure::Failure;
+use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
+use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::time::Time;
 
 use super::Context;
 use super::script::Script;
@@ -33,14 +33,14 @@ pub enum Question {
     },
     /// For a task's inputs again, after one failed its checksum.
     Inputs,
-    Roster,
+    Membership,
     Reports,
 }
 
 #[derive(Debug)]
 pub struct Blocked {
     pub question: Question,
-    ticket: Ticket,
+    operation: OperationId,
     pub waiter: Waiter,
     pub timeout: Option<Time>,
 }
@@ -92,7 +92,7 @@ impl Script {
             Question::Name { claim } => {
                 cx.owner.resolve_name(cx.chance.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
-            Question::Roster => cx.owner.roster(),
+            Question::Membership => cx.owner.membership(),
             Question::Reports => cx.owner.reports(),
             Question::Feed => {
                 let feed = cx.owner.open_feed();
@@ -100,22 +100,22 @@ impl Script {
                 Step::Pending(feed)
             }
             Question::Wait { .. } | Question::Item { .. } => match self.wait(cx, question, &waiter) {
-                Some(ticket) => Step::Pending(ticket),
+                Some(operation) => Step::Pending(operation),
                 None => return,
             },
         };
         match step {
             Step::Done(answer) => self.take(cx, question, waiter, answer),
-            Step::Pending(ticket) => {
-                self.blocked = Some(Blocked { question, ticket, waiter, timeout });
+            Step::Pending(operation) => {
+                self.blocked = Some(Blocked { question, operation, waiter, timeout });
                 self.set_blocked(cx, question, true);
             }
         }
     }
 
-    pub(super) fn look_again(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
+    pub(super) fn look_again(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
         let Some(blocked) = &mut self.blocked else { return };
-        if !woken.remove(&blocked.ticket) {
+        if !woken.remove(&blocked.operation) {
             if blocked.timeout.is_some_and(|timeout| timeout <= cx.now) {
                 self.stop_waiting(cx);
             }
@@ -124,7 +124,7 @@ impl Script {
         let answer = match blocked.question {
             Question::Feed => return self.read_feed(cx),
             Question::Wait { .. } | Question::Item { .. } => None,
-            _ => Some(cx.owner.take_answer(blocked.ticket).expect("a ticket is woken when it has its answer")),
+            _ => Some(cx.owner.take_answer(blocked.operation).expect("a ticket is woken when it has its answer")),
         };
         let Blocked { question, waiter, timeout, .. } = self.stop_waiting(cx).expect("it was blocked");
         cx.ledger.active_until(cx.now);
@@ -136,7 +136,7 @@ impl Script {
 
     pub(super) fn stop_waiting(&mut self, cx: &mut Context) -> Option<Blocked> {
         let blocked = self.blocked.take()?;
-        cx.owner.forget(blocked.ticket);
+        cx.owner.forget(blocked.operation);
         self.set_blocked(cx, blocked.question, false);
         Some(blocked)
     }
@@ -158,7 +158,7 @@ impl Script {
             (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
             (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
             (Question::Name { claim }, Answer::Failed(..)) => claim.into_iter().for_each(|it| cx.ledger.abandoned(it)),
-            (Question::Roster, Answer::Roster(_)) | (Question::Reports, Answer::Reports(_)) => {}
+            (Question::Membership, Answer::Membership(_)) | (Question::Reports, Answer::Reports(_)) => {}
             (Question::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
                 None => self.ask_since(cx, Question::Get { retry: Some(outage) }, waiter, None),
@@ -192,10 +192,10 @@ impl Script {
     }
 
     /// A ticket, unless the wait is over.
-    fn wait(&mut self, cx: &mut Context, question: Question, waiter: &Waiter) -> Option<Ticket> {
+    fn wait(&mut self, cx: &mut Context, question: Question, waiter: &Waiter) -> Option<OperationId> {
         let needed = if let Question::Wait { needed } = question { needed } else { 1 };
         match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
-            Waited::Pending(ticket) => return Some(ticket),
+            Waited::Pending(operation) => return Some(operation),
             Waited::Enough => {
                 let ready = waiter.objects.iter().filter(|&&object| self.observe(cx, waiter, object)).count();
                 assert!(ready >= needed, "wait returned with too few ready: {ready} of {waiter:?}");
@@ -234,7 +234,7 @@ impl Script {
 
     fn read_feed(&mut self, cx: &mut Context) {
         let mut blocked = self.blocked.take().expect("it is reading a feed");
-        for reported in cx.owner.take_tokens(blocked.ticket, usize::MAX) {
+        for reported in cx.owner.take_tokens(blocked.operation, usize::MAX) {
             let place = blocked.waiter.objects.iter().position(|&object| token(object) == reported);
             let object = blocked.waiter.objects.remove(place.expect("a feed reports each token once"));
             self.observe(cx, &blocked.waiter, object);
@@ -280,5 +280,5 @@ fn draw_timeout(cx: &mut Context) -> Option<Time> {
 }
 
 fn token(object: ObjectId) -> u64 {
-    treadle_core::piece::block_sum(&treadle_core::wire::to_bytes(&object))
+    treadle_core::protocol::piece::block_sum(&treadle_core::protocol::wire::to_bytes(&object))
 }

@@ -1,7 +1,7 @@
 //! The refs that a thread or an actor has in its variables, each of which is one count with the owner.
 
-use treadle_core::ids::{ObjectId, RecordId};
 use treadle_core::owner::{Hints, Status};
+use treadle_core::protocol::ids::{ObjectId, RecordId};
 
 use super::Context;
 use super::value::{Ref, spans_of};

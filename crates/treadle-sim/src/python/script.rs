@@ -1,8 +1,8 @@
 //! One thread: a number of random steps, any of which may block.
 
 use treadle_core::Set;
-use treadle_core::ids::{ObjectId, RecordId, Ticket};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
+use treadle_core::protocol::time::Time;
 
 use super::Context;
 use super::reads::{Blocked, Question};
@@ -49,7 +49,7 @@ impl Script {
         }
     }
 
-    pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<Ticket>) {
+    pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
         self.refs.check_still_ready(cx);
         if self.running().is_some_and(|running| running.interrupted) {
             return self.abandon(cx);
@@ -102,7 +102,7 @@ impl Script {
             }
             20 if may_submit && features.fan_outs && self.depth() < 2 => self.fan_out(cx),
             21 if cx.chance.one_in(4) => {
-                let question = cx.chance.of([Question::Roster, Question::Reports]);
+                let question = cx.chance.of([Question::Membership, Question::Reports]);
                 self.ask(cx, question, Vec::new(), None);
             }
             18 | 19 => self.wait_for_some(cx),

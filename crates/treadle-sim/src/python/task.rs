@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::failure::{Failure, Interruption};
-use treadle_core::ids::{ObjectId, RecordId};
 use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
-use treadle_core::segment::Segment;
-use treadle_core::task::{Kind, Returns, Template};
-use treadle_core::time::Time;
-use treadle_core::{piece, wire};
+use treadle_core::protocol::failure::{Failure, Interruption};
+use treadle_core::protocol::ids::{ObjectId, RecordId};
+use treadle_core::protocol::segment::Segment;
+use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::{piece, wire};
 
 use super::Context;
 use super::reads::Question;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treadle_core::ids::{ObjectId, RecordId, Span};
 use treadle_core::owner::Hints;
-use treadle_core::{piece, wire};
+use treadle_core::protocol::ids::{ObjectId, RecordId, Span};
+use treadle_core::protocol::{piece, wire};
 
 use super::Context;
 

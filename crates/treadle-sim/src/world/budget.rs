@@ -5,7 +5,7 @@
 /// Six times the most that was seen.
 const WORK_A_NODE: u64 = 1_000_000;
 /// About twice the most that was seen, over a whole wait.
-const WAITING_A_PARTY_A_SECOND: u64 = 100;
+const WAITING_A_ENDPOINT_A_SECOND: u64 = 100;
 /// Four times what the largest burst that was seen needed.
 const SECONDS_IN_HAND: u64 = 5;
 
@@ -22,15 +22,15 @@ impl Budget {
     }
 
     /// Pays for the heartbeats and probes of a fault that lasts far longer than any work.
-    pub fn allow_for_silence(&mut self, seconds: u64, parties: usize) {
-        self.for_work += WAITING_A_PARTY_A_SECOND * seconds * parties as u64;
+    pub fn allow_for_silence(&mut self, seconds: u64, endpoints: usize) {
+        self.for_work += WAITING_A_ENDPOINT_A_SECOND * seconds * endpoints as u64;
     }
 
     /// Neither account ever pays for the other.
-    pub fn begin_second(&mut self, is_waiting: bool, parties: usize) {
+    pub fn begin_second(&mut self, is_waiting: bool, endpoints: usize) {
         self.is_waiting = is_waiting;
         if is_waiting {
-            let rate = WAITING_A_PARTY_A_SECOND * parties as u64;
+            let rate = WAITING_A_ENDPOINT_A_SECOND * endpoints as u64;
             self.for_waiting = self.for_waiting.saturating_add(rate).min(SECONDS_IN_HAND * rate);
         }
     }

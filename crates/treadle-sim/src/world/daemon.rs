@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{NodeId, OwnerId, Party};
-use treadle_core::link_quality::StallNotice;
-use treadle_core::member::Member;
-use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node, Speed};
-use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::Time;
-use treadle_core::timing::{BEAT, SPEED_TEST_LASTS};
+use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::link_quality::StallNotice;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::speed::Speed;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS};
 
 use super::disk::{Disk, spoil_a_copy};
 use super::{Happening, Site, World};
@@ -69,7 +70,7 @@ impl World {
         let through = self.pick_node_to_join(site);
         let address_in_use = self.geography.tenant(site).is_some_and(|tenant| self.daemons.contains_key(&tenant));
         if address_in_use || through.is_none() && !self.daemons.is_empty() {
-            return self.agenda.after(BEAT, Happening::StartNode(site));
+            return self.agenda.after(HEARTBEAT_INTERVAL, Happening::StartNode(site));
         }
         let member = self.describe_node(site);
         let id = member.id;
@@ -238,7 +239,7 @@ impl World {
     pub(super) fn heartbeat(&mut self, id: NodeId) {
         let now = self.now();
         let Some(daemon) = self.daemons.get(&id) else { return };
-        self.agenda.after(BEAT, Happening::Heartbeat(id));
+        self.agenda.after(HEARTBEAT_INTERVAL, Happening::Heartbeat(id));
         if daemon.alarm.is_paused(now) {
             return;
         }
@@ -281,6 +282,6 @@ impl World {
         for worker in self.processes.keys().copied().filter(at_home).collect::<Vec<_>>() {
             self.remove_process(worker, end);
         }
-        self.hang_up(Party::Node(id));
+        self.hang_up(Endpoint::Node(id));
     }
 }

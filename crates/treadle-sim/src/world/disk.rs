@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::frame::{Frame, Packet};
-use treadle_core::message::{Message, NodeToNode};
 use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult};
-use treadle_core::time::Time;
+use treadle_core::protocol::frame::{Frame, Packet};
+use treadle_core::protocol::message::{Message, NodeToNode};
+use treadle_core::protocol::time::Time;
 
 use crate::chance::Chance;
 

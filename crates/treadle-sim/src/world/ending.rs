@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use treadle_core::Set;
-use treadle_core::ids::{JobId, NodeId, OwnerId};
-use treadle_core::member::{Listing, Standing};
 use treadle_core::node::Event;
 use treadle_core::owner::Census;
-use treadle_core::time::Time;
-use treadle_core::timing::FORGET_AFTER;
+use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
+use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::FORGET_AFTER;
 
 use super::daemon::Daemon;
 use super::{Happening, World};
@@ -151,16 +151,21 @@ impl World {
     }
 
     pub(super) fn knows_everyone(&self, daemon: &Daemon) -> bool {
-        let roster = daemon.node.roster();
-        let alive = |id| roster.iter().any(|listing| listing.member.id == id && listing.standing == Standing::Alive);
+        let membership = daemon.node.membership();
+        let alive = |id| {
+            membership
+                .iter()
+                .any(|member_state| member_state.member.id == id && member_state.status == MemberStatus::Alive)
+        };
         daemon.joined && self.daemons.iter().all(|(&id, other)| other.is_draining() || alive(id))
     }
 
     /// Checked only where a run has to wait out the hour anyway.
     fn lists_a_vanished_node(&self, daemon: &Daemon) -> bool {
-        let has_vanished =
-            |listing: &Listing| listing.standing != Standing::Dead && !self.daemons.contains_key(&listing.member.id);
-        self.struck.contains(&Fault::PowerOffForGood) && daemon.node.roster().iter().any(has_vanished)
+        let has_vanished = |member_state: &MemberState| {
+            member_state.status != MemberStatus::Dead && !self.daemons.contains_key(&member_state.member.id)
+        };
+        self.struck.contains(&Fault::PowerOffForGood) && daemon.node.membership().iter().any(has_vanished)
     }
 
     fn is_clear(&mut self, since: Time) -> bool {
@@ -207,14 +212,15 @@ impl World {
         let vanished = if jobs_are_over { Vec::new() } else { self.vanished_nodes() };
         let unproved = UnprovedDeaths { jobs: self.ledger.jobs_that_depend_on(&vanished), nodes: vanished };
         let in_a_process = self.processes.iter().find_map(|(id, process)| {
-            let census @ Census { owned_records, borrowed_records, tables, loans, tickets, backlog_bytes, .. } =
-                process.owner.census();
+            let census @ Census {
+                owned_records, borrowed_records, input_lists, loans, operations, backlog_bytes, ..
+            } = process.owner.census();
             if jobs_are_over {
                 return process.owner.job().map(|_| format!("a process outlived its job: {id:?}"));
             }
             let for_records =
-                owned_records + borrowed_records + census.standby_records + tables + loans + backlog_bytes;
-            let kept = tickets + if self.may_keep_records(*id, &unproved) { 0 } else { for_records };
+                owned_records + borrowed_records + census.standby_records + input_lists + loans + backlog_bytes;
+            let kept = operations + if self.may_keep_records(*id, &unproved) { 0 } else { for_records };
             // A driver may have been disowned, or have outlived every node that it knew of.
             let has_a_cluster =
                 self.ledger.is_alive((*id).into()) && self.daemons.contains_key(&process.owner.node().id);
@@ -232,7 +238,7 @@ impl World {
     fn find_leak_in(&self, daemon: &Daemon, jobs_are_over: bool, unproved: &UnprovedDeaths) -> Option<String> {
         let (id, report) = (daemon.member.id, daemon.node.report());
         let may_stay = |owner: OwnerId| self.may_keep_records(owner, unproved);
-        let owners = || daemon.node.stored_pieces().map(|(version, ..)| version.record.owner);
+        let owners = || daemon.node.stored_pieces().map(|(attempt_id, ..)| attempt_id.record.owner);
         let must_be_empty = !owners().any(may_stay);
         let leaks = [
             ("tasks", report.tasks_queued + report.tasks_running > 0),

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::node::Event;
 use treadle_core::owner::Census;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
 
 use super::geography::Drops;
 use super::operations::Operation;
@@ -202,14 +202,14 @@ impl World {
         let back_at = if comes_back { self.now() + down_for } else { Time(u64::MAX) };
         self.geography.cut(Drops::Everything, sites, !sites, back_at);
         self.geography.cut(Drops::Everything, !sites, sites, back_at);
-        for party in self.parties_at(sites) {
-            match party {
-                Party::Node(node) => {
-                    self.agenda.at(back_at, Happening::StartNode(self.site_of(party)));
+        for endpoint in self.endpoints_at(sites) {
+            match endpoint {
+                Endpoint::Node(node) => {
+                    self.agenda.at(back_at, Happening::StartNode(self.site_of(endpoint)));
                     self.remove_node(node, End::Fault);
                 }
-                Party::Owner(owner) if owner.is_driver() => self.remove_process(owner, End::Fault),
-                Party::Owner(_) => {}
+                Endpoint::Owner(owner) if owner.is_driver() => self.remove_process(owner, End::Fault),
+                Endpoint::Owner(_) => {}
             }
         }
         down_for
@@ -218,16 +218,16 @@ impl World {
     /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
     fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
         let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
-        let parties = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
+        let endpoints = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
             (0, Some(driver)) => vec![driver.into()],
             (1, _) => vec![node.into()],
-            _ => self.parties_at(self.daemons[&node].site.into()),
+            _ => self.endpoints_at(self.daemons[&node].site.into()),
         };
         // One short pause must cause no error, so the ledger is not told of it. In a storm several may add up.
         if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
-            self.ledger.outage(Outage::Pause(parties.clone()), lasts);
+            self.ledger.outage(Outage::Pause(endpoints.clone()), lasts);
         }
-        self.pause(parties, self.now() + lasts);
+        self.pause(endpoints, self.now() + lasts);
         lasts
     }
 
@@ -249,21 +249,21 @@ impl World {
     fn pause_everyone(&mut self) -> Duration {
         let (everywhere, lasts) = (!Sites::default(), self.chance.millis(500..20_000).min(HARMLESS_PAUSE));
         if self.plan.weather == Weather::Storm {
-            self.ledger.outage(Outage::Pause(self.parties_at(everywhere)), lasts);
+            self.ledger.outage(Outage::Pause(self.endpoints_at(everywhere)), lasts);
         }
-        self.pause(self.parties_at(everywhere), self.now() + lasts);
+        self.pause(self.endpoints_at(everywhere), self.now() + lasts);
         lasts
     }
 
-    fn pause(&mut self, parties: Vec<Party>, until: Time) {
-        self.note(format_args!("paused until {until:?}: {parties:?}"));
-        for party in parties {
-            match party {
-                Party::Node(node) => {
+    fn pause(&mut self, endpoints: Vec<Endpoint>, until: Time) {
+        self.note(format_args!("paused until {until:?}: {endpoints:?}"));
+        for endpoint in endpoints {
+            match endpoint {
+                Endpoint::Node(node) => {
                     self.daemons.get_mut(&node).expect("it was just listed").alarm.pause(until);
                     self.wake_node(node, until);
                 }
-                Party::Owner(owner) => {
+                Endpoint::Owner(owner) => {
                     self.processes.get_mut(&owner).expect("it was just listed").alarm.pause(until);
                     self.nudge_owner(owner);
                 }
@@ -296,9 +296,9 @@ impl World {
         lasts
     }
 
-    fn parties_at(&self, sites: Sites) -> Vec<Party> {
-        let nodes = self.daemons.keys().map(|&node| Party::from(node));
-        let owners = self.processes.keys().map(|&owner| Party::from(owner));
-        nodes.chain(owners).filter(|&party| sites.contains(self.site_of(party))).collect()
+    fn endpoints_at(&self, sites: Sites) -> Vec<Endpoint> {
+        let nodes = self.daemons.keys().map(|&node| Endpoint::from(node));
+        let owners = self.processes.keys().map(|&owner| Endpoint::from(owner));
+        nodes.chain(owners).filter(|&endpoint| sites.contains(self.site_of(endpoint))).collect()
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::Not;
 use std::time::Duration;
 
-use treadle_core::ids::NodeId;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::time::Time;
 
 use crate::chance::Chance;
 

@@ -2,12 +2,13 @@
 //!
 //! Nothing here changes any party or draws a random number, so looking more often never changes how a seed goes.
 
-use treadle_core::frame::{Frame, Packet};
-use treadle_core::ids::{Party, RecordId, Version};
-use treadle_core::message::{Message, OwnerToNode};
 use treadle_core::node::Extent;
-use treadle_core::outcome::Outcome;
-use treadle_core::{Map, Set, piece};
+use treadle_core::protocol::frame::{Frame, Packet};
+use treadle_core::protocol::ids::{AttemptId, Endpoint, RecordId};
+use treadle_core::protocol::message::{Message, OwnerToNode};
+use treadle_core::protocol::outcome::Outcome;
+use treadle_core::protocol::piece;
+use treadle_core::{Map, Set};
 
 use super::World;
 use crate::ledger::{Inventory, Replica};
@@ -24,8 +25,8 @@ impl World {
                 || recorded_by(self.ledger.driver_of(record.owner)?)?.filter(|it| !matches!(it, Outcome::Failed(_)));
             if let Some(outcome) = recorded_by(record.owner).unwrap_or_else(inherited) {
                 self.ledger.owner_has_recorded(record, &outcome);
-                if let Outcome::Stored(seal) = outcome {
-                    seals.insert(seal.version(record), seal);
+                if let Outcome::Stored(locations) = outcome {
+                    seals.insert(locations.attempt_id(record), locations);
                 }
             }
         }
@@ -33,17 +34,19 @@ impl World {
         let mut inventory = Inventory::default();
         for (&node, daemon) in &self.daemons {
             // The pieces of one result that a node holds are one replica, which is damaged if any of them is.
-            let is_damaged = |(version, index, extent): &(Version, u32, Extent)| {
+            let is_damaged = |(attempt_id, index, extent): &(AttemptId, u32, Extent)| {
                 let bytes = daemon.disk.read(extent).expect("a store lists only files that it has written");
-                piece::open(&bytes, version.record.object(*index)).is_none()
+                piece::open(&bytes, attempt_id.record.object(*index)).is_none()
             };
             let suspects = daemon.node.stored_pieces().filter(|_| may_be_damaged);
-            let damaged: Set<Version> = suspects.filter(is_damaged).map(|(version, ..)| version).collect();
-            for (version, index, extent) in daemon.node.stored_pieces() {
-                let intact = !damaged.contains(&version);
-                let listed = seals.get(&version).is_none_or(|seal| seal.holders(seal.stripe_of(index)).contains(&node));
+            let damaged: Set<AttemptId> = suspects.filter(is_damaged).map(|(attempt_id, ..)| attempt_id).collect();
+            for (attempt_id, index, extent) in daemon.node.stored_pieces() {
+                let intact = !damaged.contains(&attempt_id);
+                let listed = seals
+                    .get(&attempt_id)
+                    .is_none_or(|locations| locations.holders(locations.stripe_of(index)).contains(&node));
                 let replica = Replica { node, listed, on_disk: matches!(extent, Extent::Disk { .. }), intact };
-                inventory.entry((version, index)).or_default().push(replica);
+                inventory.entry((attempt_id, index)).or_default().push(replica);
             }
         }
         self.ledger.take_inventory(inventory);
@@ -52,14 +55,17 @@ impl World {
     /// Tells the ledger of the attempts that an owner is sending to a node in this frame.
     pub(super) fn observe_dispatches(&mut self, frame: &Frame) {
         let Frame::Packet(Packet {
-            from: Party::Owner(owner), to: Party::Node(node), messages: Some(messages), ..
+            from: Endpoint::Owner(owner),
+            to: Endpoint::Node(node),
+            messages: Some(messages),
+            ..
         }) = frame
         else {
             return;
         };
         for message in messages.iter() {
-            let Message::OwnerToNode(OwnerToNode::Run { orders, .. }) = message else { continue };
-            for order in orders {
+            let Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) = message else { continue };
+            for order in specs {
                 self.ledger.dispatched(RecordId { owner: *owner, serial: order.serial, item: 0 }, order.attempt, *node);
             }
         }

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use treadle_core::frame::{Frame, Lane};
-use treadle_core::ids::{NodeId, OwnerId, Party};
 use treadle_core::node::Event;
-use treadle_core::time::Time;
-use treadle_core::wire;
+use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::wire;
 
 use super::geography::Drops;
 use super::{Happening, Phase, Site, World};
@@ -26,13 +26,13 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// One direction of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Wire {
-    pub from: Party,
-    pub to: Party,
+    pub from: Endpoint,
+    pub to: Endpoint,
     pub lane: Lane,
 }
 
 impl Wire {
-    pub fn main(from: impl Into<Party>, to: impl Into<Party>) -> Self {
+    pub fn main(from: impl Into<Endpoint>, to: impl Into<Endpoint>) -> Self {
         Self { from: from.into(), to: to.into(), lane: Lane::Main }
     }
 
@@ -76,14 +76,14 @@ impl Links {
         self.open.get(&wire).is_some_and(|queue| !queue.is_empty()) || self.dialling.contains_key(&wire)
     }
 
-    pub fn wires_from(&self, party: Party) -> Vec<Wire> {
-        self.open.keys().copied().filter(|wire| wire.from == party).collect()
+    pub fn wires_from(&self, endpoint: Endpoint) -> Vec<Wire> {
+        self.open.keys().copied().filter(|wire| wire.from == endpoint).collect()
     }
 }
 
 impl World {
-    pub(super) fn send(&mut self, from: Party, to: Party, frame: Frame) {
-        let between_nodes = matches!((from, to), (Party::Node(_), Party::Node(_)));
+    pub(super) fn send(&mut self, from: Endpoint, to: Endpoint, frame: Frame) {
+        let between_nodes = matches!((from, to), (Endpoint::Node(_), Endpoint::Node(_)));
         let wire = Wire { from, to, lane: if between_nodes { frame.lane() } else { Lane::Main } };
         assert_ne!(from, to, "a node sent a frame to itself: {frame:?}");
         self.note_sent(wire, &frame);
@@ -96,8 +96,8 @@ impl World {
     }
 
     /// Closes a party's links behind whatever it has sent.
-    pub(super) fn hang_up(&mut self, party: Party) {
-        for wire in self.links.wires_from(party) {
+    pub(super) fn hang_up(&mut self, endpoint: Endpoint) {
+        for wire in self.links.wires_from(endpoint) {
             self.load(wire, Cargo::Hangup);
         }
     }
@@ -123,7 +123,7 @@ impl World {
     }
 
     fn is_slow_link(&self, wire: Wire) -> bool {
-        let (Party::Node(from), Party::Node(to)) = (wire.from, wire.to) else { return false };
+        let (Endpoint::Node(from), Endpoint::Node(to)) = (wire.from, wire.to) else { return false };
         [from, to].iter().filter_map(|node| self.daemons.get(node)).any(|daemon| self.now() < daemon.slow_link_until)
     }
 
@@ -153,8 +153,8 @@ impl World {
             self.note_delivered(wire, frame);
         }
         match (cargo, wire.to) {
-            (Cargo::Frame(frame), Party::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
-            (Cargo::Frame(frame), Party::Owner(owner)) => self.deliver(owner, wire.from, frame),
+            (Cargo::Frame(frame), Endpoint::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
+            (Cargo::Frame(frame), Endpoint::Owner(owner)) => self.deliver(owner, wire.from, frame),
             (Cargo::Hangup, _) => self.break_link(wire),
         }
     }
@@ -224,15 +224,15 @@ impl World {
         }
         self.note(format_args!("link breaks: {wire:?}"));
         match (wire.from, wire.to) {
-            (Party::Node(one), Party::Node(other)) => {
+            (Endpoint::Node(one), Endpoint::Node(other)) => {
                 // Each end dials again at once, which is what turns a death into news.
                 self.start_dialling(Wire::main(one, other));
                 self.start_dialling(Wire::main(other, one));
             }
-            (Party::Owner(owner), Party::Node(node)) | (Party::Node(node), Party::Owner(owner)) => {
+            (Endpoint::Owner(owner), Endpoint::Node(node)) | (Endpoint::Node(node), Endpoint::Owner(owner)) => {
                 self.owner_link_ended(owner, node);
             }
-            (Party::Owner(_), Party::Owner(_)) => unreachable!("owners have no links to each other"),
+            (Endpoint::Owner(_), Endpoint::Owner(_)) => unreachable!("owners have no links to each other"),
         }
     }
 
@@ -257,7 +257,9 @@ impl World {
     }
 
     pub(super) fn dial(&mut self, wire: Wire) {
-        let (Party::Node(caller), Party::Node(wanted)) = (wire.from, wire.to) else { unreachable!("only nodes dial") };
+        let (Endpoint::Node(caller), Endpoint::Node(wanted)) = (wire.from, wire.to) else {
+            unreachable!("only nodes dial")
+        };
         let waiting = self.links.dialling.remove(&wire).unwrap_or_default();
         let (here, there) = (self.site_of(wire.from), self.site_of(wire.to));
         if !self.daemons.get(&caller).is_some_and(|daemon| daemon.may_dial(wanted)) {
@@ -275,21 +277,21 @@ impl World {
             None if !self.plan.loopback => self.tell(caller, Event::Refused(wanted)),
             Some(answerer) if answerer == wanted => {
                 self.links.connect(wire);
-                self.tell(caller, Event::Met(self.daemons[&wanted].member.clone()));
-                self.tell(wanted, Event::Met(self.daemons[&caller].member.clone()));
+                self.tell(caller, Event::HandshakeCompleted(self.daemons[&wanted].member.clone()));
+                self.tell(wanted, Event::HandshakeCompleted(self.daemons[&caller].member.clone()));
                 waiting.into_iter().for_each(|frame| self.send(wire.from, wire.to, frame));
             }
             Some(successor) => {
                 self.tell(caller, Event::ProvedDead(wanted));
                 let caller = self.daemons[&caller].member.clone();
-                self.tell_at_once(successor, Event::WrongNumber { caller, wanted });
+                self.tell_at_once(successor, Event::MisdirectedDial { caller, wanted });
             }
             None => self.tell(caller, Event::ProvedDead(wanted)),
         }
     }
 
-    pub(super) fn site_of(&self, party: Party) -> Site {
-        self.ledger.site_of(party)
+    pub(super) fn site_of(&self, endpoint: Endpoint) -> Site {
+        self.ledger.site_of(endpoint)
     }
 }
 

@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Duration;
 
-use treadle_core::ids::{NodeId, OwnerId};
 use treadle_core::node::{Event, IoJob, IoJobId};
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
 
 use self::budget::Budget;
 use self::daemon::Daemon;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::{NodeId, OwnerId};
+use treadle_core::protocol::ids::{NodeId, OwnerId};
 
 use super::geography::Drops;
 use super::{Site, Sites, World};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use treadle_core::ids::NodeId;
-use treadle_core::time::Time;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::time::Time;
 
 use super::daemon::Daemon;
 use super::faults::{BREATHER, REPAIR_TIME};

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::failure::{Failure, Loss};
-use treadle_core::frame::Frame;
-use treadle_core::ids::{JobId, NodeId, OwnerId, Party};
-use treadle_core::member::Member;
 use treadle_core::node::Event;
 use treadle_core::owner::{Effect, Owner, Permit, Status};
-use treadle_core::task::Job;
-use treadle_core::time::Time;
-use treadle_core::timing::BEAT;
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::task::Job;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::geography::Drops;
 use super::links::Wire;
@@ -90,9 +90,9 @@ impl World {
         self.nudge_owner(id);
     }
 
-    pub(super) fn deliver(&mut self, owner: OwnerId, from: Party, frame: Frame) {
+    pub(super) fn deliver(&mut self, owner: OwnerId, from: Endpoint, frame: Frame) {
         if let Some(process) = self.processes.get_mut(&owner).filter(|process| from == process.owner.node().id.into()) {
-            if matches!(frame, Frame::Gone { owner: gone, .. } if gone == owner) {
+            if matches!(frame, Frame::OwnerDied { owner: gone, .. } if gone == owner) {
                 self.ledger.disowned(owner);
             }
             process.heard_at = self.agenda.now();
@@ -181,7 +181,7 @@ impl World {
                 self.observe_dispatches(&frame);
                 self.send(id.into(), node.into(), frame);
             }
-            Effect::Wake(ticket) => python.wake(ticket),
+            Effect::Wake(operation) => python.wake(operation),
             Effect::TaskArrived => python.task_arrived(),
             Effect::Interrupt(task) => python.interrupt(task),
             Effect::Warn(_) | Effect::Stopped => {}
@@ -238,7 +238,7 @@ impl World {
             self.ledger.nodes().any(|node| self.site_of(node.into()) == site && self.ledger.started_by(node, heard_at))
         };
         if !self.daemons.values().any(|daemon| is_known(daemon.site)) {
-            self.ledger.outage(Outage::DriverOffline(driver), BEAT * 3);
+            self.ledger.outage(Outage::DriverOffline(driver), HEARTBEAT_INTERVAL * 3);
             if self.ledger.calm_for() > Duration::ZERO
                 && self.daemons.values().any(|daemon| daemon.joined && !daemon.is_draining())
             {

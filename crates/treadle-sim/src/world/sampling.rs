@@ -2,11 +2,11 @@
 //!
 //! As in the daemon, a node hears of every bad period, and of good ones only while a test transfer is under way.
 
-use treadle_core::frame::Frame;
-use treadle_core::ids::{NodeId, Party};
-use treadle_core::link_quality::LinkSample;
 use treadle_core::node::Event;
-use treadle_core::timing::LINK_SAMPLE_PERIOD;
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{Endpoint, NodeId};
+use treadle_core::protocol::link_quality::LinkSample;
+use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 
 use super::links::Wire;
 use super::{Happening, World};
@@ -21,7 +21,7 @@ pub struct Sampler {
 impl World {
     /// Call this when a wire is held up. It does nothing for a link to a process.
     pub(super) fn start_sampling(&mut self, wire: Wire) -> Option<&mut Sampler> {
-        let (Party::Node(_), Party::Node(_)) = (wire.from, wire.to) else { return None };
+        let (Endpoint::Node(_), Endpoint::Node(_)) = (wire.from, wire.to) else { return None };
         if !self.samplers.contains_key(&wire) {
             self.agenda.after(LINK_SAMPLE_PERIOD, Happening::Sample(wire));
         }
@@ -42,7 +42,9 @@ impl World {
     }
 
     pub(super) fn sample(&mut self, wire: Wire) {
-        let (Party::Node(from), Party::Node(node)) = (wire.from, wire.to) else { unreachable!("only nodes sample") };
+        let (Endpoint::Node(from), Endpoint::Node(node)) = (wire.from, wire.to) else {
+            unreachable!("only nodes sample")
+        };
         let Sampler { is_under_test, delivered_bytes } = self.samplers.remove(&wire).expect("it was being sampled");
         if !self.daemons.get(&from).is_some_and(|daemon| daemon.may_dial(node)) {
             return;

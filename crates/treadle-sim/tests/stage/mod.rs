@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::ids::NodeId;
-use treadle_core::member::Member;
-use treadle_core::resources::{CPU, Resources};
-use treadle_core::time::Time;
-use treadle_core::timing::TICK;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::TICK;
 
 pub fn member(number: u16) -> Arc<Member> {
     Arc::new(Member {

@@ -7,16 +7,15 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::ids::{NodeId, OwnerId};
-use crate::member::{Health, Listing, Standing};
-use crate::message::{Message, NodeToNode, NodeToOwner, Rumour};
 use crate::node::running::workers::Worker;
 use crate::node::{Effect, Node};
-use crate::task::Kind;
-use crate::time::Time;
-use crate::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
+use crate::protocol::ids::{NodeId, OwnerId};
+use crate::protocol::member::{Health, MemberState, MemberStatus};
+use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
+use crate::protocol::report::DrainReport;
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -40,26 +39,6 @@ pub(crate) struct Drain {
     siblings_told: Map<NodeId, bool>,
 }
 
-/// What a draining node is waiting for. Once the node has left, this is what ended with it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DrainReport {
-    /// How much longer tasks, actors and workers are waited for.
-    pub time_left: Duration,
-    /// Tasks that their owners would run again elsewhere, without spending a retry.
-    pub retryable_tasks: usize,
-    /// Tasks that would fail, because they were submitted with no retries.
-    pub unretryable_tasks: usize,
-    pub actors: usize,
-    /// Workers that run nothing, but that stay because other processes still need something that they own.
-    pub needed_workers: usize,
-    /// Finished tasks whose owners have not yet acknowledged the result.
-    pub undelivered_results: usize,
-    /// Replicas that must still be copied to other nodes.
-    pub bytes_to_move: u64,
-    /// Those of them that no healthy node which is staying has at all.
-    pub last_copy_bytes: u64,
-}
-
 impl Node {
     pub(crate) fn is_leaving(&self) -> bool {
         !matches!(self.leaving, Leaving::No)
@@ -72,7 +51,10 @@ impl Node {
             Leaving::No => {
                 let (started_at, siblings_told) = (self.now, Map::default());
                 self.leaving = Leaving::Draining(Drain { started_at, deadline, is_shutdown: false, siblings_told });
-                self.publish_own(Standing::Draining, self.roster.own().edition.max(Listing::FIRST_DRAINING_EDITION));
+                self.publish_own(
+                    MemberStatus::Draining,
+                    self.membership.own().incarnation.max(MemberState::FIRST_DRAINING_INCARNATION),
+                );
                 self.hand_back_queued_tasks();
                 self.hurry_retiring_workers();
                 self.assess_replicas();
@@ -102,7 +84,7 @@ impl Node {
         let is_out_of_time = self.now >= deadline && !self.idle_workers().any(is_exiting);
         let is_safe = siblings_know && self.replicator.shortfall().to_move == 0;
         // A silent node counts as somewhere to go: it may be behind a partition that heals.
-        let nowhere_to_go = self.roster.others().next().is_none();
+        let nowhere_to_go = self.membership.others().next().is_none();
         if (is_safe && (is_idle || is_out_of_time)) || (is_shutdown && nowhere_to_go) {
             self.leave();
         }
@@ -116,20 +98,21 @@ impl Node {
         let mut all_have_answered = true;
         for node in siblings {
             all_have_answered &= *siblings_told.entry(node).or_insert_with(|| {
-                self.transport.send(node.into(), Message::NodeToNode(NodeToNode::Leaving(self.roster.own().clone())));
+                self.transport
+                    .send(node.into(), Message::NodeToNode(NodeToNode::Leaving(self.membership.own().clone())));
                 false
             });
         }
         all_have_answered
     }
 
-    pub(crate) fn on_sibling_leaving(&mut self, sibling: NodeId, listing: Listing) {
-        self.hear(Rumour::Node(listing), Some(sibling));
-        self.tell_node(sibling, NodeToNode::LeavingNoted(self.roster.own().clone()));
+    pub(crate) fn on_sibling_leaving(&mut self, sibling: NodeId, member_state: MemberState) {
+        self.hear(GossipUpdate::Node(member_state), Some(sibling));
+        self.tell_node(sibling, NodeToNode::LeavingNoted(self.membership.own().clone()));
     }
 
-    pub(crate) fn on_leaving_noted(&mut self, sibling: NodeId, listing: Listing) {
-        self.hear(Rumour::Node(listing), Some(sibling));
+    pub(crate) fn on_leaving_noted(&mut self, sibling: NodeId, member_state: MemberState) {
+        self.hear(GossipUpdate::Node(member_state), Some(sibling));
         if let Leaving::Draining(drain) = &mut self.leaving {
             drain.siblings_told.insert(sibling, true);
         }
@@ -143,7 +126,7 @@ impl Node {
     /// For each result that has not been acknowledged, the owner that it was sent to.
     fn undelivered_results(&self) -> impl Iterator<Item = OwnerId> {
         self.transport.undelivered_messages().filter_map(|message| match message {
-            Message::NodeToOwner(NodeToOwner::Ended(ended)) => Some(ended.version.record.owner),
+            Message::NodeToOwner(NodeToOwner::AttemptEnded(ended)) => Some(ended.attempt_id.record.owner),
             _ => None,
         })
     }
@@ -180,7 +163,7 @@ impl Node {
     pub(crate) fn leave(&mut self) {
         if !matches!(self.leaving, Leaving::Gone) {
             self.leaving = Leaving::SayingGoodbye;
-            self.publish_own(Standing::Dead, self.roster.own().edition);
+            self.publish_own(MemberStatus::Dead, self.membership.own().incarnation);
         }
     }
 

@@ -9,12 +9,12 @@
 //!
 //! Who is silent is decided by the failure detector, and spread by gossip.
 
-use crate::ids::{JobId, NodeId, OwnerId, Party};
-use crate::member::{Health, Standing};
-use crate::message::{DriverState, DriverStatus, Rumour};
 use crate::node::{Effect, Node};
-use crate::time::Time;
-use crate::timing::{FORGET_AFTER, REVIEW_SILENCES_EVERY};
+use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{DriverState, DriverStatus, GossipUpdate};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{FORGET_AFTER, REVIEW_SILENCES_EVERY};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -90,15 +90,15 @@ impl Node {
             let is_silent = |job: JobId| drivers.contains_key(&job.driver);
             self.store.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(is_silent));
         }
-        let silent = self.roster.listings().filter(|listing| listing.standing == Standing::Silent);
-        let nodes: Vec<NodeId> = silent.map(|listing| listing.member.id).collect();
-        let running = self.roster.listings().filter(|listing| listing.standing.is_running()).count();
-        let is_accounted_for = |node| self.roster.standing(node).is_running() || self.transport.is_dead(node.into());
+        let silent = self.membership.member_states().filter(|member_state| member_state.status == MemberStatus::Silent);
+        let nodes: Vec<NodeId> = silent.map(|member_state| member_state.member.id).collect();
+        let running = self.membership.member_states().filter(|member_state| member_state.status.is_running()).count();
+        let is_accounted_for = |node| self.membership.status(node).is_running() || self.transport.is_dead(node.into());
         for driver in self.expiry.review_drivers(self.now, &drivers, &nodes, is_accounted_for) {
-            self.hear(Rumour::Driver(DriverState::ended(driver, DriverStatus::Ended)), None);
+            self.hear(GossipUpdate::Driver(DriverState::ended(driver, DriverStatus::Ended)), None);
         }
         for node in self.expiry.review_nodes(self.now, &nodes, running) {
-            self.publish_standing(node, Standing::Expired);
+            self.publish_status(node, MemberStatus::Expired);
         }
     }
 
@@ -107,10 +107,10 @@ impl Node {
         for (driver, moves) in self.links.drivers_last_here().collect::<Vec<_>>() {
             let is_silent = self.health(driver.into()) >= Health::GivenUp;
             let status = if is_silent { DriverStatus::SilentAt(self.me.id) } else { DriverStatus::At(self.me.id) };
-            let known = self.roster.driver_state(driver).copied();
+            let known = self.membership.driver_state(driver).copied();
             if known.map_or(is_silent, |known| known.status != status) {
                 let incarnation = known.map_or(0, |known| known.incarnation) + 1;
-                self.hear(Rumour::Driver(DriverState { owner: driver, moves, incarnation, status }), None);
+                self.hear(GossipUpdate::Driver(DriverState { owner: driver, moves, incarnation, status }), None);
             }
         }
     }
@@ -118,24 +118,25 @@ impl Node {
     /// The drivers that this node keeps anything for, and that the membership calls silent or places on a node that is
     /// not running. Each comes with the node that it was last attached to.
     fn silent_drivers(&self) -> Map<OwnerId, NodeId> {
-        let contacts = self.transport.peers().filter_map(|party| match party {
-            Party::Owner(owner) if owner.is_driver() => Some(owner),
+        let contacts = self.transport.peers().filter_map(|endpoint| match endpoint {
+            Endpoint::Owner(owner) if owner.is_driver() => Some(owner),
             _ => None,
         });
         let own = self.links.drivers_last_here().map(|(driver, _)| driver);
         let is_silent = |&driver: &OwnerId| {
-            self.roster.driver_state(driver).is_some_and(|it| matches!(it.status, DriverStatus::SilentAt(_)))
-                || !self.roster.standing(self.roster.node_of(driver)).is_running()
+            self.membership.driver_state(driver).is_some_and(|it| matches!(it.status, DriverStatus::SilentAt(_)))
+                || !self.membership.status(self.membership.node_of(driver)).is_running()
         };
         let known = contacts.chain(own).chain(self.jobs.keys().map(|job| job.driver));
-        known.filter(is_silent).map(|driver| (driver, self.roster.node_of(driver))).collect()
+        known.filter(is_silent).map(|driver| (driver, self.membership.node_of(driver))).collect()
     }
 
     /// Every worker of a job that has ended is killed. One on a node that is out of reach will never be reported dead, so
     /// what was kept for it is dropped here.
     pub(super) fn forget_unreachable_workers_of(&mut self, job: JobId) {
         let of_the_job = self.clients.iter().filter(|(_, client)| client.job() == Some(job)).map(|(&id, _)| id);
-        let is_unreachable = |worker: &OwnerId| !worker.is_driver() && !self.roster.standing(worker.home).is_running();
+        let is_unreachable =
+            |worker: &OwnerId| !worker.is_driver() && !self.membership.status(worker.home).is_running();
         for worker in of_the_job.filter(is_unreachable).collect::<Vec<_>>() {
             self.on_death(worker.into());
         }
@@ -144,10 +145,10 @@ impl Node {
     /// Stops watching and dialling the nodes that have been listed as expired for long enough for everyone to hear of
     /// it. Their channels and copies are kept, so one that returns after all carries on where it stopped.
     pub(crate) fn prune_membership(&mut self) {
-        for node in self.roster.prune(self.now) {
-            let processes = self.liveness.watched_processes().filter(|&owner| self.roster.node_of(owner) == node);
-            for party in processes.map(Party::Owner).chain([node.into()]).collect::<Vec<_>>() {
-                self.liveness.forget(party);
+        for node in self.membership.prune(self.now) {
+            let processes = self.liveness.watched_processes().filter(|&owner| self.membership.node_of(owner) == node);
+            for endpoint in processes.map(Endpoint::Owner).chain([node.into()]).collect::<Vec<_>>() {
+                self.liveness.forget(endpoint);
             }
             self.effects.push(Effect::Disconnect(node));
         }
@@ -179,19 +180,19 @@ mod tests {
     }
 
     /// The driver's last node is running. Each review is given the standing of one other node.
-    fn has_the_job_ended(standings: &[Standing]) -> bool {
+    fn has_the_job_ended(statuses: &[MemberStatus]) -> bool {
         let (mut expiry, [home, other]) = (Expiry::default(), [1, 2].map(NodeId::from_bits));
         let drivers = Map::from_iter([(OwnerId::driver(home, 0), home)]);
-        half_hours().zip(standings).any(|(now, &standing)| {
-            let silent = Vec::from_iter((standing == Standing::Silent).then_some(other));
-            let is_accounted_for = |node| node == home || matches!(standing, Standing::Alive | Standing::Dead);
+        half_hours().zip(statuses).any(|(now, &status)| {
+            let silent = Vec::from_iter((status == MemberStatus::Silent).then_some(other));
+            let is_accounted_for = |node| node == home || matches!(status, MemberStatus::Alive | MemberStatus::Dead);
             !expiry.review_drivers(now, &drivers, &silent, is_accounted_for).is_empty()
         })
     }
 
     #[test]
     fn a_job_does_not_end_while_its_driver_may_have_moved_to_a_node_that_is_out_of_reach() {
-        use Standing::*;
+        use MemberStatus::*;
         assert!(has_the_job_ended(&[Alive; 3]));
         assert!(has_the_job_ended(&[Silent, Dead, Dead]));
         assert!(has_the_job_ended(&[Expired; 3]));

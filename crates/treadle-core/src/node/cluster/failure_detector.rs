@@ -10,7 +10,7 @@
 //!   local health all put it off, but never beyond `SUSPECT_AT_THE_LATEST`.
 //! - Silence never makes a party `Dead`. A silent party stays watched until it answers or the caller forgets it.
 //!
-//! It leaves to its callers whom to watch, how probes travel (`probes`), and what to do about a verdict (`verdicts`).
+//! It leaves to its callers whom to watch, how probes travel (`probes`), and what to do about a verdict (`health_report`).
 
 use std::mem;
 use std::ops::Range;
@@ -19,11 +19,12 @@ use std::time::Duration;
 use super::local_health::{LocalHealth, LocalHealthScore, Observation};
 use super::process_monitor::ProcessMonitor;
 use crate::Map;
-use crate::ids::{NodeId, OwnerId, Party};
-use crate::member::Health;
-use crate::time::Time;
-use crate::timing::{
-    BEAT, GIVE_UP_AFTER, HARMLESS_PAUSE, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
+    GIVE_UP_AFTER, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST,
+    WATCH_FOR,
 };
 
 #[derive(Debug)]
@@ -33,7 +34,7 @@ pub(crate) struct FailureDetector {
     remote_processes: Map<OwnerId, RemoteProcess>,
     local_processes: ProcessMonitor,
     score: LocalHealthScore,
-    changes: Vec<(Party, Health)>,
+    changes: Vec<(Endpoint, Health)>,
     heartbeat_targets_changed: bool,
 }
 
@@ -128,7 +129,7 @@ impl WatchedNode {
     /// `oldest` is the earliest last round trip, and `worst` the worst health, of the node and its watched processes.
     fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
         let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
-        let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { BEAT };
+        let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
         now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER)
     }
 }
@@ -141,7 +142,7 @@ impl RemoteProcess {
             self.last_silence = Some(self.last_good..now);
         }
         self.last_good = match &self.last_silence {
-            Some(silence) if self.is_reported_silent && good_at <= silence.end + BEAT => silence.start,
+            Some(silence) if self.is_reported_silent && good_at <= silence.end + HEARTBEAT_INTERVAL => silence.start,
             _ => good_at,
         };
     }
@@ -176,19 +177,19 @@ impl FailureDetector {
         Self { me, nodes, remote_processes, local_processes, score, changes, heartbeat_targets_changed: false }
     }
 
-    /// Says that something here depends on `party`. Repeat it at least every `WATCH_FOR` for as long as that is so.
-    pub fn watch(&mut self, now: Time, party: Party) {
-        match party {
-            Party::Node(node) if node == self.me => {}
-            Party::Node(node) => {
+    /// Says that something here depends on `endpoint`. Repeat it at least every `WATCH_FOR` for as long as that is so.
+    pub fn watch(&mut self, now: Time, endpoint: Endpoint) {
+        match endpoint {
+            Endpoint::Node(node) if node == self.me => {}
+            Endpoint::Node(node) => {
                 let watched = self.nodes.entry(node).or_insert_with(|| {
                     self.heartbeat_targets_changed = true;
                     WatchedNode::new(now)
                 });
                 watched.wanted_at = now;
             }
-            Party::Owner(owner) if self.local_processes.state(owner).is_some() => {}
-            Party::Owner(owner) => {
+            Endpoint::Owner(owner) if self.local_processes.state(owner).is_some() => {}
+            Endpoint::Owner(owner) => {
                 let process = self.remote_processes.entry(owner).or_insert_with(|| {
                     // A worker is as silent as its node. Counting afresh would let a chain of waits outlast any limit.
                     let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
@@ -221,31 +222,35 @@ impl FailureDetector {
         self.changes.extend(was_silent.then_some((driver.into(), Health::Healthy)));
     }
 
-    /// Drops all that is known of `party`, and reports no change. It counts as healthy until it is watched again.
-    pub fn forget(&mut self, party: Party) {
-        match party {
-            Party::Node(node) => self.heartbeat_targets_changed |= self.nodes.remove(&node).is_some(),
-            Party::Owner(owner) => {
+    /// Drops all that is known of `endpoint`, and reports no change. It counts as healthy until it is watched again.
+    pub fn forget(&mut self, endpoint: Endpoint) {
+        match endpoint {
+            Endpoint::Node(node) => self.heartbeat_targets_changed |= self.nodes.remove(&node).is_some(),
+            Endpoint::Owner(owner) => {
                 self.remote_processes.remove(&owner);
                 self.local_processes.remove(owner);
             }
         }
-        self.changes.retain(|&(changed, _)| changed != party);
+        self.changes.retain(|&(changed, _)| changed != endpoint);
     }
 
     /// Call this before each tick. It forgets the dead, follows drivers that have moved, and watches each process's node.
     pub fn locate_processes(
         &mut self,
         now: Time,
-        is_dead: impl Fn(Party) -> bool,
+        is_dead: impl Fn(Endpoint) -> bool,
         node_of: impl Fn(OwnerId) -> NodeId,
     ) {
-        let watched = self.watched_nodes().map(Party::Node).chain(self.watched_processes().map(Party::Owner));
-        watched.filter(|&party| is_dead(party)).collect::<Vec<_>>().into_iter().for_each(|party| self.forget(party));
+        let watched = self.watched_nodes().map(Endpoint::Node).chain(self.watched_processes().map(Endpoint::Owner));
+        watched
+            .filter(|&endpoint| is_dead(endpoint))
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|endpoint| self.forget(endpoint));
         let mut hosts = Vec::new();
         for (&owner, process) in &mut self.remote_processes {
             process.node = node_of(owner);
-            hosts.push(Party::Node(process.node));
+            hosts.push(Endpoint::Node(process.node));
         }
         hosts.into_iter().filter(|&node| !is_dead(node)).for_each(|node| self.watch(now, node));
     }
@@ -270,15 +275,15 @@ impl FailureDetector {
 
 /// Evidence.
 impl FailureDetector {
-    /// `party` has answered a probe or acknowledged a packet. A process can do that only through its node.
-    pub fn round_trip(&mut self, now: Time, party: Party) {
-        match party {
-            Party::Node(node) => {
+    /// `endpoint` has answered a probe or acknowledged a packet. A process can do that only through its node.
+    pub fn round_trip(&mut self, now: Time, endpoint: Endpoint) {
+        match endpoint {
+            Endpoint::Node(node) => {
                 self.update_node(now, node, |it| (it.last_good, it.has_answered, it.refused) = (now, true, false));
             }
-            Party::Owner(owner) => {
+            Endpoint::Owner(owner) => {
                 if self.local_processes.heard(now, owner) {
-                    self.changes.push((party, Health::Healthy));
+                    self.changes.push((endpoint, Health::Healthy));
                 }
                 self.reported(now, owner, None);
             }
@@ -356,7 +361,7 @@ impl FailureDetector {
         probes
     }
 
-    pub fn take_changes(&mut self) -> Vec<(Party, Health)> {
+    pub fn take_changes(&mut self) -> Vec<(Endpoint, Health)> {
         mem::take(&mut self.changes)
     }
 
@@ -369,10 +374,10 @@ impl FailureDetector {
 
 /// Verdicts.
 impl FailureDetector {
-    fn state(&self, party: Party) -> Option<(Health, Time)> {
-        match party {
-            Party::Node(node) => self.nodes.get(&node).map(|node| (node.health, node.last_good)),
-            Party::Owner(owner) => {
+    fn state(&self, endpoint: Endpoint) -> Option<(Health, Time)> {
+        match endpoint {
+            Endpoint::Node(node) => self.nodes.get(&node).map(|node| (node.health, node.last_good)),
+            Endpoint::Owner(owner) => {
                 let remote = self.remote_processes.get(&owner).map(|process| (process.health, process.last_good));
                 remote.or_else(|| self.local_processes.state(owner))
             }
@@ -380,24 +385,24 @@ impl FailureDetector {
     }
 
     /// A party that is not watched counts as healthy.
-    pub fn health(&self, party: Party) -> Health {
-        self.state(party).map_or(Health::Healthy, |(health, _)| health)
+    pub fn health(&self, endpoint: Endpoint) -> Health {
+        self.state(endpoint).map_or(Health::Healthy, |(health, _)| health)
     }
 
     /// The party's last round trip, which may be up to `PROBE_EVERY` before it failed. It is `now` for a healthy party.
-    pub fn last_known_good(&self, now: Time, party: Party) -> Time {
-        self.state(party).filter(|&(health, _)| health != Health::Healthy).map_or(now, |(_, at)| at)
+    pub fn last_known_good(&self, now: Time, endpoint: Endpoint) -> Time {
+        self.state(endpoint).filter(|&(health, _)| health != Health::Healthy).map_or(now, |(_, at)| at)
     }
 
     /// How long nothing at all has been heard from the party, not even a heartbeat. This is for steering, not deadlines.
-    pub fn silence(&self, now: Time, party: Party) -> Duration {
-        match party {
-            Party::Node(node) => self.nodes.get(&node).map_or(Duration::ZERO, |node| now - node.heard_at()),
-            Party::Owner(_) => now - self.last_known_good(now, party),
+    pub fn silence(&self, now: Time, endpoint: Endpoint) -> Duration {
+        match endpoint {
+            Endpoint::Node(node) => self.nodes.get(&node).map_or(Duration::ZERO, |node| now - node.heard_at()),
+            Endpoint::Owner(_) => now - self.last_known_good(now, endpoint),
         }
     }
 
-    pub fn unhealthy(&self) -> impl Iterator<Item = (Party, Health)> {
+    pub fn unhealthy(&self) -> impl Iterator<Item = (Endpoint, Health)> {
         let nodes = self.nodes.iter().map(|(&id, node)| (id.into(), node.health));
         let processes = self.remote_processes.iter().map(|(&id, process)| (id.into(), process.health));
         nodes.chain(processes).filter(|&(_, health)| health != Health::Healthy).chain(self.local_processes.unhealthy())
@@ -446,18 +451,18 @@ impl FailureDetector {
         self.score.majority_unheard_for >= HARMLESS_PAUSE
     }
 
-    /// Whether a read or a route should stay with `party`. A congested node stays with a suspect for as long as suspicion
+    /// Whether a read or a route should stay with `endpoint`. A congested node stays with a suspect for as long as suspicion
     /// can be stretched, because turning from each of its peers to another node would have it dial the whole cluster.
-    pub fn is_worth_waiting_for(&self, now: Time, party: Party) -> bool {
-        match self.health(party) {
-            Health::Suspect => self.is_congested() && now - self.last_known_good(now, party) < SUSPECT_AT_THE_LATEST,
+    pub fn is_worth_waiting_for(&self, now: Time, endpoint: Endpoint) -> bool {
+        match self.health(endpoint) {
+            Health::Suspect => self.is_congested() && now - self.last_known_good(now, endpoint) < SUSPECT_AT_THE_LATEST,
             health => health == Health::Healthy,
         }
     }
 
-    /// Whether `party` would be one more to dial, when this node is isolated.
-    pub fn is_futile_to_try(&self, party: Party) -> bool {
-        self.local_health() >= LocalHealth::Isolated && self.state(party).is_none()
+    /// Whether `endpoint` would be one more to dial, when this node is isolated.
+    pub fn is_futile_to_try(&self, endpoint: Endpoint) -> bool {
+        self.local_health() >= LocalHealth::Isolated && self.state(endpoint).is_none()
     }
 }
 

@@ -5,12 +5,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::{NodeId, OwnerId, Party};
-use crate::member::{Health, Listing, Member, Standing};
-use crate::message::{DriverState, DriverStatus};
-use crate::message::{NodeToNode, NodeToOwner, Rumour};
 use crate::node::{Effect, Incident, Node};
-use crate::time::Time;
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
+use crate::protocol::message::{DriverState, DriverStatus, GossipUpdate, NodeToNode, NodeToOwner};
+use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 const NEIGHBOURS: usize = 3;
@@ -18,7 +17,7 @@ const NEIGHBOURS: usize = 3;
 const WELCOME_UP_TO: usize = 128;
 const INTRODUCED: usize = 12;
 /// The first rumour goes at once. When a thousand nodes join together, the rest go in batches this far apart.
-const RUMOUR_GAP: Duration = Duration::from_millis(50);
+const GOSSIP_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(crate) struct Gossip {
@@ -29,7 +28,7 @@ pub(crate) struct Gossip {
     /// Until our neighbours have told us the rest of the roster.
     introduced_by: Option<NodeId>,
     /// How far into the roster's changes each neighbour, and each local follower, has been told.
-    cursors: Map<Party, u64>,
+    cursors: Map<Endpoint, u64>,
     /// All cursors were at this change, when last we looked.
     told_up_to: Option<u64>,
     /// Local followers do not wait for the gap, so that a process is never behind its own node.
@@ -49,26 +48,28 @@ impl Gossip {
     }
 
     pub fn followers(&self) -> impl Iterator<Item = OwnerId> {
-        self.cursors.keys().filter_map(|party| if let Party::Owner(owner) = party { Some(*owner) } else { None })
+        self.cursors
+            .keys()
+            .filter_map(|endpoint| if let Endpoint::Owner(owner) = endpoint { Some(*owner) } else { None })
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
         self.chosen.union(&self.chosen_by).copied()
     }
 
-    pub fn befriended_by(&mut self, node: NodeId) {
+    pub fn on_add_neighbour(&mut self, node: NodeId) {
         self.chosen_by.insert(node);
         self.update_cursor(node);
     }
 
-    pub fn unfriended_by(&mut self, node: NodeId) {
+    pub fn on_remove_neighbour(&mut self, node: NodeId) {
         self.chosen_by.remove(&node);
         self.update_cursor(node);
     }
 
-    pub fn forget(&mut self, party: Party) {
-        self.cursors.remove(&party);
-        if let Party::Node(node) = party {
+    pub fn forget(&mut self, endpoint: Endpoint) {
+        self.cursors.remove(&endpoint);
+        if let Endpoint::Node(node) = endpoint {
             self.chosen.remove(&node);
             self.chosen_by.remove(&node);
         }
@@ -87,7 +88,7 @@ impl Gossip {
 impl Node {
     pub(crate) fn on_met(&mut self, member: Arc<Member>) {
         self.reset_retransmission_backoff(&Set::from_iter([member.id]));
-        self.hear(Rumour::Node(Listing { member, edition: 0, standing: Standing::Alive }), None);
+        self.hear(GossipUpdate::Node(MemberState { member, incarnation: 0, status: MemberStatus::Alive }), None);
     }
 
     pub(crate) fn join_through(&mut self, member: Arc<Member>) {
@@ -95,28 +96,28 @@ impl Node {
             return self.effects.push(Effect::Joined);
         }
         self.gossip.awaiting_welcome = true;
-        self.tell_node(member.id, NodeToNode::Join(self.roster.own().clone()));
+        self.tell_node(member.id, NodeToNode::Join(self.membership.own().clone()));
         self.on_met(member);
     }
 
-    pub(crate) fn on_join(&mut self, listing: Listing) {
-        let node = listing.member.id;
-        self.hear(Rumour::Node(listing), Some(node));
-        let answer = if self.roster.len() <= WELCOME_UP_TO {
-            NodeToNode::Welcome(self.roster.since(0, Some(node)).cloned().collect())
+    pub(crate) fn on_join(&mut self, member_state: MemberState) {
+        let node = member_state.member.id;
+        self.hear(GossipUpdate::Node(member_state), Some(node));
+        let answer = if self.membership.len() <= WELCOME_UP_TO {
+            NodeToNode::Welcome(self.membership.since(0, Some(node)).cloned().collect())
         } else {
-            NodeToNode::Introduction(self.roster.sample(&mut self.rng, INTRODUCED))
+            NodeToNode::Introduction(self.membership.sample(&mut self.rng, INTRODUCED))
         };
         self.tell_node(node, answer);
     }
 
-    pub(crate) fn on_introduction(&mut self, node: NodeId, rumours: Vec<Rumour>) {
+    pub(crate) fn on_introduction(&mut self, node: NodeId, updates: Vec<GossipUpdate>) {
         self.gossip.introduced_by = Some(node);
-        self.settle_in(node, rumours);
+        self.settle_in(node, updates);
     }
 
-    pub(crate) fn on_welcome(&mut self, node: NodeId, rumours: Vec<Rumour>) {
-        self.settle_in(node, rumours);
+    pub(crate) fn on_welcome(&mut self, node: NodeId, updates: Vec<GossipUpdate>) {
+        self.settle_in(node, updates);
         self.finish_joining();
     }
 
@@ -125,61 +126,61 @@ impl Node {
         self.effects.push(Effect::Joined);
     }
 
-    fn settle_in(&mut self, node: NodeId, rumours: Vec<Rumour>) {
-        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(node)));
+    fn settle_in(&mut self, node: NodeId, updates: Vec<GossipUpdate>) {
+        updates.into_iter().for_each(|update| self.hear(update, Some(node)));
         self.gossip.awaiting_welcome = false;
         self.tend_neighbours();
     }
 
-    pub(crate) fn on_follow_roster(&mut self, owner: OwnerId) {
+    pub(crate) fn on_subscribe_to_membership(&mut self, owner: OwnerId) {
         if owner.is_driver() && self.links.drivers() <= self.cpus() {
-            self.tell_owner(owner, NodeToOwner::Uncrowded);
+            self.tell_owner(owner, NodeToOwner::PreferLocalNode);
         }
         self.bear_witness_to_newcomer(owner);
         self.gossip.add_follower(owner);
     }
 
     /// A node that was cut off thinks everyone else silent, so when it comes back we do not take its word for that.
-    pub(crate) fn on_rumours(&mut self, from: NodeId, mut rumours: Vec<Rumour>) {
+    pub(crate) fn on_gossip(&mut self, from: NodeId, mut updates: Vec<GossipUpdate>) {
         if self.liveness.was_lately_unhealthy(self.now, from) {
-            let accuses_another = |it: &Listing| it.standing == Standing::Silent && it.member.id != self.me.id;
-            rumours.retain(|rumour| !rumour.listing().is_some_and(accuses_another));
+            let accuses_another = |it: &MemberState| it.status == MemberStatus::Silent && it.member.id != self.me.id;
+            updates.retain(|update| !update.member_state().is_some_and(accuses_another));
         }
-        rumours.into_iter().for_each(|rumour| self.hear(rumour, Some(from)));
-        if self.roster.len() > WELCOME_UP_TO / 2 && self.gossip.introduced_by.take().is_some() {
+        updates.into_iter().for_each(|update| self.hear(update, Some(from)));
+        if self.membership.len() > WELCOME_UP_TO / 2 && self.gossip.introduced_by.take().is_some() {
             self.finish_joining();
         }
     }
 
     /// The accused is told directly, so that it can refute this however few others come to believe it.
     pub(super) fn accuse(&mut self, node: NodeId) {
-        self.publish_standing(node, Standing::Silent);
-        if let Some(listing) = self.roster.listing(node).cloned() {
-            self.tell_node(node, NodeToNode::Rumours(vec![Rumour::Node(listing)]));
+        self.publish_status(node, MemberStatus::Silent);
+        if let Some(member_state) = self.membership.member_state(node).cloned() {
+            self.tell_node(node, NodeToNode::Gossip(vec![GossipUpdate::Node(member_state)]));
         }
     }
 
-    pub(crate) fn hear(&mut self, rumour: Rumour, from: Option<NodeId>) {
-        match rumour {
-            Rumour::Node(listing) if listing.member.id == self.me.id => {
+    pub(crate) fn hear(&mut self, update: GossipUpdate, from: Option<NodeId>) {
+        match update {
+            GossipUpdate::Node(member_state) if member_state.member.id == self.me.id => {
                 // Only we can say how we are.
-                if matches!(listing.standing, Standing::Silent | Standing::Expired)
-                    && listing.supersedes(self.roster.own())
+                if matches!(member_state.status, MemberStatus::Silent | MemberStatus::Expired)
+                    && member_state.supersedes(self.membership.own())
                 {
-                    self.publish_own(self.roster.own().standing, listing.edition);
+                    self.publish_own(self.membership.own().status, member_state.incarnation);
                 }
             }
-            Rumour::Demand(demand) => self.hear_demand(demand, from),
-            _ if !self.roster.merge(self.now, rumour.clone(), from) => {}
-            Rumour::ReplicasExist => {}
-            Rumour::Node(listing) => {
+            GossipUpdate::Demand(demand) => self.hear_demand(demand, from),
+            _ if !self.membership.merge(self.now, update.clone(), from) => {}
+            GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Node(member_state) => {
                 self.grid.invalidate(self.now);
-                self.catch_up_if_predecessor(&listing);
-                if listing.standing == Standing::Dead {
-                    self.on_death(listing.member.id.into());
+                self.catch_up_if_predecessor(&member_state);
+                if member_state.status == MemberStatus::Dead {
+                    self.on_death(member_state.member.id.into());
                 }
             }
-            Rumour::Driver(DriverState {
+            GossipUpdate::Driver(DriverState {
                 owner,
                 status: status @ (DriverStatus::Ended | DriverStatus::Stopped),
                 ..
@@ -189,7 +190,7 @@ impl Node {
                 }
                 self.on_death(owner.into());
             }
-            Rumour::Driver(state @ DriverState { owner, moves, .. }) => {
+            GossipUpdate::Driver(state @ DriverState { owner, moves, .. }) => {
                 if self.links.moved_on(owner, moves) {
                     self.liveness.driver_moved(owner);
                 }
@@ -201,21 +202,21 @@ impl Node {
         }
     }
 
-    pub(super) fn publish_own(&mut self, standing: Standing, after_edition: u32) {
-        let listing = Listing { member: self.me.clone(), edition: after_edition + 1, standing };
-        self.roster.merge(self.now, Rumour::Node(listing), None);
+    pub(super) fn publish_own(&mut self, status: MemberStatus, after_incarnation: u32) {
+        let member_state = MemberState { member: self.me.clone(), incarnation: after_incarnation + 1, status };
+        self.membership.merge(self.now, GossipUpdate::Node(member_state), None);
         self.gossip.quiet_until = Time(0);
     }
 
-    pub(super) fn publish_standing(&mut self, node: NodeId, standing: Standing) {
-        if let Some(listing) = self.roster.listing(node) {
-            self.hear(Rumour::Node(Listing { standing, ..listing.clone() }), None);
+    pub(super) fn publish_status(&mut self, node: NodeId, status: MemberStatus) {
+        if let Some(member_state) = self.membership.member_state(node) {
+            self.hear(GossipUpdate::Node(MemberState { status, ..member_state.clone() }), None);
         }
     }
 
     pub(crate) fn publish_death(&mut self, node: NodeId) {
         self.note_loss_of(node, Incident::NodeDied);
-        self.publish_standing(node, Standing::Dead);
+        self.publish_status(node, MemberStatus::Dead);
     }
 
     /// Keeps enough neighbours that answer. One that does not is kept as well: it is the bridge when a cut heals.
@@ -224,20 +225,21 @@ impl Node {
         let working: Vec<NodeId> = self.gossip.chosen.iter().copied().filter(answering).collect();
         if working.len() < NEIGHBOURS && !self.gossip.awaiting_welcome {
             // A newcomer knows few nodes, and one of them is known to every newcomer.
-            let spared = self.gossip.introduced_by.filter(|_| self.gossip.chosen.is_empty() && self.roster.len() > 2);
+            let spared =
+                self.gossip.introduced_by.filter(|_| self.gossip.chosen.is_empty() && self.membership.len() > 2);
             let strangers =
-                self.roster.others().filter(|&node| !self.gossip.chosen.contains(&node) && Some(node) != spared);
+                self.membership.others().filter(|&node| !self.gossip.chosen.contains(&node) && Some(node) != spared);
             let strangers: Vec<NodeId> = strangers.filter(answering).collect();
             for node in self.rng.choose_multiple(strangers, NEIGHBOURS - working.len()) {
-                self.befriend(node);
+                self.add_neighbour(node);
             }
         } else if working.len() > 2 * NEIGHBOURS {
             let node = working[self.rng.usize(..working.len())];
             self.gossip.chosen.remove(&node);
             self.gossip.update_cursor(node);
-            self.tell_node(node, NodeToNode::Unfriend);
+            self.tell_node(node, NodeToNode::RemoveNeighbour);
         }
-        self.befriend_in_place_of_suspects();
+        self.replace_suspect_neighbours();
         let neighbours = self.gossip.chosen.iter().chain(&self.gossip.chosen_by).copied();
         for node in neighbours.filter(|&node| self.member(node).is_some()).collect::<Vec<_>>() {
             self.keep_direct(node);
@@ -247,63 +249,64 @@ impl Node {
 
     /// News must go on spreading on each side of a partition before the other side is given up on. Only nodes that
     /// already answer over a link of their own stand in for suspect neighbours, so suspicion causes no dialling.
-    fn befriend_in_place_of_suspects(&mut self) {
+    fn replace_suspect_neighbours(&mut self) {
         let is_healthy = |node: &NodeId| self.health((*node).into()) == Health::Healthy;
         let wanted = NEIGHBOURS.saturating_sub(self.gossip.chosen.iter().copied().filter(is_healthy).count());
         if wanted > 0 && !self.gossip.is_joining() {
-            let is_stranger =
-                |node: &NodeId| !self.gossip.chosen.contains(node) && self.roster.standing(*node) == Standing::Alive;
+            let is_stranger = |node: &NodeId| {
+                !self.gossip.chosen.contains(node) && self.membership.status(*node) == MemberStatus::Alive
+            };
             let strangers = self.liveness.answering_direct_nodes().filter(is_healthy).filter(is_stranger);
             for node in strangers.take(wanted).collect::<Vec<_>>() {
-                self.befriend(node);
+                self.add_neighbour(node);
             }
         }
     }
 
-    pub(super) fn befriend(&mut self, node: NodeId) {
+    pub(super) fn add_neighbour(&mut self, node: NodeId) {
         self.gossip.chosen.insert(node);
         self.gossip.update_cursor(node);
-        self.tell_node(node, NodeToNode::Befriend);
+        self.tell_node(node, NodeToNode::AddNeighbour);
     }
 
     /// Returns when to try again, if something is left unsaid.
-    pub(crate) fn send_rumours(&mut self) -> Option<Time> {
-        let last_change = self.roster.last_change();
+    pub(crate) fn send_gossip(&mut self) -> Option<Time> {
+        let last_change = self.membership.last_change();
         if self.gossip.told_up_to == Some(last_change) {
             return None;
         }
         let followers_told_up_to = mem::replace(&mut self.gossip.followers_told_up_to, last_change);
         if self.now < self.gossip.quiet_until {
             if followers_told_up_to < last_change {
-                self.bring_up_to_date(|listener| matches!(listener, Party::Owner(_)));
+                self.bring_up_to_date(|listener| matches!(listener, Endpoint::Owner(_)));
             }
             return Some(self.gossip.quiet_until);
         }
-        (self.gossip.told_up_to, self.gossip.quiet_until) = (Some(last_change), self.now + RUMOUR_GAP);
+        (self.gossip.told_up_to, self.gossip.quiet_until) = (Some(last_change), self.now + GOSSIP_GAP);
         self.bring_up_to_date(|_| true);
         None
     }
 
-    fn bring_up_to_date(&mut self, whom: impl Fn(Party) -> bool) {
-        let last_change = self.roster.last_change();
+    fn bring_up_to_date(&mut self, whom: impl Fn(Endpoint) -> bool) {
+        let last_change = self.membership.last_change();
         // A neighbour that has left the membership keeps its cursor, and is brought up to date if it returns.
-        let is_listed = |listener| !matches!(listener, Party::Node(node) if self.member(node).is_none());
-        let is_behind = |listener: Party, cursor: u64| cursor < last_change && whom(listener) && is_listed(listener);
+        let is_listed = |listener| !matches!(listener, Endpoint::Node(node) if self.member(node).is_none());
+        let is_behind = |listener: Endpoint, cursor: u64| cursor < last_change && whom(listener) && is_listed(listener);
         let behind = self.gossip.cursors.iter().filter(|(listener, cursor)| is_behind(**listener, **cursor));
         for (listener, cursor) in behind.map(|(listener, cursor)| (*listener, *cursor)).collect::<Vec<_>>() {
             self.gossip.cursors.insert(listener, last_change);
             match listener {
-                Party::Node(node) => {
-                    let rumours: Vec<Rumour> = self.roster.since(cursor, Some(node)).cloned().collect();
-                    if !rumours.is_empty() {
-                        self.tell_node(node, NodeToNode::Rumours(rumours));
+                Endpoint::Node(node) => {
+                    let updates: Vec<GossipUpdate> = self.membership.since(cursor, Some(node)).cloned().collect();
+                    if !updates.is_empty() {
+                        self.tell_node(node, NodeToNode::Gossip(updates));
                     }
                 }
-                Party::Owner(owner) => {
-                    let listings: Vec<_> =
-                        self.roster.since(cursor, None).filter_map(Rumour::listing).cloned().collect();
-                    if !listings.is_empty() {
-                        self.tell_owner(owner, NodeToOwner::Roster(listings));
+                Endpoint::Owner(owner) => {
+                    let member_states: Vec<_> =
+                        self.membership.since(cursor, None).filter_map(GossipUpdate::member_state).cloned().collect();
+                    if !member_states.is_empty() {
+                        self.tell_owner(owner, NodeToOwner::Membership(member_states));
                     }
                 }
             }

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use crate::member::Health;
-use crate::time::Time;
-use crate::timing::{LATE_AFTER, OLD_NEWS_AFTER, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{IGNORE_IN_LOCAL_HEALTH_AFTER, LATE_AFTER, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST};
 
 /// Fewer silent nodes than this may be just the holders of one object, and say nothing about the observer.
 const SEVERAL: usize = 3;
@@ -94,7 +94,7 @@ impl Observation {
 
     /// A node that vanished long ago stays watched, but says nothing about the observer's present state.
     fn is_news(&self) -> bool {
-        self.is_late() && self.unheard_for < OLD_NEWS_AFTER
+        self.is_late() && self.unheard_for < IGNORE_IN_LOCAL_HEALTH_AFTER
     }
 }
 
@@ -116,7 +116,7 @@ mod tests {
     use std::iter::repeat_n;
 
     use super::*;
-    use crate::timing::{GIVE_UP_AFTER, TICK};
+    use crate::protocol::timing::{GIVE_UP_AFTER, TICK};
 
     const ANSWERING: Observation = Observation {
         health: Health::Healthy,
@@ -127,7 +127,7 @@ mod tests {
     const SUSPECT: Observation = Observation { health: Health::Suspect, unheard_for: SUSPECT_AFTER, ..ANSWERING };
     const GIVEN_UP: Observation =
         Observation { health: Health::GivenUp, unheard_for: GIVE_UP_AFTER, may_answer: false, ..ANSWERING };
-    const VANISHED: Observation = Observation { unheard_for: OLD_NEWS_AFTER, ..GIVEN_UP };
+    const VANISHED: Observation = Observation { unheard_for: IGNORE_IN_LOCAL_HEALTH_AFTER, ..GIVEN_UP };
     const NEXT_DOOR: Observation = Observation { is_on_another_machine: false, ..ANSWERING };
 
     fn score_of(groups: &[(Observation, usize)]) -> LocalHealthScore {

@@ -14,9 +14,9 @@ use std::mem;
 use std::time::Duration;
 
 use crate::Map;
-use crate::ids::NodeId;
-use crate::time::Time;
-use crate::timing::{
+use crate::protocol::ids::NodeId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
     EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION, MODEST_TRANSFER_TAKES,
 };
 
@@ -118,7 +118,7 @@ impl OutlierDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::TICK;
+    use crate::protocol::timing::TICK;
 
     const MIB: u64 = 1 << 20;
     const QUICK: Transfer = Transfer { took: Duration::from_millis(5), bytes: MIB };

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use super::local_health::LocalHealthScore;
 use crate::Map;
-use crate::ids::{OwnerId, Party};
-use crate::member::Health;
-use crate::time::Time;
-use crate::timing::{BEAT, GIVE_UP_AFTER, LATE_AFTER, PROBE_EVERY};
+use crate::protocol::ids::{Endpoint, OwnerId};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY};
 
 /// When this many processes of one node are late together, the machine is more likely starved than they are frozen.
 const SEVERAL: usize = 3;
@@ -50,7 +50,7 @@ impl ProcessMonitor {
         self.processes.get(&owner).map(|process| (process.health, process.heard_at))
     }
 
-    pub fn unhealthy(&self) -> impl Iterator<Item = (Party, Health)> {
+    pub fn unhealthy(&self) -> impl Iterator<Item = (Endpoint, Health)> {
         let all = self.processes.iter().map(|(&owner, process)| (owner.into(), process.health));
         all.filter(|&(_, health)| health != Health::Healthy)
     }
@@ -69,14 +69,17 @@ impl ProcessMonitor {
         now: Time,
         score: &LocalHealthScore,
         is_idle: impl Fn(OwnerId) -> bool,
-        changes: &mut Vec<(Party, Health)>,
+        changes: &mut Vec<(Endpoint, Health)>,
     ) -> Vec<OwnerId> {
         let is_late = |it: &&Process| it.health < Health::GivenUp && it.unanswered_for(now) > LATE_AFTER;
         let suspect_after = score.suspect_after(self.processes.values().filter(is_late).count() >= SEVERAL);
         let mut pings = Vec::new();
         for (&owner, process) in &mut self.processes {
             let silence = now - process.heard_at;
-            if process.pinged_at.is_none() && silence >= BEAT && (silence >= PROBE_EVERY || !is_idle(owner)) {
+            if process.pinged_at.is_none()
+                && silence >= HEARTBEAT_INTERVAL
+                && (silence >= PROBE_EVERY || !is_idle(owner))
+            {
                 process.pinged_at = Some(now);
                 pings.push(owner);
             }
@@ -97,8 +100,8 @@ impl ProcessMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::NodeId;
-    use crate::timing::{FORGET_AFTER, SUSPECT_AFTER, TICK};
+    use crate::protocol::ids::NodeId;
+    use crate::protocol::timing::{FORGET_AFTER, SUSPECT_AFTER, TICK};
 
     /// Runs four workers, of which the first `frozen` answer no ping. Returns when each change in the first came.
     fn changes_in_the_first(frozen: u32, is_idle: bool) -> Vec<(Duration, Health)> {
@@ -112,7 +115,7 @@ mod tests {
                     monitor.heard(now, owner);
                 }
             }
-            changes.retain(|&(party, _)| party == worker(0).into());
+            changes.retain(|&(endpoint, _)| endpoint == worker(0).into());
             seen.extend(changes.into_iter().map(|(_, health)| (now - Time(0), health)));
         }
         seen
@@ -127,13 +130,13 @@ mod tests {
     #[test]
     fn a_frozen_process_is_suspected_and_given_up_on_but_is_never_dead() {
         let given_up = (GIVE_UP_AFTER, Health::GivenUp);
-        assert_eq!(changes_in_the_first(1, false), [(BEAT + SUSPECT_AFTER, Health::Suspect), given_up]);
+        assert_eq!(changes_in_the_first(1, false), [(HEARTBEAT_INTERVAL + SUSPECT_AFTER, Health::Suspect), given_up]);
         assert_eq!(changes_in_the_first(1, true), [(PROBE_EVERY + SUSPECT_AFTER, Health::Suspect), given_up]);
     }
 
     #[test]
     fn several_late_processes_are_suspected_later_and_given_up_on_no_later() {
-        let expected = [(BEAT + 2 * SUSPECT_AFTER, Health::Suspect), (GIVE_UP_AFTER, Health::GivenUp)];
+        let expected = [(HEARTBEAT_INTERVAL + 2 * SUSPECT_AFTER, Health::Suspect), (GIVE_UP_AFTER, Health::GivenUp)];
         assert_eq!(changes_in_the_first(3, false), expected);
     }
 }

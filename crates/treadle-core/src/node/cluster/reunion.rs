@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use crate::ids::NodeId;
-use crate::member::Member;
 use crate::node::Node;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::Member;
 
 /// One is enough to join two halves. The rest is room for callers from other clusters.
 const MOST_CALLERS: usize = 8;
@@ -34,7 +34,7 @@ impl Node {
                 (None, None) => self.callers.0.push_back((caller, wanted)),
                 (None, Some(_)) => {
                     self.on_met(caller);
-                    self.befriend(id);
+                    self.add_neighbour(id);
                 }
             }
         }

@@ -9,15 +9,15 @@
 use std::time::Duration;
 
 use super::speed_monitor::{CONTROL_GROUP_SIZE, SpeedMonitorAction};
-use crate::ids::NodeId;
-use crate::member::{Health, Standing};
-use crate::message::NodeToNode;
 use crate::node::{Effect, Node};
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::NodeToNode;
 
 impl Node {
     /// Whether transfers should go to another peer, if there is one that is not slow too.
     pub(crate) fn is_slow_peer(&self, node: NodeId) -> bool {
-        self.roster.standing(node) == Standing::Degraded || self.outliers.is_ejected(self.now, node)
+        self.membership.status(node) == MemberStatus::Degraded || self.outliers.is_ejected(self.now, node)
     }
 
     pub(crate) fn tend_speed(&mut self, tick_late_by: Duration) {
@@ -43,7 +43,7 @@ impl Node {
     /// machine are slow together.
     fn ask_controls_for_their_speed(&mut self) {
         let is_running = |node: &NodeId| {
-            self.health((*node).into()) == Health::Healthy && self.roster.standing(*node) <= Standing::Degraded
+            self.health((*node).into()) == Health::Healthy && self.membership.status(*node) <= MemberStatus::Degraded
         };
         let mut controls: Vec<NodeId> = self.liveness.watched_nodes().filter(is_running).collect();
         controls.retain(|&node| node != self.me.id);

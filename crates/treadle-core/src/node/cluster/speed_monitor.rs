@@ -19,12 +19,11 @@
 use std::mem;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Map;
-use crate::ids::NodeId;
-use crate::time::Time;
-use crate::timing::{
+use crate::protocol::ids::NodeId;
+use crate::protocol::speed::Speed;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
     COMPARE_SPEEDS_EVERY, CONTROLS_ANSWER_WITHIN, LONGEST_SLOW_HOLD_DOWN, RETEST_SPEED_AFTER, SPEED_TEST_LASTS,
     TICK_IS_LATE_AFTER,
 };
@@ -37,25 +36,10 @@ const SLOWER_BY: u8 = 3;
 /// A control must be ahead by this much more. On a machine with ten nodes to a core, chance alone gives that factor.
 const MARGIN: u8 = 15;
 /// This is far faster than any starved node, so a control need not show more.
-const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.0 * SLOWER_BY + MARGIN);
+const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.as_percent() * SLOWER_BY + MARGIN);
 pub(super) const CONTROL_GROUP_SIZE: usize = 3;
 /// After a test that found nothing, the node rests for this many times the CPU time that the test burned.
 const REST_PER_BURN: u32 = 50;
-
-/// The share of its CPUs that a node can get when it asks for them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Speed(u8);
-
-impl Speed {
-    pub const fn percent(percent: u8) -> Self {
-        Self(percent)
-    }
-
-    /// The speed of a node that got `used` of each of its CPUs during `elapsed`.
-    pub fn of(used: Duration, elapsed: Duration) -> Self {
-        Self((100.0 * used.div_duration_f32(elapsed)).min(100.0) as u8)
-    }
-}
 
 /// What the monitor needs done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +88,7 @@ struct Comparison {
 impl Comparison {
     /// Whether a node of this speed is starved, and far slower than most controls. One that has not answered is not fast.
     fn is_far_behind(&self, own: Speed) -> bool {
-        let is_far_faster = |speed: &&Speed| speed.0.saturating_sub(MARGIN) / SLOWER_BY >= own.0;
+        let is_far_faster = |speed: &&Speed| speed.as_percent().saturating_sub(MARGIN) / SLOWER_BY >= own.as_percent();
         own < STARVED_BELOW && 2 * self.controls.values().flatten().filter(is_far_faster).count() > self.controls.len()
     }
 }
@@ -229,7 +213,7 @@ impl SpeedMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::TICK;
+    use crate::protocol::timing::TICK;
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -253,14 +237,14 @@ mod tests {
                 for action in self.monitor.take_actions() {
                     if let SpeedMonitorAction::Test { enough } = action {
                         self.tests += 1;
-                        self.monitor.on_measured(self.now, Speed(own).min(enough), Duration::ZERO);
+                        self.monitor.on_measured(self.now, Speed::percent(own).min(enough), Duration::ZERO);
                     } else if action == SpeedMonitorAction::AskControls {
                         self.comparisons += 1;
                         self.monitor.on_controls_asked(&nodes);
                         for (node, speed) in nodes.into_iter().zip(controls) {
                             speed
                                 .into_iter()
-                                .for_each(|it| self.monitor.on_control_answered(self.now, node, Speed(it)));
+                                .for_each(|it| self.monitor.on_control_answered(self.now, node, Speed::percent(it)));
                         }
                     }
                 }

@@ -19,12 +19,12 @@ use std::mem;
 use std::time::Duration;
 
 use crate::Map;
-use crate::frame::Lane;
-use crate::ids::NodeId;
-use crate::link_quality::LinkSample;
-use crate::member::Health;
-use crate::time::Time;
-use crate::timing::{
+use crate::protocol::frame::Lane;
+use crate::protocol::ids::NodeId;
+use crate::protocol::link_quality::LinkSample;
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
     CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, SPOT_CHECK_INTERVAL,
     STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
 };
@@ -326,7 +326,7 @@ impl TransferMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::LINK_SAMPLE_PERIOD;
+    use crate::protocol::timing::LINK_SAMPLE_PERIOD;
 
     const PERIOD: Duration = LINK_SAMPLE_PERIOD;
 

@@ -5,14 +5,14 @@
 use std::sync::LazyLock;
 
 use super::transfer_monitor::{TEST_TRANSFER_BYTES, Test};
-use crate::frame::{Frame, Lane};
-use crate::ids::{NodeId, Party};
-use crate::link_quality::{LinkSample, StallNotice};
-use crate::member::{Health, Listing, Standing};
-use crate::message::Rumour;
 use crate::node::{Effect, Incident, Node};
-use crate::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
-use crate::wire::Blob;
+use crate::protocol::frame::{Frame, Lane};
+use crate::protocol::ids::{Endpoint, NodeId};
+use crate::protocol::link_quality::{LinkSample, StallNotice};
+use crate::protocol::member::{Health, MemberState, MemberStatus};
+use crate::protocol::message::GossipUpdate;
+use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AFTER};
+use crate::protocol::wire::Blob;
 
 static PADDING: LazyLock<Blob> = LazyLock::new(|| vec![0; TEST_TRANSFER_BYTES].into());
 
@@ -27,8 +27,11 @@ impl Node {
     pub(crate) fn on_stall_notice(&mut self, node: NodeId, notice: StallNotice) {
         let Some(member) = self.member(node).filter(|_| self.is_addressable(node)).cloned() else { return };
         self.transfers.on_stall_notice(self.now, node, notice.is_sending_stalled);
-        if let Some(edition) = notice.degraded_edition {
-            self.hear(Rumour::Node(Listing { member, edition, standing: Standing::Degraded }), Some(node));
+        if let Some(incarnation) = notice.degraded_incarnation {
+            self.hear(
+                GossipUpdate::Node(MemberState { member, incarnation, status: MemberStatus::Degraded }),
+                Some(node),
+            );
         }
     }
 
@@ -46,8 +49,9 @@ impl Node {
             }
         }
         self.report_degraded_nodes_that_fell_silent();
-        let roster = &self.roster;
-        self.transfers.tick(self.now, |node| roster.listing(node).is_some_and(|it| it.standing != Standing::Dead));
+        let membership = &self.membership;
+        self.transfers
+            .tick(self.now, |node| membership.member_state(node).is_some_and(|it| it.status != MemberStatus::Dead));
         if self.transfers.wants_controls() {
             self.choose_controls();
         }
@@ -62,25 +66,26 @@ impl Node {
     }
 
     /// The nodes and watched processes that are unhealthy only because transfers with them fail.
-    pub(super) fn stalled_parties(&self) -> Vec<Party> {
+    pub(super) fn stalled_endpoints(&self) -> Vec<Endpoint> {
         if self.transfers.is_idle() {
             return Vec::new();
         }
-        let nodes = self.transfers.unhealthy().map(Party::Node);
-        let parties = nodes.chain(self.liveness.watched_processes().map(Party::Owner));
-        let is_stalled = |&party: &Party| self.transfers.health(self.node_of(party)) != Health::Healthy;
-        parties.filter(is_stalled).filter(|&party| self.liveness.health(party) == Health::Healthy).collect()
+        let nodes = self.transfers.unhealthy().map(Endpoint::Node);
+        let endpoints = nodes.chain(self.liveness.watched_processes().map(Endpoint::Owner));
+        let is_stalled = |&endpoint: &Endpoint| self.transfers.health(self.node_of(endpoint)) != Health::Healthy;
+        endpoints.filter(is_stalled).filter(|&endpoint| self.liveness.health(endpoint) == Health::Healthy).collect()
     }
 
     /// The failure detector's probes may not reach such a node. Listing it as silent would hide the better diagnosis.
     pub(super) fn is_degraded_but_heard(&self, node: NodeId) -> bool {
-        self.roster.standing(node) == Standing::Degraded && self.liveness.silence(self.now, node.into()) < GIVE_UP_AFTER
+        self.membership.status(node) == MemberStatus::Degraded
+            && self.liveness.silence(self.now, node.into()) < GIVE_UP_AFTER
     }
 
     fn report_degraded_nodes_that_fell_silent(&mut self) {
         let given_up =
             self.liveness.watched_nodes().filter(|&node| self.liveness.health(node.into()) == Health::GivenUp);
-        let degraded = given_up.filter(|&node| self.roster.standing(node) == Standing::Degraded);
+        let degraded = given_up.filter(|&node| self.membership.status(node) == MemberStatus::Degraded);
         for node in degraded.filter(|&node| !self.is_degraded_but_heard(node)).collect::<Vec<_>>() {
             self.report_silent(node);
         }
@@ -118,28 +123,28 @@ impl Node {
 
     /// A node that is draining already takes no work, and stays listed as draining.
     pub(super) fn publish_degradation(&mut self) {
-        let Listing { standing, edition, .. } = *self.roster.own();
-        match (standing, self.transfers.is_degraded() || self.speed.is_slow()) {
-            (Standing::Alive, true) if self.speed.is_slow() => {
+        let MemberState { status, incarnation, .. } = *self.membership.own();
+        match (status, self.transfers.is_degraded() || self.speed.is_slow()) {
+            (MemberStatus::Alive, true) if self.speed.is_slow() => {
                 self.note(Incident::NodeSlow(self.me.address()));
                 self.counters.times_found_slow += 1;
-                self.publish_own(Standing::Degraded, edition);
+                self.publish_own(MemberStatus::Degraded, incarnation);
                 // Tasks that may not run twice get no backup, so this is their only way to another node.
                 self.hand_back_queued_tasks();
             }
-            (Standing::Alive, true) => {
+            (MemberStatus::Alive, true) => {
                 self.note(Incident::NodeDegraded(self.me.address()));
-                self.publish_own(Standing::Degraded, edition);
+                self.publish_own(MemberStatus::Degraded, incarnation);
             }
-            (Standing::Degraded, false) => self.publish_own(Standing::Alive, edition),
+            (MemberStatus::Degraded, false) => self.publish_own(MemberStatus::Alive, incarnation),
             _ => {}
         }
     }
 
     fn update_stall_notices(&mut self) {
-        let own = self.roster.own();
-        let degraded_edition = (own.standing == Standing::Degraded).then_some(own.edition);
-        let notice = |(node, is_sending_stalled)| (node, StallNotice { is_sending_stalled, degraded_edition });
+        let own = self.membership.own();
+        let degraded_incarnation = (own.status == MemberStatus::Degraded).then_some(own.incarnation);
+        let notice = |(node, is_sending_stalled)| (node, StallNotice { is_sending_stalled, degraded_incarnation });
         let notices: Vec<_> = self.transfers.notices(self.now).map(notice).collect();
         if notices != self.stall_notices {
             self.stall_notices.clone_from(&notices);

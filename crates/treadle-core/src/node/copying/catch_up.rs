@@ -8,11 +8,11 @@
 //! The wait always ends. A holder does not wait for replicas that cannot be replaced, and the newcomer does not wait
 //! for a holder that it has given up on.
 
-use crate::ids::NodeId;
-use crate::member::{Health, Listing, Standing};
-use crate::message::{NodeToNode, Rumour};
 use crate::node::Node;
-use crate::time::Time;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::{Health, MemberState, MemberStatus};
+use crate::protocol::message::{GossipUpdate, NodeToNode};
+use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 /// The most questions that a newcomer has unanswered at a time, so that it does not watch a whole large cluster at
@@ -62,25 +62,28 @@ impl Node {
     /// listed as lost. A new cluster is not asked anything, so a thousand nodes can start together without each talking
     /// to all the others.
     pub(crate) fn catch_up_if_a_replica_may_be_lost(&mut self) {
-        if self.roster.replicas_exist() || self.roster.listings().any(|listing| !listing.standing.is_running()) {
+        if self.membership.replicas_exist()
+            || self.membership.member_states().any(|member_state| !member_state.status.is_running())
+        {
             self.catch_up.start();
         }
     }
 
     /// Another node that is listed at this node's address is its predecessor, even if nobody has noticed its death.
-    pub(crate) fn catch_up_if_predecessor(&mut self, listing: &Listing) {
-        if (listing.member.port, &listing.member.host) == (self.me.port, &self.me.host) {
+    pub(crate) fn catch_up_if_predecessor(&mut self, member_state: &MemberState) {
+        if (member_state.member.port, &member_state.member.host) == (self.me.port, &self.me.host) {
             self.catch_up.start();
         }
     }
 
     pub(crate) fn tend_catch_up(&mut self) {
         if self.catch_up.is_under_way() {
-            let running = self.roster.listings().filter(|it| it.standing != Standing::Silent).map(|it| it.member.id);
+            let running =
+                self.membership.member_states().filter(|it| it.status != MemberStatus::Silent).map(|it| it.member.id);
             let is_reachable = |&node: &NodeId| node != self.me.id && self.health(node.into()) < Health::GivenUp;
             let reachable = running.filter(is_reachable).collect();
             for node in self.catch_up.advance(&reachable) {
-                self.tell_node(node, NodeToNode::AwaitRepairs(self.roster.own().clone()));
+                self.tell_node(node, NodeToNode::AwaitRepairs(self.membership.own().clone()));
             }
             self.catch_up.awaited.iter().for_each(|&node| self.liveness.watch(self.now, node.into()));
         }
@@ -93,9 +96,9 @@ impl Node {
     }
 
     /// The newcomer's listing is merged first, so that the next assessment counts it as a place to put replicas.
-    pub(crate) fn on_await_repairs(&mut self, listing: Listing) {
-        let newcomer = listing.member.id;
-        self.hear(Rumour::Node(listing), Some(newcomer));
+    pub(crate) fn on_await_repairs(&mut self, member_state: MemberState) {
+        let newcomer = member_state.member.id;
+        self.hear(GossipUpdate::Node(member_state), Some(newcomer));
         self.repair_waiters.insert(newcomer, self.now);
     }
 
@@ -103,7 +106,7 @@ impl Node {
     /// since the question came, or have been given up on.
     fn repairs_are_done_since(&self, asked_at: Time) -> bool {
         let is_judged = |node: NodeId| match self.health(node.into()) {
-            _ if self.roster.listing(node).is_none() => true,
+            _ if self.membership.member_state(node).is_none() => true,
             Health::Healthy => self.liveness.silence(self.now, node.into()) < self.now - asked_at,
             Health::Suspect => false,
             Health::GivenUp | Health::Dead => true,

@@ -8,13 +8,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::{NodeId, Version};
-use crate::member::{Health, Standing};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::routes::layout::Layout;
-use crate::seal::Row;
-use crate::time::Time;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::time::Time;
 
 /// Fewer pieces than this are not worth spreading.
 const STRIPE_FROM_PIECES: u32 = 4;
@@ -27,7 +27,7 @@ const STALE_AT_MOST: Duration = Duration::from_secs(10);
 pub(crate) struct Grid {
     /// The layout that `row` was taken from. A node that has died since is still in it, so its column can be found.
     layout: Arc<Layout>,
-    row: Row,
+    row: StripeRow,
     stale_since: Option<Time>,
     used_at: Time,
 }
@@ -47,23 +47,23 @@ impl Node {
         if stale_since.is_some_and(may_change) {
             self.grid.layout = self.layout(Duration::ZERO).clone();
             self.grid.row =
-                self.grid.layout.row(|node| node == self.me.id || self.roster.standing(node) == Standing::Alive);
+                self.grid.layout.row(|node| node == self.me.id || self.membership.status(node) == MemberStatus::Alive);
             self.grid.stale_since = None;
         }
     }
 
     /// Empty if there is no other node.
-    pub(super) fn row_for(&mut self, version: Version, pieces: u32) -> Row {
+    pub(super) fn row_for(&mut self, attempt_id: AttemptId, pieces: u32) -> StripeRow {
         self.refresh_row();
         self.grid.used_at = self.now;
 
-        let row = self.row_of_job(version).cloned().unwrap_or_else(|| self.grid_row_sparing_driver(version));
+        let row = self.row_of_job(attempt_id).cloned().unwrap_or_else(|| self.grid_row_sparing_driver(attempt_id));
         let pieces = pieces as usize;
         if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            let in_job = self.target_in_row_of_job(version, self.me.id, &[self.me.id]);
+            let in_job = self.target_in_row_of_job(attempt_id, self.me.id, &[self.me.id]);
             in_job
                 .or_else(|| self.choose_target(self.me.id, &[self.me.id]))
-                .or_else(|| self.roster.others().next())
+                .or_else(|| self.membership.others().next())
                 .into_iter()
                 .collect()
         } else if pieces < row.len() {
@@ -76,10 +76,11 @@ impl Node {
     /// This node's row of the grid, where the node of the job's driver is replaced by another of its column. A job that
     /// uses the whole grid waits for its driver's machine more than for any other. Readers are placed on the nodes that
     /// rows name, so they stay away too.
-    fn grid_row_sparing_driver(&self, version: Version) -> Row {
+    fn grid_row_sparing_driver(&self, attempt_id: AttemptId) -> StripeRow {
         let Grid { layout, row, .. } = &self.grid;
-        let drivers_node = self.worker_jobs.job_of(version.record.owner).map(|job| self.roster.node_of(job.driver));
-        let is_able = |node| Some(node) != drivers_node && self.roster.standing(node) == Standing::Alive;
+        let drivers_node =
+            self.worker_jobs.job_of(attempt_id.record.owner).map(|job| self.membership.node_of(job.driver));
+        let is_able = |node| Some(node) != drivers_node && self.membership.status(node) == MemberStatus::Alive;
         match drivers_node.filter(|node| row.contains(node)).and_then(|node| layout.fallback_in_column(node, is_able)) {
             Some(other) => row.iter().map(|&node| if Some(node) == drivers_node { other } else { node }).collect(),
             None => row.clone(),
@@ -87,19 +88,19 @@ impl Node {
     }
 
     /// The row of the job that this result belongs to, if that job is confined to a node set.
-    fn row_of_job(&self, version: Version) -> Option<&Row> {
-        let job = self.jobs.get(&self.worker_jobs.job_of(version.record.owner)?)?;
+    fn row_of_job(&self, attempt_id: AttemptId) -> Option<&StripeRow> {
+        let job = self.jobs.get(&self.worker_jobs.job_of(attempt_id.record.owner)?)?;
         Some(&job.row).filter(|row| !row.is_empty())
     }
 
     /// A node of the job's own row that can take a replica, and is on another machine than `sibling`.
     pub(super) fn target_in_row_of_job(
         &mut self,
-        version: Version,
+        attempt_id: AttemptId,
         sibling: NodeId,
         except: &[NodeId],
     ) -> Option<NodeId> {
-        let row = self.row_of_job(version)?;
+        let row = self.row_of_job(attempt_id)?;
         let is_one_machine = row.iter().all(|node| node.machine() == sibling.machine());
         let is_apart = |node: &NodeId| is_one_machine || node.machine() != sibling.machine();
         let able =
@@ -114,7 +115,7 @@ impl Node {
     pub(crate) fn fallback_target(&self, node: NodeId, except: &[NodeId]) -> Option<NodeId> {
         let is_able = |other: NodeId| {
             ![node.machine(), self.me.id.machine()].contains(&other.machine())
-                && self.roster.standing(other) == Standing::Alive
+                && self.membership.status(other) == MemberStatus::Alive
         };
         self.grid
             .layout
@@ -134,7 +135,7 @@ impl Node {
             candidates = self.liveness.watched_nodes().filter(is_ideal).collect();
         }
         if candidates.is_empty() && self.local_health() < LocalHealth::Isolated {
-            candidates = self.roster.others().filter(is_ideal).collect();
+            candidates = self.membership.others().filter(is_ideal).collect();
         }
         // A machine that is slow still outlives this one.
         if candidates.is_empty() {
@@ -142,7 +143,7 @@ impl Node {
         }
         if candidates.is_empty() {
             let is_near = |node: &NodeId| !is_apart(node) || node.machine() == self.me.id.machine();
-            candidates = self.roster.others().filter(|node| is_near(node) && is_eligible(node)).collect();
+            candidates = self.membership.others().filter(|node| is_near(node) && is_eligible(node)).collect();
         }
         if candidates.is_empty() {
             candidates = self.last_resort_targets().filter(|node| !except.contains(node)).collect();
@@ -152,8 +153,9 @@ impl Node {
 
     /// Nodes whose transfers with most others fail, but which answer this one well. Any copy is better than none.
     pub(super) fn last_resort_targets(&self) -> impl Iterator<Item = NodeId> {
-        let degraded = self.roster.listings().filter(|listing| listing.standing == Standing::Degraded);
-        let others = degraded.map(|listing| listing.member.id).filter(|&node| node != self.me.id);
+        let degraded =
+            self.membership.member_states().filter(|member_state| member_state.status == MemberStatus::Degraded);
+        let others = degraded.map(|member_state| member_state.member.id).filter(|&node| node != self.me.id);
         others.filter(|&node| self.health(node.into()) == Health::Healthy)
     }
 }

@@ -9,13 +9,13 @@ use std::ops::Range;
 
 use super::replica_table::{ReplicaSet, StripeId};
 use super::replicator::{ClusterView, Goal, Sibling};
-use crate::ids::{NodeId, Version};
-use crate::member::{Health, Standing};
-use crate::message::{NodeToNode, NodeToOwner, Rumour};
 use crate::node::storing::io::Pending;
 use crate::node::storing::store::{Part, Store};
 use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
-use crate::segment::{Contents, Segment};
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{GossipUpdate, NodeToNode, NodeToOwner};
+use crate::protocol::segment::{Contents, Segment};
 
 /// How many possible targets are listed from this machine, and how many from others. It only has to exceed the number
 /// of a stripe's living siblings, for the list to show whether the stripe has anywhere to go.
@@ -33,15 +33,15 @@ pub(crate) struct RepairLoad {
 impl Node {
     /// Starts to look after a stripe that the store has kept.
     pub(super) fn track_replica(&mut self, stripe: StripeId, set: ReplicaSet) {
-        let bytes = stored_bytes(&self.store, stripe.version, stripe.indices.clone());
+        let bytes = stored_bytes(&self.store, stripe.attempt_id, stripe.indices.clone());
         self.replicas.insert(stripe, bytes, set);
-        self.hear(Rumour::ReplicasExist, None);
+        self.hear(GossipUpdate::ReplicasExist, None);
     }
 
     /// Brings the replica table up to date with what the store has dropped or compacted.
     pub(super) fn follow_store(&mut self) {
-        for version in self.store.take_changed() {
-            self.replicas.resize(version, |indices| stored_bytes(&self.store, version, indices));
+        for attempt_id in self.store.take_changed() {
+            self.replicas.resize(attempt_id, |indices| stored_bytes(&self.store, attempt_id, indices));
         }
     }
 
@@ -57,16 +57,17 @@ impl Node {
 
     fn cluster_view(&self) -> ClusterView {
         let describe = |node: NodeId| {
-            let (listing, health) = (self.roster.listing(node)?, self.health(node.into()));
+            let (member_state, health) = (self.membership.member_state(node)?, self.health(node.into()));
             // A node that was paused has counted none of a sibling's silence. A copy too many does no harm, so here
             // the word of the others is enough.
-            let others_have_given_up = health == Health::Suspect && listing.standing == Standing::Silent;
+            let others_have_given_up = health == Health::Suspect && member_state.status == MemberStatus::Silent;
             let health = if others_have_given_up { Health::GivenUp } else { health };
-            (health != Health::Dead).then_some((node, Sibling { health, is_draining: listing.has_begun_to_drain() }))
+            (health != Health::Dead)
+                .then_some((node, Sibling { health, is_draining: member_state.has_begun_to_drain() }))
         };
         let sample = |on_this_machine: bool| {
             let is_there = move |node: &NodeId| (node.machine() == self.me.id.machine()) == on_this_machine;
-            self.roster.others().filter(is_there).filter(|&node| self.may_push_to(node)).take(TARGET_SAMPLE)
+            self.membership.others().filter(is_there).filter(|&node| self.may_push_to(node)).take(TARGET_SAMPLE)
         };
         let targets = || sample(false).chain(sample(true)).chain(self.last_resort_targets().take(TARGET_SAMPLE));
         let has_replicas = self.replicas.groups().next().is_some();
@@ -99,57 +100,60 @@ impl Node {
         let RepairLoad { stripe, goal, contents, file } = load;
         self.replicator.loaded(&stripe);
         match data.map(|data| Segment { contents, data: data.into() }) {
-            Ok(segment) if segment.is_intact(stripe.version.record) => return self.push_repair(stripe, segment, goal),
+            Ok(segment) if segment.is_intact(stripe.attempt_id.record) => {
+                return self.push_repair(stripe, segment, goal);
+            }
             Err(IoError::Transient) => return self.replicator.finished(self.now, &stripe, true),
             Ok(_) | Err(IoError::Damaged) => {}
         }
         // The file may have been compacted away during the read, which is no fault of the replica.
         let is_in_that_file = |part: &Part| part.file() == Some(file);
-        self.drop_corrupt_copy(stripe.version, is_in_that_file);
+        self.drop_corrupt_copy(stripe.attempt_id, is_in_that_file);
         self.replicator.finished(self.now, &stripe, false);
     }
 
     /// An owner wants one more replica of a stripe, because a reader cannot reach those that there are.
-    pub(crate) fn on_copy(&mut self, version: Version, indices: Range<u32>) {
+    pub(crate) fn on_add_replica(&mut self, attempt_id: AttemptId, indices: Range<u32>) {
         self.follow_store();
-        let stripe = StripeId { version, indices };
+        let stripe = StripeId { attempt_id, indices };
         if self.replicas.get(&stripe).is_some() {
             self.replicator.request(stripe);
         } else {
-            self.report_lost_replica(version, stripe.indices);
+            self.report_lost_replica(attempt_id, stripe.indices);
         }
     }
 
     /// Tells the other holders and the owner that this node has taken a replica in a repair.
     pub(super) fn announce_replica(&mut self, stripe: StripeId, siblings: &[NodeId], replaces: Option<NodeId>) {
-        let StripeId { version, indices } = stripe;
+        let StripeId { attempt_id, indices } = stripe;
         for &node in siblings {
-            self.tell_node(node, NodeToNode::ReplicaAdded { version, indices: indices.clone(), replaces });
+            self.tell_node(node, NodeToNode::ReplicaAdded { attempt_id, indices: indices.clone(), replaces });
         }
-        let report = NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas: vec![(version, indices)] };
-        self.tell_owner(self.responsible_for(version), report);
+        let report =
+            NodeToOwner::ReplicaReport { stamp: self.store.last_stamp(), replicas: vec![(attempt_id, indices)] };
+        self.tell_owner(self.responsible_for(attempt_id), report);
     }
 
     /// Tells the other holders and the owner that this node has no good replica of these pieces.
-    pub(crate) fn report_lost_replica(&mut self, version: Version, indices: Range<u32>) {
+    pub(crate) fn report_lost_replica(&mut self, attempt_id: AttemptId, indices: Range<u32>) {
         let is_lost = |it: &StripeId| indices.start <= it.indices.start && it.indices.end <= indices.end;
-        for stripe in self.replicas.stripes_of(version).into_iter().filter(is_lost) {
+        for stripe in self.replicas.stripes_of(attempt_id).into_iter().filter(is_lost) {
             let (_, set) = self.replicas.remove(&stripe).expect("it was just listed");
             for &node in set.siblings() {
-                self.tell_node(node, NodeToNode::ReplicaLost { version, indices: stripe.indices.clone() });
+                self.tell_node(node, NodeToNode::ReplicaLost { attempt_id, indices: stripe.indices.clone() });
             }
         }
-        self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices });
+        self.tell_owner(self.responsible_for(attempt_id), NodeToOwner::CopyLost { attempt_id, indices });
     }
 
     pub(crate) fn on_replica_added(&mut self, holder: NodeId, stripe: StripeId, replaces: Option<NodeId>) {
         self.follow_store();
         if self.replicas.get(&stripe).is_none() {
             // The new holder was told by its source that this node has a replica, and must not count on that.
-            let StripeId { version, indices } = stripe;
-            return self.tell_node(holder, NodeToNode::ReplicaLost { version, indices });
+            let StripeId { attempt_id, indices } = stripe;
+            return self.tell_node(holder, NodeToNode::ReplicaLost { attempt_id, indices });
         }
-        let keep = |node: NodeId| Some(node) != replaces && self.roster.standing(node) != Standing::Dead;
+        let keep = |node: NodeId| Some(node) != replaces && self.membership.status(node) != MemberStatus::Dead;
         self.replicas.update_siblings(&stripe, Some(holder), keep);
     }
 
@@ -159,10 +163,10 @@ impl Node {
 }
 
 fn part_with<'a>(store: &'a Store, stripe: &StripeId) -> Option<&'a Part> {
-    store.parts_of(stripe.version).iter().find(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
+    store.parts_of(stripe.attempt_id).iter().find(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
 }
 
-fn stored_bytes(store: &Store, version: Version, indices: Range<u32>) -> u64 {
-    let stripe = StripeId { version, indices };
+fn stored_bytes(store: &Store, attempt_id: AttemptId, indices: Range<u32>) -> u64 {
+    let stripe = StripeId { attempt_id, indices };
     part_with(store, &stripe).map_or(0, |part| part.contents.bytes_within(stripe.indices))
 }

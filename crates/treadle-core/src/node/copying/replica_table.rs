@@ -13,13 +13,13 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::Map;
-use crate::ids::{NodeId, Version};
-use crate::seal::Holders;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::replica_locations::Holders;
 
 /// Every holder cuts a version into the same stripes, so a stripe has the same id on all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct StripeId {
-    pub version: Version,
+    pub attempt_id: AttemptId,
     pub indices: Range<u32>,
 }
 
@@ -54,7 +54,7 @@ impl ReplicaSet {
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaTable {
-    versions: Map<Version, SmallVec<[Stripe; 1]>>,
+    attempt_ids: Map<AttemptId, SmallVec<[Stripe; 1]>>,
     groups: Map<ReplicaSet, Group>,
 }
 
@@ -82,18 +82,18 @@ impl ReplicaTable {
         let group = self.groups.entry(set.clone()).or_default();
         group.bytes += bytes;
         group.stripes.insert(id.clone());
-        self.versions.entry(id.version).or_default().push(Stripe { indices: id.indices, bytes, set });
+        self.attempt_ids.entry(id.attempt_id).or_default().push(Stripe { indices: id.indices, bytes, set });
     }
 
     /// Returns the stripe's size and its replica set, if the table had it.
     pub fn remove(&mut self, id: &StripeId) -> Option<(u64, ReplicaSet)> {
-        let stripes = self.versions.get_mut(&id.version)?;
+        let stripes = self.attempt_ids.get_mut(&id.attempt_id)?;
         let stripe = stripes.swap_remove(stripes.iter().position(|stripe| stripe.indices == id.indices)?);
         if stripes.is_empty() {
-            self.versions.remove(&id.version);
+            self.attempt_ids.remove(&id.attempt_id);
         }
-        if self.versions.is_empty() {
-            self.versions.shrink_to(1024);
+        if self.attempt_ids.is_empty() {
+            self.attempt_ids.shrink_to(1024);
         }
         let group = self.groups.get_mut(&stripe.set).expect("every stripe is in the group of its replica set");
         group.bytes -= stripe.bytes;
@@ -105,7 +105,7 @@ impl ReplicaTable {
     }
 
     pub fn get(&self, id: &StripeId) -> Option<(u64, &ReplicaSet)> {
-        let stripe = self.versions.get(&id.version)?.iter().find(|stripe| stripe.indices == id.indices)?;
+        let stripe = self.attempt_ids.get(&id.attempt_id)?.iter().find(|stripe| stripe.indices == id.indices)?;
         Some((stripe.bytes, &stripe.set))
     }
 
@@ -118,8 +118,8 @@ impl ReplicaTable {
     }
 
     /// Measures a version's stripes again, after the store has dropped or compacted some of it.
-    pub fn resize(&mut self, version: Version, bytes_within: impl Fn(Range<u32>) -> u64) {
-        for id in self.stripes_of(version) {
+    pub fn resize(&mut self, attempt_id: AttemptId, bytes_within: impl Fn(Range<u32>) -> u64) {
+        for id in self.stripes_of(attempt_id) {
             let bytes = bytes_within(id.indices.clone());
             if self.get(&id).is_some_and(|(recorded, _)| recorded != bytes)
                 && let Some((_, set)) = self.remove(&id)
@@ -129,9 +129,9 @@ impl ReplicaTable {
         }
     }
 
-    pub fn stripes_of(&self, version: Version) -> SmallVec<[StripeId; 1]> {
-        let stripes = self.versions.get(&version).into_iter().flatten();
-        stripes.map(|stripe| StripeId { version, indices: stripe.indices.clone() }).collect()
+    pub fn stripes_of(&self, attempt_id: AttemptId) -> SmallVec<[StripeId; 1]> {
+        let stripes = self.attempt_ids.get(&attempt_id).into_iter().flatten();
+        stripes.map(|stripe| StripeId { attempt_id, indices: stripe.indices.clone() }).collect()
     }
 
     pub fn group(&self, set: &ReplicaSet) -> Option<&Group> {
@@ -151,11 +151,11 @@ impl ReplicaTable {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::ids::{Attempt, OwnerId, RecordId};
+    use crate::protocol::ids::{Attempt, OwnerId, RecordId};
 
     pub fn stripe(serial: u64, indices: Range<u32>) -> StripeId {
         let record = RecordId { owner: OwnerId::driver(NodeId::from_bits(0), 0), serial, item: 0 };
-        StripeId { version: Version { record, attempt: Attempt(0) }, indices }
+        StripeId { attempt_id: AttemptId { record, attempt: Attempt(0) }, indices }
     }
 
     fn set(siblings: &[u64]) -> ReplicaSet {
@@ -182,9 +182,9 @@ pub(super) mod tests {
         let mut table = ReplicaTable::default();
         table.insert(stripe(1, 0..2), 10, set(&[2]));
         table.insert(stripe(1, 2..4), 10, set(&[3]));
-        table.resize(stripe(1, 0..2).version, |indices| if indices.start == 0 { 0 } else { 4 });
+        table.resize(stripe(1, 0..2).attempt_id, |indices| if indices.start == 0 { 0 } else { 4 });
         assert_eq!(sizes(&table, &[&[2], &[3]]), [None, Some(4)]);
-        table.resize(stripe(1, 0..2).version, |_| 0);
-        assert!(table.versions.is_empty() && table.groups.is_empty());
+        table.resize(stripe(1, 0..2).attempt_id, |_| 0);
+        assert!(table.attempt_ids.is_empty() && table.groups.is_empty());
     }
 }

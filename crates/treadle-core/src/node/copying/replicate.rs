@@ -8,17 +8,17 @@ use std::ops::Range;
 use super::replica_table::{ReplicaSet, StripeId};
 use super::replicator::Goal;
 use crate::Map;
-use crate::ids::{NodeId, Version};
-use crate::member::{Health, Standing};
-use crate::message::{NodeToNode, PushOrigin, Reception, RepairOrigin, RequestId};
 use crate::node::Node;
 use crate::node::cluster::local_health::LocalHealth;
 use crate::node::cluster::outliers::Transfer;
 use crate::node::storing::store::Role;
 use crate::node::storing::upkeep::Depositor;
-use crate::seal::Holders;
-use crate::segment::Segment;
-use crate::time::Time;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RepairOrigin, RequestId};
+use crate::protocol::replica_locations::Holders;
+use crate::protocol::segment::Segment;
+use crate::protocol::time::Time;
 
 /// After this many nodes have had no room, the cluster is taken to be full.
 const REFUSALS: usize = 8;
@@ -58,8 +58,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn cut(version: Version, whole: &Segment, indices: Range<u32>) -> Self {
-        Self { segment: whole.cut(indices.clone()), stripe: StripeId { version, indices } }
+    pub fn cut(attempt_id: AttemptId, whole: &Segment, indices: Range<u32>) -> Self {
+        Self { segment: whole.cut(indices.clone()), stripe: StripeId { attempt_id, indices } }
     }
 }
 
@@ -86,7 +86,7 @@ enum Reason {
 
 impl Node {
     pub(super) fn may_push_to(&self, node: NodeId) -> bool {
-        self.health(node.into()) == Health::Healthy && self.roster.standing(node) == Standing::Alive
+        self.health(node.into()) == Health::Healthy && self.membership.status(node) == MemberStatus::Alive
     }
 
     pub(super) fn push_stripe(&mut self, replica: Replica, stripe: u32, to: NodeId) {
@@ -118,7 +118,7 @@ impl Node {
     }
 
     fn push_another(&mut self, replica: Replica, reason: Reason, holders: Holders, set: &ReplicaSet) {
-        let was_intact = replica.segment.is_intact(replica.stripe.version.record);
+        let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
         let origin = PushOrigin::Repair(RepairOrigin { holders, second_copy: set.second_copy(), was_intact }.into());
         let except = set.siblings().iter().copied().chain([self.me.id]).collect();
         self.redirect(Push { replica, reason, origin, except, refusals: 0, is_hedged: false });
@@ -127,18 +127,18 @@ impl Node {
     fn send_push(&mut self, push: Push, to: Option<NodeId>) {
         let id = self.new_request();
         if let Some(node) = to {
-            let StripeId { version, indices } = push.replica.stripe.clone();
+            let StripeId { attempt_id, indices } = push.replica.stripe.clone();
             let (segment, origin) = (push.replica.segment.clone(), push.origin.clone());
             self.counters.bytes_pushed += segment.contents.bytes();
             self.liveness.watch(self.now, node.into());
-            let job = self.worker_jobs.job_of(version.record.owner);
-            self.tell_node(node, NodeToNode::Push { id, version, job, indices, segment, origin });
+            let job = self.worker_jobs.job_of(attempt_id.record.owner);
+            self.tell_node(node, NodeToNode::Push { id, attempt_id, job, indices, segment, origin });
         }
         self.pushes.outgoing.insert(id, Outgoing { push, to, sent_at: self.now });
     }
 
     fn redirect(&mut self, push: Push) {
-        if push.refusals >= REFUSALS || self.is_abandoned(push.replica.stripe.version) {
+        if push.refusals >= REFUSALS || self.is_abandoned(push.replica.stripe.attempt_id) {
             return self.finish_push(push, None);
         }
         let to = self.next_target(&push, &push.except);
@@ -155,7 +155,7 @@ impl Node {
         let apart_from = self.staying_holder(push);
         let preferred = match push.reason {
             Reason::SecondCopy(_, node) => self
-                .target_in_row_of_job(push.replica.stripe.version, apart_from, except)
+                .target_in_row_of_job(push.replica.stripe.attempt_id, apart_from, except)
                 .or_else(|| self.fallback_target(node, except)),
             Reason::FirstCopy(_) => None,
             Reason::Repair(_) => self.owners_node_as_target(push),
@@ -176,13 +176,13 @@ impl Node {
     /// The holder that the new replica should not share a machine with.
     fn staying_holder(&self, push: &Push) -> NodeId {
         let PushOrigin::Repair(origin) = &push.origin else { return self.me.id };
-        let is_staying = |node: &NodeId| self.roster.listing(*node).is_some_and(|it| !it.has_begun_to_drain());
+        let is_staying = |node: &NodeId| self.membership.member_state(*node).is_some_and(|it| !it.has_begun_to_drain());
         origin.holders.iter().copied().rfind(is_staying).unwrap_or(self.me.id)
     }
 
     /// A node that can reach few others prefers the owner's node, which the owner's readers can most likely reach too.
     fn owners_node_as_target(&self, push: &Push) -> Option<NodeId> {
-        let node = self.roster.node_of(self.responsible_for(push.replica.stripe.version));
+        let node = self.membership.node_of(self.responsible_for(push.replica.stripe.attempt_id));
         let will_do = node.machine() != self.me.id.machine() && !push.except.contains(&node) && self.may_push_to(node);
         (will_do && self.local_health() >= LocalHealth::Degraded).then_some(node)
     }
@@ -192,30 +192,30 @@ impl Node {
         let is_isolated = self.local_health() == LocalHealth::LongIsolated;
         let within_reach = |node: &NodeId| !is_isolated || node.machine() == self.me.id.machine();
         let may_return = |node: NodeId| !except.contains(&node) && self.health(node.into()) < Health::GivenUp;
-        self.roster.others().filter(within_reach).any(may_return)
+        self.membership.others().filter(within_reach).any(may_return)
     }
 
     fn finish_push(&mut self, push: Push, holder: Option<NodeId>) {
         let id = push.replica.stripe;
         match push.reason {
             Reason::SecondCopy(stripe, _) => {
-                self.on_stripe_placed(id.version, stripe, holder, holder.is_none() && push.refusals > 0);
+                self.on_stripe_placed(id.attempt_id, stripe, holder, holder.is_none() && push.refusals > 0);
             }
-            Reason::FirstCopy(stripe) => self.on_first_copy_relocated(id.version, stripe, holder),
+            Reason::FirstCopy(stripe) => self.on_first_copy_relocated(id.attempt_id, stripe, holder),
             // The new holder has already announced itself, on the same channel as its acknowledgement.
             Reason::Repair(_) => self.replicator.finished(self.now, &id, holder.is_none()),
         }
     }
 
-    pub(crate) fn on_pushed(&mut self, id: RequestId, reception: Reception) {
+    pub(crate) fn on_pushed(&mut self, id: RequestId, push_result: PushResult) {
         let Some(outgoing @ Outgoing { to: Some(node), .. }) = self.pushes.outgoing.remove(&id) else { return };
         let (transfer, mut push) = (outgoing.transfer(self.now), outgoing.push);
-        if reception == Reception::Kept {
+        if push_result == PushResult::Stored {
             self.outliers.on_completed(self.now, node, transfer);
             return self.finish_push(push, Some(node));
         }
         push.except.push(node);
-        push.refusals += usize::from(reception == Reception::NoRoom);
+        push.refusals += usize::from(push_result == PushResult::NoRoom);
         self.redirect(push);
     }
 
@@ -254,10 +254,10 @@ impl Node {
     pub(crate) fn on_push(&mut self, from: NodeId, id: RequestId, stripe: StripeId, data: Segment, origin: PushOrigin) {
         // A drain or a rolling restart destroys the source of a repair as soon as the new replica is acknowledged.
         let was_intact = matches!(&origin, PushOrigin::Repair(repair) if repair.was_intact);
-        let is_damaged = was_intact && !data.is_intact(stripe.version.record);
+        let is_damaged = was_intact && !data.is_intact(stripe.attempt_id.record);
         self.counters.corrupt_copies += u64::from(is_damaged);
-        if is_damaged || self.is_leaving() || self.is_abandoned(stripe.version) {
-            return self.tell_node(from, NodeToNode::Pushed { id, reception: Reception::Declined });
+        if is_damaged || self.is_leaving() || self.is_abandoned(stripe.attempt_id) {
+            return self.tell_node(from, NodeToNode::Pushed { id, push_result: PushResult::Declined });
         }
         self.follow_store();
         let is_held_already = self.replicas.get(&stripe).is_some();
@@ -265,7 +265,7 @@ impl Node {
         if is_held_already {
             self.answer_push(from, id, true);
         } else {
-            self.deposit(stripe.version, stripe.indices, data, Role::Primary, Depositor::Peer(from, id));
+            self.deposit(stripe.attempt_id, stripe.indices, data, Role::Primary, Depositor::Peer(from, id));
         }
     }
 
@@ -273,12 +273,12 @@ impl Node {
     pub(crate) fn answer_push(&mut self, from: NodeId, id: RequestId, kept: bool) {
         let (stripe, origin) = self.pushes.incoming.remove(&(from, id)).expect("each push is answered once");
         // A node that began to drain meanwhile may be about to leave, and must not be counted on.
-        let reception = match kept {
-            true if self.is_leaving() => Reception::Declined,
-            true => Reception::Kept,
-            false => Reception::NoRoom,
+        let push_result = match kept {
+            true if self.is_leaving() => PushResult::Declined,
+            true => PushResult::Stored,
+            false => PushResult::NoRoom,
         };
-        if reception == Reception::Kept {
+        if push_result == PushResult::Stored {
             let (holders, second_copy) = match &origin {
                 PushOrigin::Commit => (&[from][..], true),
                 PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
@@ -289,7 +289,7 @@ impl Node {
                 self.announce_replica(stripe, holders, Some(from).filter(|from| !holders.contains(from)));
             }
         }
-        self.tell_node(from, NodeToNode::Pushed { id, reception });
+        self.tell_node(from, NodeToNode::Pushed { id, push_result });
     }
 }
 
@@ -298,9 +298,9 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::ids::{Attempt, OwnerId, RecordId};
-    use crate::member::Member;
-    use crate::piece;
+    use crate::protocol::ids::{Attempt, OwnerId, RecordId};
+    use crate::protocol::member::Member;
+    use crate::protocol::piece;
 
     #[test]
     fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
@@ -312,7 +312,7 @@ mod tests {
             piece::write(&mut data, 0, &[7; 64]);
             piece::bind(&mut data, piece::IdHash::of(record.object(0)));
             data[40] ^= u8::from(is_damaged);
-            let stripe = StripeId { version: Version { record, attempt: Attempt(0) }, indices: 0..1 };
+            let stripe = StripeId { attempt_id: AttemptId { record, attempt: Attempt(0) }, indices: 0..1 };
             let origin = RepairOrigin { holders: [source].into_iter().collect(), second_copy: true, was_intact: true };
             let segment = Segment::new([data.len() as u64], data.into());
             node.on_push(source, RequestId(1), stripe, segment, PushOrigin::Repair(origin.into()));

@@ -16,10 +16,10 @@ use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 
 use super::replica_table::{ReplicaSet, ReplicaTable, StripeId};
-use crate::ids::NodeId;
-use crate::member::Health;
-use crate::time::Time;
-use crate::timing::{REPAIR_STALLED_AFTER, RETRY_REPAIR_AFTER};
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{REPAIR_STALLED_AFTER, RETRY_REPAIR_AFTER};
 use crate::{BUDGET, Map};
 
 /// No copy starts that would put more than this in flight, unless it is the only one. Stripes from memory and stripes

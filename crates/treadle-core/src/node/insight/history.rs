@@ -6,12 +6,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::{JobId, OwnerId, Version};
-use crate::message::{Cause, Ended, Fate, Finding, HistoryPage, LIST_LIMIT, Lead, PastRun};
 use crate::node::Node;
 use crate::node::scheduling::tasks::Stage;
-use crate::resources::UNIT;
-use crate::time::Time;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, LIST_LIMIT, PastRun, PendingReason,
+};
+use crate::protocol::resources::UNIT;
+use crate::protocol::time::Time;
 
 /// For each job, at 40 bytes a run.
 const RUNS_A_CPU: u64 = 4096;
@@ -64,14 +66,16 @@ impl History {
 }
 
 impl Node {
-    /// Takes the time out of `ended`, since it means nothing on another machine.
-    pub(crate) fn remember_run(&mut self, job: JobId, worker: OwnerId, name: &str, ended: &mut Ended) {
-        let (Some(ended_at), Some(took), Some(job)) = (ended.at.take(), ended.took, self.jobs.get_mut(&job)) else {
+    /// Takes the time out of `report`, since it means nothing on another machine.
+    pub(crate) fn remember_run(&mut self, job: JobId, worker: OwnerId, name: &str, report: &mut AttemptReport) {
+        let (Some(ended_at), Some(took), Some(job)) = (report.at.take(), report.took, self.jobs.get_mut(&job)) else {
             return;
         };
         let most = (self.me.resources.cpu.div_ceil(UNIT).max(1) * RUNS_A_CPU).min(MOST_RUNS);
-        let (name, failed) =
-            (job.history.name(name), matches!(ended.fate, Fate::Failed { .. } | Fate::Interrupted { .. }));
+        let (name, failed) = (
+            job.history.name(name),
+            matches!(report.result, AttemptResult::Failed { .. } | AttemptResult::Interrupted { .. }),
+        );
         let run = Run { name, ended_at, micros: took.as_micros() as u64, worker: worker.number, failed };
         job.history.add(most as usize, run);
     }
@@ -80,15 +84,19 @@ impl Node {
         self.jobs.get(&job).map(|job| job.history.page(self.clock.real(), before)).unwrap_or_default()
     }
 
-    pub(crate) fn explain(&self, version: Version) -> Finding {
-        let Some(task) = self.tasks.get(&version) else { return Finding::of(Cause::InTransit) };
+    pub(crate) fn explain(&self, attempt_id: AttemptId) -> Explanation {
+        let Some(task) = self.tasks.get(&attempt_id) else { return Explanation::of(PendingReason::InTransit) };
         let cause = match task.stage {
-            Stage::Sent(worker) => return Finding::of(Cause::HandedOn).see(Some(Lead::Worker(worker, version))),
-            Stage::Queued if task.batch.call.is_none() => Cause::Busy(task.batch.template.demand.clone()),
-            _ if !task.has_inputs() => Cause::Fetching,
-            Stage::Queued => Cause::EarlierCall,
-            Stage::Assigned(_) => Cause::WorkerStarting,
+            Stage::Sent(worker) => {
+                return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
+            }
+            Stage::Queued if task.batch.call.is_none() => {
+                PendingReason::WaitingForResources(task.batch.template.demand.clone())
+            }
+            _ if !task.has_inputs() => PendingReason::Fetching,
+            Stage::Queued => PendingReason::WaitingForEarlierCall,
+            Stage::Assigned(_) => PendingReason::WorkerStarting,
         };
-        Finding::of(cause).lasting(Some(self.now - task.arrived_at))
+        Explanation::of(cause).lasting(Some(self.now - task.arrived_at))
     }
 }

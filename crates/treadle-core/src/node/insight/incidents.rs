@@ -4,11 +4,11 @@ use std::{fmt, mem};
 
 use serde::{Deserialize, Serialize};
 
-use crate::failure::Failure;
-use crate::ids::{JobId, NodeId, Version};
-use crate::member::Standing;
-use crate::message::Fate;
 use crate::node::Node;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, JobId, NodeId};
+use crate::protocol::member::MemberStatus;
+use crate::protocol::message::AttemptResult;
 
 /// How many different ones are kept until the next `take_incidents`.
 const MOST_INCIDENTS: usize = 32;
@@ -80,7 +80,8 @@ impl Node {
 
     /// A node that was draining is expected to go, and may be found gone before its goodbye arrives.
     pub(crate) fn note_loss_of(&mut self, node: NodeId, incident: fn(String) -> Incident) {
-        let unexpected = matches!(self.roster.standing(node), Standing::Alive | Standing::Degraded | Standing::Silent);
+        let unexpected =
+            matches!(self.membership.status(node), MemberStatus::Alive | MemberStatus::Degraded | MemberStatus::Silent);
         if let Some(member) = self.member(node).filter(|_| unexpected) {
             self.note(incident(member.address()));
             self.counters.peers_lost += 1;
@@ -88,16 +89,20 @@ impl Node {
     }
 
     /// Call this while the task is still known. One that was killed because its job has ended did not fail.
-    pub(crate) fn note_fate(&mut self, version: Version, fate: &Fate) {
-        let cause = match fate {
-            Fate::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
-            Fate::Failed { failure: Failure::WorkerCrashed { reason }, .. } => format!("lost its worker: {reason}"),
-            Fate::Failed { failure: Failure::TimedOut(limit), .. } => format!("ran for more than its {limit:?}"),
-            Fate::Interrupted { by, .. } => format!("could not reach {}", by.object),
-            Fate::ActorGone { may_have_run: true } => "was running when its actor ended".to_owned(),
+    pub(crate) fn note_result(&mut self, attempt_id: AttemptId, result: &AttemptResult) {
+        let cause = match result {
+            AttemptResult::Failed { failure: Failure::Raised(_), .. } => "raised an exception".to_owned(),
+            AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, .. } => {
+                format!("lost its worker: {reason}")
+            }
+            AttemptResult::Failed { failure: Failure::TimedOut(limit), .. } => {
+                format!("ran for more than its {limit:?}")
+            }
+            AttemptResult::Interrupted { by, .. } => format!("could not reach {}", by.object),
+            AttemptResult::ActorGone { may_have_run: true } => "was running when its actor ended".to_owned(),
             _ => return,
         };
-        let Some(task) = self.tasks.get(&version).filter(|task| self.jobs.contains_key(&task.job)) else { return };
+        let Some(task) = self.tasks.get(&attempt_id).filter(|task| self.jobs.contains_key(&task.job)) else { return };
         let (job, name) = (task.job, shortened(&task.batch.template.name));
         self.counters.tasks_failed += 1;
         self.note(Incident::TaskFailed { job, name, cause: shortened(&cause) });

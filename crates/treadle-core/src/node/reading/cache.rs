@@ -11,9 +11,9 @@ use bytes::Bytes;
 
 use super::gather::GatherIndex;
 use crate::Map;
-use crate::ids::{NodeId, ObjectId};
-use crate::time::Time;
-use crate::timing::TICK;
+use crate::protocol::ids::{NodeId, ObjectId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
 
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// How many readers of a large piece are served by one node before later ones are sent to them.

@@ -12,14 +12,16 @@ use bytes::Bytes;
 
 use super::request::{PullRequest, Sharing};
 use crate::Map;
-use crate::ids::{NodeId, ObjectId, OwnerId, Version};
-use crate::message::{FetchStatus, Miss, NodeToNode, NodeToOwner, Picks, Pieces, RequestId, Sources, StreamId};
 use crate::node::credit::{Consumer, Grant};
 use crate::node::{Extent, Node};
-use crate::outcome::Outcome;
-use crate::seal::Seal;
-use crate::time::Time;
-use crate::wire::Blobs;
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId};
+use crate::protocol::message::{
+    FetchStatus, InputIndices, InputPieces, NodeToNode, NodeToOwner, ReadMiss, RequestId, Sources, StreamId,
+};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
 
 /// A read of more than this is a bulk read.
 pub(crate) const BULK_FROM_BYTES: u64 = 16 << 20;
@@ -39,7 +41,7 @@ pub(crate) struct Gathering {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
-    Task(Version),
+    Task(AttemptId),
     Read(OwnerId, RequestId),
     /// Another node's fetch that the store cannot answer. A piece that cannot be had is left empty.
     Serve(NodeId, RequestId),
@@ -87,7 +89,7 @@ impl GatherIndex {
 }
 
 impl Gathering {
-    pub fn abandon(&mut self, task: Version) {
+    pub fn abandon(&mut self, task: AttemptId) {
         self.open.remove(&Purpose::Task(task));
     }
 
@@ -128,15 +130,21 @@ impl PullRequest {
 }
 
 impl Node {
-    pub(crate) fn gather(&mut self, purpose: Purpose, sources: &Arc<Sources>, picks: &Picks, verify: bool) {
+    pub(crate) fn gather(
+        &mut self,
+        purpose: Purpose,
+        sources: &Arc<Sources>,
+        input_indices: &InputIndices,
+        verify: bool,
+    ) {
         let (mut elsewhere, mut expected_bytes) = (Vec::new(), 0);
         let mut pieces = Vec::with_capacity(sources.0.len());
         for (position, (record, outcome)) in sources.0.iter().enumerate() {
             let (at_hand, bytes) = match outcome {
                 Outcome::Value(piece) => (Some(Extent::Memory(piece.0.clone())), 0),
-                Outcome::Stored(seal) => {
-                    let found = self.store.find(seal.version(*record), picks.at(position));
-                    let bytes = found.as_ref().map_or_else(|| seal.mean_piece_bytes(), Extent::bytes);
+                Outcome::Stored(locations) => {
+                    let found = self.store.find(locations.attempt_id(*record), input_indices.at(position));
+                    let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);
                     (found.filter(|_| !verify), bytes)
                 }
                 _ => (None, 0),
@@ -160,7 +168,7 @@ impl Node {
         let first = self.gathering.open(purpose, gather);
         for position in elsewhere {
             let (record, outcome) = &sources.0[position];
-            let (object, target) = (record.object(picks.at(position)), first.at(position));
+            let (object, target) = (record.object(input_indices.at(position)), first.at(position));
             let is_shareable = !verify && is_likely_shared(outcome, sources.0.len());
             if verify {
                 self.cache.remove(object);
@@ -209,9 +217,9 @@ impl Node {
     fn stream_pieces(&mut self, purpose: Purpose) {
         let Some(process) = self.process_of(purpose) else { return };
         let stream = match purpose {
-            Purpose::Task(version) => {
-                self.note_inputs_streamed(version, process);
-                StreamId::Task(version)
+            Purpose::Task(attempt_id) => {
+                self.note_inputs_streamed(attempt_id, process);
+                StreamId::Task(attempt_id)
             }
             Purpose::Read(_, id) => StreamId::Read(id),
             Purpose::Serve(..) => unreachable!("a node is no process"),
@@ -227,7 +235,7 @@ impl Node {
     /// The process that will use the pieces, if that is known yet.
     fn process_of(&self, purpose: Purpose) -> Option<OwnerId> {
         match purpose {
-            Purpose::Task(version) => self.worker_for_inputs(version),
+            Purpose::Task(attempt_id) => self.worker_for_inputs(attempt_id),
             Purpose::Read(process, _) => Some(process),
             Purpose::Serve(..) => None,
         }
@@ -243,18 +251,20 @@ impl Node {
         let Some(gather) = self.gathering.open.get(&purpose) else { return false };
         match (self.process_of(purpose), purpose) {
             (Some(process), _) => !self.transport.has_credit(process.into()),
-            (None, Purpose::Task(version)) => {
-                let allowance = if gather.is_bulk { self.tasks[&version].prefetched_bytes } else { BULK_FROM_BYTES };
+            (None, Purpose::Task(attempt_id)) => {
+                let allowance = if gather.is_bulk { self.tasks[&attempt_id].prefetched_bytes } else { BULK_FROM_BYTES };
                 gather.unsent_bytes >= allowance
             }
             (None, _) => false,
         }
     }
 
-    pub(crate) fn deliver(&mut self, purpose: Purpose, result: Result<Vec<Bytes>, Miss>) {
+    pub(crate) fn deliver(&mut self, purpose: Purpose, result: Result<Vec<Bytes>, ReadMiss>) {
         match purpose {
-            Purpose::Task(version) => self.on_inputs(version, result.map(Blobs).map(Pieces::Listed)),
-            Purpose::Read(owner, id) => self.tell_owner(owner, NodeToOwner::Gathered { id, result: result.map(Blobs) }),
+            Purpose::Task(attempt_id) => self.on_inputs(attempt_id, result.map(Blobs).map(InputPieces::Listed)),
+            Purpose::Read(owner, id) => {
+                self.tell_owner(owner, NodeToOwner::ReadResult { id, result: result.map(Blobs) })
+            }
             Purpose::Serve(node, id) => {
                 let pieces = Blobs(result.unwrap_or_default());
                 self.tell_node(node, NodeToNode::Fetched { id, pieces, status: FetchStatus::Whole });
@@ -276,6 +286,7 @@ impl Node {
 
 /// Whether others here may want the same piece. A small one from a long list is most likely one reducer's alone.
 fn is_likely_shared(outcome: &Outcome, inputs: usize) -> bool {
-    let is_popular = |seal: &Seal| seal.pieces == 1 || seal.mean_piece_bytes() >= CACHE_FROM_BYTES;
-    inputs <= CACHE_UP_TO_INPUTS || matches!(outcome, Outcome::Stored(seal) if is_popular(seal))
+    let is_popular =
+        |locations: &ReplicaLocations| locations.pieces == 1 || locations.mean_piece_bytes() >= CACHE_FROM_BYTES;
+    inputs <= CACHE_UP_TO_INPUTS || matches!(outcome, Outcome::Stored(locations) if is_popular(locations))
 }

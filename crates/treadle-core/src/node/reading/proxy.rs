@@ -7,17 +7,17 @@
 
 use super::gather::Purpose;
 use super::request::{PullRequest, Sharing};
-use crate::ids::{NodeId, Version};
-use crate::message::{FetchOptions, RequestId};
 use crate::node::Node;
 use crate::node::credit::Consumer;
-use crate::seal::Holders;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::message::{FetchOptions, RequestId};
+use crate::protocol::replica_locations::Holders;
 
 /// A request that waits for credit.
 #[derive(Debug)]
 pub(crate) struct ProxyFetch {
     purpose: Purpose,
-    pieces: Vec<(Version, u32, Holders)>,
+    pieces: Vec<(AttemptId, u32, Holders)>,
     verify: bool,
 }
 
@@ -26,12 +26,12 @@ impl Node {
         &mut self,
         reader: NodeId,
         id: RequestId,
-        pieces: Vec<(Version, u32, Holders)>,
+        pieces: Vec<(AttemptId, u32, Holders)>,
         options: FetchOptions,
         expected_bytes: u64,
     ) {
-        if let [(version, index, _)] = pieces[..]
-            && self.try_to_redirect(reader, id, version.record.object(index), options)
+        if let [(attempt_id, index, _)] = pieces[..]
+            && self.try_to_redirect(reader, id, attempt_id.record.object(index), options)
         {
             return;
         }
@@ -42,8 +42,8 @@ impl Node {
     pub(super) fn start_proxy_fetches(&mut self) {
         while let Some((grant, ProxyFetch { purpose, pieces, verify })) = self.proxy_credit.grant_next() {
             let first = self.gathering.open_for_node(purpose, pieces.len(), None, Some(grant));
-            for (position, (version, index, holders)) in pieces.into_iter().enumerate() {
-                let mut request = PullRequest::from_holders(version, index, holders, first.at(position));
+            for (position, (attempt_id, index, holders)) in pieces.into_iter().enumerate() {
+                let mut request = PullRequest::from_holders(attempt_id, index, holders, first.at(position));
                 (request.verify, request.is_proxied) = (verify, true);
                 if verify {
                     self.cache.remove(request.object());

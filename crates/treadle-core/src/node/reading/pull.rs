@@ -12,14 +12,14 @@ use super::cache::Admission;
 use super::pull_manager::{Batch, Source};
 use super::request::{Next, PullRequest, Sharing};
 use crate::Set;
-use crate::ids::NodeId;
-use crate::member::Health;
-use crate::message::{FetchOptions, FetchStatus, NodeToNode, NodeToOwner, Redirect, RequestId};
 use crate::node::storing::io::Pending;
 use crate::node::{Extent, IoError, IoJob, IoResult, Node};
-use crate::time::Time;
-use crate::timing::DISK_SUSPECT_AFTER;
-use crate::wire::Blobs;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::Health;
+use crate::protocol::message::{FetchOptions, FetchStatus, NodeToNode, NodeToOwner, Redirect, RequestId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::DISK_SUSPECT_AFTER;
+use crate::protocol::wire::Blobs;
 
 impl Node {
     pub(super) fn start_pull(&mut self, mut request: PullRequest) {
@@ -45,7 +45,7 @@ impl Node {
 
     fn try_next_source(&mut self, mut request: PullRequest) {
         let source = match mem::replace(&mut request.next, Next::Holders) {
-            Next::Store => match self.store.find(request.version, request.index) {
+            Next::Store => match self.store.find(request.attempt_id, request.index) {
                 Some(Extent::Memory(piece)) => {
                     request.file = None;
                     return self.on_own_copy(request, Ok(piece), self.now);
@@ -56,7 +56,7 @@ impl Node {
                 }
                 None => {
                     if request.holders.contains(&self.me.id) {
-                        self.report_missing(request.version, request.index);
+                        self.report_missing(request.attempt_id, request.index);
                     }
                     self.proxy_as_source(&request).or_else(|| self.next_holder(&mut request))
                 }
@@ -132,13 +132,13 @@ impl Node {
                 self.start_io_for(consumer, IoJob::Load(extents), Pending::Pull(id));
             }
             Source::Holder(node) => {
-                let pieces = requests.map(|request| (request.version, request.index)).collect();
+                let pieces = requests.map(|request| (request.attempt_id, request.index)).collect();
                 self.liveness.watch(self.now, node.into());
                 self.tell_node(node, NodeToNode::Fetch { id, pieces, options });
             }
             Source::Proxy(node) => {
                 let expected_bytes = requests.clone().map(|request| request.expected_bytes).sum();
-                let pieces = requests.map(|it| (it.version, it.index, it.holders.clone())).collect();
+                let pieces = requests.map(|it| (it.attempt_id, it.index, it.holders.clone())).collect();
                 self.liveness.watch(self.now, node.into());
                 self.tell_node(node, NodeToNode::ProxyFetch { id, pieces, options, expected_bytes });
             }
@@ -153,7 +153,7 @@ impl Node {
     fn locate_on_disk(&mut self, batch: &mut Batch) -> Vec<Extent> {
         let mut extents = Vec::new();
         for mut request in mem::take(&mut batch.requests) {
-            if let Some(extent @ Extent::Disk { file, .. }) = self.store.find(request.version, request.index) {
+            if let Some(extent @ Extent::Disk { file, .. }) = self.store.find(request.attempt_id, request.index) {
                 request.file = Some(file);
                 batch.requests.push_back(request);
                 extents.push(extent);
@@ -176,7 +176,7 @@ impl Node {
     }
 
     fn on_own_copy(&mut self, mut request: PullRequest, result: IoResult, last_good: Time) {
-        match self.check_stored_piece(request.version, request.index, request.file, request.verify, result) {
+        match self.check_stored_piece(request.attempt_id, request.index, request.file, request.verify, result) {
             Ok(piece) => return self.settle(&request, Ok(piece)),
             Err(IoError::Transient) => request.note_unavailable(self.me.id, last_good),
             Err(IoError::Damaged) => {}
@@ -252,14 +252,14 @@ impl Node {
         let mut pulls = mem::take(&mut self.pulls);
         let cancelled = pulls.cancel(self.now, |source, requests| self.is_hopeless(source, requests));
         let hedged = pulls.cancel(self.now, |source, requests| self.should_hedge_pull(source, requests));
-        for party in pulls.sources().filter_map(Source::party).collect::<Set<_>>() {
-            self.liveness.watch(self.now, party);
+        for endpoint in pulls.sources().filter_map(Source::endpoint).collect::<Set<_>>() {
+            self.liveness.watch(self.now, endpoint);
         }
         self.pulls = pulls;
         for Batch { source, requests, sent_at, .. } in cancelled {
-            let party = source.party().expect("the disk is never hopeless");
+            let endpoint = source.endpoint().expect("the disk is never hopeless");
             let (last_good, is_suspect) =
-                (self.last_known_good(party).max(sent_at), self.health(party) == Health::Suspect);
+                (self.last_known_good(endpoint).max(sent_at), self.health(endpoint) == Health::Suspect);
             for mut request in requests {
                 request.has_suspect_holder = is_suspect;
                 request.note_failure(last_good);

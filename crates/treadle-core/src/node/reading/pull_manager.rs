@@ -12,10 +12,10 @@ use super::STEP_BYTES;
 use super::gather::Purpose;
 use super::request::{PullRequest, Sharing};
 use crate::Map;
-use crate::ids::{NodeId, OwnerId};
-use crate::message::{FetchOptions, Redirect, RequestId};
 use crate::node::cluster::outliers::Transfer;
-use crate::time::Time;
+use crate::protocol::ids::{NodeId, OwnerId};
+use crate::protocol::message::{FetchOptions, Redirect, RequestId};
+use crate::protocol::time::Time;
 
 /// The most that is asked of one source for paced requests and not yet answered, or one piece if that is more.
 const WINDOW_BYTES: u64 = 4 * STEP_BYTES;
@@ -236,7 +236,7 @@ mod tests {
     }
 
     fn tasks_of(batches: &[Batch]) -> Vec<u64> {
-        batches.iter().map(|batch| batch.requests[0].version.record.serial).collect()
+        batches.iter().map(|batch| batch.requests[0].attempt_id.record.serial).collect()
     }
 
     #[test]

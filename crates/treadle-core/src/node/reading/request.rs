@@ -6,18 +6,18 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::gather::GatherIndex;
-use crate::ids::{Attempt, NodeId, ObjectId, Version};
-use crate::message::Redirect;
 use crate::node::FileId;
-use crate::outcome::Outcome;
-use crate::seal::Holders;
-use crate::time::Time;
-use crate::timing::{DISK_UNUSABLE_AFTER, FIRST_READ_BACKOFF};
-use crate::wire::SHARE_FROM_BYTES;
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId};
+use crate::protocol::message::Redirect;
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::Holders;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, FIRST_READ_BACKOFF};
+use crate::protocol::wire::SHARE_FROM_BYTES;
 
 #[derive(Debug)]
 pub(crate) struct PullRequest {
-    pub(super) version: Version,
+    pub(super) attempt_id: AttemptId,
     pub(super) index: u32,
     /// The mean size of its record's pieces, or its exact size if it is on our own disk.
     pub(super) expected_bytes: u64,
@@ -79,22 +79,27 @@ pub(super) enum Sharing {
 impl PullRequest {
     pub(super) fn new(object: ObjectId, outcome: &Outcome, target: GatherIndex, is_shareable: bool) -> Self {
         let request = |attempt, holders| {
-            Self::from_holders(Version { record: object.record, attempt }, object.index, holders, target)
+            Self::from_holders(AttemptId { record: object.record, attempt }, object.index, holders, target)
         };
         let sharing = if is_shareable { Sharing::Shareable } else { Sharing::Private };
-        let Outcome::Stored(seal) = outcome else {
+        let Outcome::Stored(locations) = outcome else {
             return Self { next: Next::Owner, sharing, ..request(Attempt::default(), Holders::new()) };
         };
-        let expected_bytes = seal.mean_piece_bytes();
+        let expected_bytes = locations.mean_piece_bytes();
         let is_large = expected_bytes >= SHARE_FROM_BYTES as u64;
         let redirect = if is_shareable && is_large { Redirect::Accepted } else { Redirect::Refused };
-        Self { expected_bytes, sharing, redirect, ..request(seal.attempt, seal.holders(seal.stripe_of(object.index))) }
+        Self {
+            expected_bytes,
+            sharing,
+            redirect,
+            ..request(locations.attempt, locations.holders(locations.stripe_of(object.index)))
+        }
     }
 
     /// A private request that looks in this node's store first, and then asks `holders`.
-    pub(super) fn from_holders(version: Version, index: u32, holders: Holders, target: GatherIndex) -> Self {
+    pub(super) fn from_holders(attempt_id: AttemptId, index: u32, holders: Holders, target: GatherIndex) -> Self {
         Self {
-            version,
+            attempt_id,
             index,
             expected_bytes: 0,
             target,
@@ -114,7 +119,7 @@ impl PullRequest {
     }
 
     pub(super) fn object(&self) -> ObjectId {
-        self.version.record.object(self.index)
+        self.attempt_id.record.object(self.index)
     }
 
     /// Where in the piece the next range begins. Every copy has the same bytes, so any holder can send it.
@@ -178,15 +183,15 @@ impl PullRequest {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::ids::{OwnerId, RecordId};
     use crate::node::reading::gather::Purpose;
+    use crate::protocol::ids::{OwnerId, RecordId};
 
     /// A request of the task with this number.
     pub fn request(task: u64, expected_bytes: u64) -> PullRequest {
         let record = RecordId { owner: OwnerId::worker(NodeId::from_bits(0), 1), serial: task, item: 0 };
-        let version = Version { record, attempt: Attempt::default() };
-        let target = GatherIndex::first_of(Purpose::Task(version));
-        PullRequest { expected_bytes, ..PullRequest::from_holders(version, 0, Holders::new(), target) }
+        let attempt_id = AttemptId { record, attempt: Attempt::default() };
+        let target = GatherIndex::first_of(Purpose::Task(attempt_id));
+        PullRequest { expected_bytes, ..PullRequest::from_holders(attempt_id, 0, Holders::new(), target) }
     }
 
     #[test]

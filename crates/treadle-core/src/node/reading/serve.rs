@@ -7,15 +7,15 @@ use bytes::Bytes;
 
 use super::STEP_BYTES;
 use super::gather::Purpose;
-use crate::ids::{NodeId, ObjectId, Party, Version};
-use crate::member::Health;
-use crate::message::{FetchOptions, FetchStatus, NodeToNode, NodeToOwner, Redirect, RequestId};
 use crate::node::credit::Consumer;
 use crate::node::storing::io::Pending;
 use crate::node::{Extent, FileId, IoError, IoJob, IoResult, Node};
-use crate::piece;
-use crate::timing::REDIRECT_WAIT;
-use crate::wire::Blobs;
+use crate::protocol::ids::{AttemptId, Endpoint, NodeId, ObjectId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{FetchOptions, FetchStatus, NodeToNode, NodeToOwner, Redirect, RequestId};
+use crate::protocol::piece;
+use crate::protocol::timing::REDIRECT_WAIT;
+use crate::protocol::wire::Blobs;
 
 /// A spilled piece that is larger than this is sent in ranges, which costs its reader one more copy.
 const LARGEST_WHOLE_BYTES: u64 = 2 * STEP_BYTES;
@@ -29,12 +29,12 @@ pub(crate) struct Reply {
     status: FetchStatus,
     pieces: Vec<Bytes>,
     /// For each extent that is being loaded: its place in `pieces`, which piece it is, and its file.
-    loading: Vec<(usize, Version, u32, FileId)>,
+    loading: Vec<(usize, AttemptId, u32, FileId)>,
 }
 
 impl Node {
-    pub(crate) fn serve(&mut self, reader: NodeId, id: RequestId, wanted: &[(Version, u32)], options: FetchOptions) {
-        let only = if let [(version, index)] = *wanted { Some(version.record.object(index)) } else { None };
+    pub(crate) fn serve(&mut self, reader: NodeId, id: RequestId, wanted: &[(AttemptId, u32)], options: FetchOptions) {
+        let only = if let [(attempt_id, index)] = *wanted { Some(attempt_id.record.object(index)) } else { None };
         match only {
             Some(object) if options.redirect == Redirect::Followed => self.serve_from_cache(reader, id, object),
             Some(object) if self.try_to_redirect(reader, id, object, options) => {}
@@ -68,16 +68,16 @@ impl Node {
         }
     }
 
-    fn serve_from_store(&mut self, reader: NodeId, id: RequestId, wanted: &[(Version, u32)], options: FetchOptions) {
+    fn serve_from_store(&mut self, reader: NodeId, id: RequestId, wanted: &[(AttemptId, u32)], options: FetchOptions) {
         let FetchOptions { verify, offset, .. } = options;
         let pieces = Vec::with_capacity(wanted.len());
         let mut reply = Reply { reader, id, verify, status: FetchStatus::Whole, pieces, loading: Vec::new() };
         let (mut extents, mut disk_bytes) = (Vec::new(), 0);
-        for &(version, index) in wanted {
-            match self.store.find(version, index) {
+        for &(attempt_id, index) in wanted {
+            match self.store.find(attempt_id, index) {
                 Some(Extent::Memory(piece)) if !verify && offset == 0 => reply.pieces.push(piece),
                 Some(Extent::Memory(piece)) => {
-                    let piece = self.check_stored_piece(version, index, None, verify, Ok(piece)).unwrap_or_default();
+                    let piece = self.check_stored_piece(attempt_id, index, None, verify, Ok(piece)).unwrap_or_default();
                     reply.pieces.push(piece.slice(piece.len().min(offset as usize)..));
                 }
                 Some(Extent::Disk { file, mut range }) => {
@@ -88,7 +88,7 @@ impl Node {
                     if (is_partial && !reply.pieces.is_empty()) || (disk_bytes > STEP_BYTES && !extents.is_empty()) {
                         break;
                     }
-                    reply.loading.push((reply.pieces.len(), version, index, file));
+                    reply.loading.push((reply.pieces.len(), attempt_id, index, file));
                     reply.pieces.push(Bytes::new());
                     if is_partial {
                         reply.status = FetchStatus::Partial;
@@ -98,7 +98,7 @@ impl Node {
                     extents.push(Extent::Disk { file, range });
                 }
                 None => {
-                    self.report_missing(version, index);
+                    self.report_missing(attempt_id, index);
                     reply.pieces.push(Bytes::new());
                 }
             }
@@ -110,8 +110,9 @@ impl Node {
     }
 
     pub(crate) fn on_loaded_for_reply(&mut self, mut reply: Reply, results: Vec<IoResult>) {
-        for ((position, version, index, file), result) in std::mem::take(&mut reply.loading).into_iter().zip(results) {
-            match self.check_stored_piece(version, index, Some(file), reply.verify, result) {
+        for ((position, attempt_id, index, file), result) in std::mem::take(&mut reply.loading).into_iter().zip(results)
+        {
+            match self.check_stored_piece(attempt_id, index, Some(file), reply.verify, result) {
                 Ok(piece) => reply.pieces[position] = piece,
                 Err(IoError::Transient) => reply.status = FetchStatus::Unavailable(self.disk.unreadable_for(self.now)),
                 Err(IoError::Damaged) => {}
@@ -128,17 +129,18 @@ impl Node {
     /// for it. If the copy was moved or dropped while it was read, it is not to blame, and the error is `Transient`.
     pub(super) fn check_stored_piece(
         &mut self,
-        version: Version,
+        attempt_id: AttemptId,
         index: u32,
         file: Option<FileId>,
         verify: bool,
         result: IoResult,
     ) -> IoResult {
         match result {
-            Ok(piece) if !verify || piece::open(&piece, version.record.object(index)).is_some() => Ok(piece),
+            Ok(piece) if !verify || piece::open(&piece, attempt_id.record.object(index)).is_some() => Ok(piece),
             Ok(_) | Err(IoError::Damaged)
-                if self
-                    .drop_corrupt_copy(version, |part| part.file() == file && part.contents.find(index).is_some()) =>
+                if self.drop_corrupt_copy(attempt_id, |part| {
+                    part.file() == file && part.contents.find(index).is_some()
+                }) =>
             {
                 Err(IoError::Damaged)
             }
@@ -146,8 +148,11 @@ impl Node {
         }
     }
 
-    pub(super) fn report_missing(&mut self, version: Version, index: u32) {
-        self.tell_owner(self.responsible_for(version), NodeToOwner::CopyLost { version, indices: index..index + 1 });
+    pub(super) fn report_missing(&mut self, attempt_id: AttemptId, index: u32) {
+        self.tell_owner(
+            self.responsible_for(attempt_id),
+            NodeToOwner::CopyLost { attempt_id, indices: index..index + 1 },
+        );
     }
 
     /// Takes back the credit for what readers have acknowledged, and grants it to those that wait.
@@ -166,7 +171,7 @@ impl Node {
             self.io_jobs.credit().set_silent(reader, is_silent);
             self.proxy_credit.set_silent(reader, is_silent);
             // Other processes may be waiting for the same pieces. The silent one's gathers pause by themselves.
-            if is_silent && matches!(reader, Party::Owner(_)) {
+            if is_silent && matches!(reader, Endpoint::Owner(_)) {
                 self.io_jobs.credit().reassign_waiting(Consumer::Reader(reader), Consumer::Staging);
             }
         }

@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 
 use super::pull_manager::Source;
 use super::request::PullRequest;
-use crate::ids::{NodeId, OwnerId, Party};
-use crate::member::Health;
 use crate::node::Node;
-use crate::timing::{HARMLESS_PAUSE, LAST_HOLDER_WAIT};
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::member::Health;
+use crate::protocol::timing::{HARMLESS_PAUSE, LAST_HOLDER_WAIT};
 
 impl Node {
     /// Takes the best holder that is worth asking off the request's list.
@@ -49,7 +49,7 @@ impl Node {
     }
 
     pub(super) fn owner_as_source(&self, request: &PullRequest) -> Option<Source> {
-        let owner = request.version.record.owner;
+        let owner = request.attempt_id.record.owner;
         self.may_ask_owner(owner, request).then_some(Source::Owner(owner))
     }
 
@@ -73,7 +73,7 @@ impl Node {
         let proxy = self.proxy_for(request);
         let can_help = proxy != self.me.id
             && self.health(proxy.into()) == Health::Healthy
-            && self.health(self.responsible_for(request.version).into()) == Health::Healthy;
+            && self.health(self.responsible_for(request.attempt_id).into()) == Health::Healthy;
         can_help.then_some(Source::Proxy(proxy))
     }
 
@@ -94,12 +94,12 @@ impl Node {
         }
     }
 
-    fn is_worth_waiting_for(&self, party: Party) -> bool {
-        self.transfers.health(self.node_of(party)) == Health::Healthy && self.answers(party)
+    fn is_worth_waiting_for(&self, endpoint: Endpoint) -> bool {
+        self.transfers.health(self.node_of(endpoint)) == Health::Healthy && self.answers(endpoint)
     }
 
-    fn answers(&self, party: Party) -> bool {
-        !self.transport.is_dead(party) && self.liveness.is_worth_waiting_for(self.now, party)
+    fn answers(&self, endpoint: Endpoint) -> bool {
+        !self.transport.is_dead(endpoint) && self.liveness.is_worth_waiting_for(self.now, endpoint)
     }
 
     /// On a congested link the reply may still be coming. With nobody else to ask, asking again would only add to the load.
@@ -124,12 +124,12 @@ impl Node {
     }
 
     fn proxy_for(&self, request: &PullRequest) -> NodeId {
-        self.roster.node_of(self.responsible_for(request.version))
+        self.membership.node_of(self.responsible_for(request.attempt_id))
     }
 }
 
 impl Source {
-    pub(super) fn party(self) -> Option<Party> {
+    pub(super) fn endpoint(self) -> Option<Endpoint> {
         match self {
             Self::Disk => None,
             Self::Holder(node) | Self::Proxy(node) => Some(node.into()),

@@ -9,11 +9,11 @@ use std::mem;
 use std::time::Duration;
 
 use crate::Map;
-use crate::frame::{Frame, Lane, Parcel, Probe};
-use crate::ids::NodeId;
 use crate::node::{Effect, Node};
-use crate::time::Time;
-use crate::timing::{HOLD_ACKNOWLEDGEMENTS_FOR, LONGEST_WRITE_INTERVAL};
+use crate::protocol::frame::{Frame, Lane, Probe, RoutedFrame};
+use crate::protocol::ids::NodeId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HOLD_ACKNOWLEDGEMENTS_FOR, LONGEST_WRITE_INTERVAL};
 
 /// A link that has this much held is written to at once.
 const MOST_HELD_FRAMES: usize = 1024;
@@ -91,21 +91,21 @@ impl Node {
     pub(super) fn send_hop(
         &mut self,
         link: NodeId,
-        parcel: Parcel,
+        routed_frame: RoutedFrame,
         interval: Duration,
-        wrap: impl FnOnce(Parcel) -> Frame,
+        wrap: impl FnOnce(RoutedFrame) -> Frame,
     ) {
-        let due = match &parcel {
-            Parcel::Packet(packet) if packet.messages.is_none() && !packet.signals.resend => {
+        let due = match &routed_frame {
+            RoutedFrame::Packet(packet) if packet.messages.is_none() && !packet.flags.resend => {
                 self.now + HOLD_ACKNOWLEDGEMENTS_FOR
             }
-            Parcel::Packet(packet) if packet.lane == Lane::Main && !interval.is_zero() => {
+            RoutedFrame::Packet(packet) if packet.lane == Lane::Main && !interval.is_zero() => {
                 self.batcher.next_write(self.now, link, interval)
             }
-            _ => return self.send_directly(link, wrap(parcel)),
+            _ => return self.send_directly(link, wrap(routed_frame)),
         };
-        let bytes = parcel.weight();
-        self.batcher.hold(link, wrap(parcel), bytes, due);
+        let bytes = routed_frame.weight();
+        self.batcher.hold(link, wrap(routed_frame), bytes, due);
     }
 
     /// Sends a frame on the link to `node` now.

@@ -10,9 +10,9 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::ids::{OwnerId, Party};
-use crate::time::Time;
-use crate::timing::{BEAT, LONGEST_WRITE_INTERVAL, PACKET_COST};
+use crate::protocol::ids::{Endpoint, OwnerId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, LONGEST_WRITE_INTERVAL, PACKET_COST};
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -29,7 +29,7 @@ pub(crate) struct FanOut {
 #[derive(Debug, Default)]
 struct Exchanges {
     /// The parties that were sent a message in this period, and have sent nothing since.
-    unanswered: Set<Party>,
+    unanswered: Set<Endpoint>,
     /// The most that were unanswered at once, in this period and in the last.
     peak: usize,
     last_peak: usize,
@@ -41,13 +41,13 @@ impl FanOut {
     }
 
     /// One of this node's processes has sent a message through a relay.
-    pub fn note_sent(&mut self, process: OwnerId, to: Party) {
+    pub fn note_sent(&mut self, process: OwnerId, to: Endpoint) {
         let exchanges = self.local.entry(process).or_default();
         exchanges.unanswered.insert(to);
         exchanges.peak = exchanges.peak.max(exchanges.unanswered.len());
     }
 
-    pub fn note_received(&mut self, process: OwnerId, from: Party) {
+    pub fn note_received(&mut self, process: OwnerId, from: Endpoint) {
         if let Some(exchanges) = self.local.get_mut(&process) {
             exchanges.unanswered.remove(&from);
         }
@@ -62,16 +62,16 @@ impl FanOut {
     }
 
     /// For packets from one of this node's processes. It is a whole number of milliseconds, as timers are no finer.
-    pub fn interval_from(&self, sender: Party) -> Duration {
-        let Party::Owner(process) = sender else { return Duration::ZERO };
-        let parties = self.local.get(&process).map_or(0, |it| it.peak.max(it.last_peak));
-        let round = (PACKET_COST * parties as u32 / self.cpus).min(LONGEST_WRITE_INTERVAL);
+    pub fn interval_from(&self, sender: Endpoint) -> Duration {
+        let Endpoint::Owner(process) = sender else { return Duration::ZERO };
+        let endpoints = self.local.get(&process).map_or(0, |it| it.peak.max(it.last_peak));
+        let round = (PACKET_COST * endpoints as u32 / self.cpus).min(LONGEST_WRITE_INTERVAL);
         Duration::from_millis(round.as_millis() as u64)
     }
 
     /// For packets to a process on another node.
-    pub fn interval_to(&self, addressee: Party) -> Duration {
-        let Party::Owner(process) = addressee else { return Duration::ZERO };
+    pub fn interval_to(&self, addressee: Endpoint) -> Duration {
+        let Endpoint::Owner(process) = addressee else { return Duration::ZERO };
         self.far.get(&process).map_or(Duration::ZERO, |&(interval, _)| interval)
     }
 
@@ -79,8 +79,8 @@ impl FanOut {
         if now < self.period_ends {
             return;
         }
-        self.period_ends = now + BEAT;
-        self.far.retain(|_, (_, asked_at)| now - *asked_at < BEAT);
+        self.period_ends = now + HEARTBEAT_INTERVAL;
+        self.far.retain(|_, (_, asked_at)| now - *asked_at < HEARTBEAT_INTERVAL);
         self.local.retain(|_, exchanges| {
             *exchanges = Exchanges { last_peak: mem::take(&mut exchanges.peak), ..Exchanges::default() };
             exchanges.last_peak > 0
@@ -91,13 +91,13 @@ impl FanOut {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::NodeId;
+    use crate::protocol::ids::NodeId;
 
     fn driver(nth: u32) -> OwnerId {
         OwnerId::driver(NodeId::from_bits(0), nth)
     }
 
-    fn far_nodes() -> impl Iterator<Item = Party> {
+    fn far_nodes() -> impl Iterator<Item = Endpoint> {
         (1..=400).map(|number| NodeId::from_bits(number).into())
     }
 
@@ -118,7 +118,7 @@ mod tests {
     }
 
     #[test]
-    fn the_interval_is_a_round_of_all_parties_on_all_cpus() {
+    fn the_interval_is_a_round_of_all_endpoints_on_all_cpus() {
         assert_eq!(after_a_scatter(1).interval_from(driver(0).into()), LONGEST_WRITE_INTERVAL);
         assert_eq!(after_a_scatter(4).interval_from(driver(0).into()), PACKET_COST * 100);
         assert_eq!(after_a_scatter(128).interval_from(driver(0).into()), Duration::ZERO);
@@ -131,7 +131,7 @@ mod tests {
         fan_out.tick(Time(0));
         assert!(!fan_out.interval_from(driver(0).into()).is_zero());
         assert!(!fan_out.interval_to(driver(1).into()).is_zero());
-        fan_out.tick(Time(0) + BEAT);
+        fan_out.tick(Time(0) + HEARTBEAT_INTERVAL);
         assert!(fan_out.local.is_empty() && fan_out.far.is_empty());
     }
 }

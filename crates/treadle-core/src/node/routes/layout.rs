@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::NodeId;
 use crate::node::Node;
-use crate::seal::Row;
-use crate::time::Time;
+use crate::protocol::ids::NodeId;
+use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::time::Time;
 
 /// A cluster up to this size is one row, in which everyone talks to everyone.
 pub const ONE_ROW_UP_TO: usize = 64;
@@ -34,14 +34,14 @@ impl Node {
     }
 
     pub(super) fn has_crossings(&self) -> bool {
-        self.roster.len() > self.latest_layout.one_row_up_to
+        self.membership.len() > self.latest_layout.one_row_up_to
     }
 
     /// The roster as it is, or was at most `lag` ago: sorting it at every change is too dear for those who ask often.
     pub(crate) fn layout(&mut self, lag: Duration) -> &Arc<Layout> {
-        let (latest, change) = (&mut self.latest_layout, self.roster.last_change());
+        let (latest, change) = (&mut self.latest_layout, self.membership.last_change());
         if latest.made.is_none_or(|(shown, at)| shown != change && self.now - at >= lag) {
-            let nodes = self.roster.others().chain([self.me.id]).collect();
+            let nodes = self.membership.others().chain([self.me.id]).collect();
             latest.layout = Arc::new(Layout::new(self.me.id, nodes, latest.one_row_up_to));
             latest.made = Some((change, self.now));
         }
@@ -65,7 +65,7 @@ impl Layout {
         Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }
     }
 
-    pub fn row(&self, is_well: impl Fn(NodeId) -> bool) -> Row {
+    pub fn row(&self, is_well: impl Fn(NodeId) -> bool) -> StripeRow {
         let pick = |column: &[NodeId]| {
             let ours = column[self.my_place % self.rows % column.len()];
             if is_well(ours) { Some(ours) } else { self.fallback_in_column(ours, &is_well) }
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn each_stripe_lands_on_few_nodes_and_every_node_takes_one() {
         for (nodes, layouts) in [2, 64, 65, 400, 1000].map(layouts) {
-            let rows: Vec<Row> = layouts.iter().map(|layout| layout.row(|_| true)).collect();
+            let rows: Vec<StripeRow> = layouts.iter().map(|layout| layout.row(|_| true)).collect();
             let column = |stripe: usize| rows.iter().map(|row| row[stripe]).collect::<Set<_>>().len();
             assert!((0..rows[0].len()).all(|stripe| column(stripe) <= nodes.len().isqrt()));
             assert_eq!((0..rows[0].len()).map(column).sum::<usize>(), nodes.len());

@@ -4,10 +4,10 @@
 //! that messages can pass, which a heartbeat on its own socket does not. A probe that is lost is not sent again: the
 //! detector sends a new one.
 
-use crate::frame::{Frame, Probe, ProbeBody, ProcessReport};
-use crate::ids::{NodeId, OwnerId};
-use crate::member::Health;
 use crate::node::Node;
+use crate::protocol::frame::{Frame, Probe, ProbeBody, ProcessReport};
+use crate::protocol::ids::{NodeId, OwnerId};
+use crate::protocol::member::Health;
 
 impl Node {
     /// Sends these probes, together with the probes and replies that have waited for this tick.
@@ -61,7 +61,7 @@ impl Node {
         match report {
             ProcessReport::Dead => self.on_death(owner.into()),
             // The driver has moved since we asked.
-            _ if reporter != self.roster.node_of(owner) => {}
+            _ if reporter != self.membership.node_of(owner) => {}
             ProcessReport::Answering => self.liveness.reported(self.now, owner, None),
             ProcessReport::SilentFor(silence) => self.liveness.reported(self.now, owner, Some(silence)),
         }

@@ -4,11 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use crate::Map;
-use crate::frame::{Frame, Parcel, Way};
-use crate::ids::{NodeId, Party};
 use crate::node::Node;
-use crate::time::Time;
-use crate::timing::{BEAT, KEEP_ROUTE_FOR, WATCH_FOR};
+use crate::protocol::frame::{Frame, RelayStatus, RoutedFrame};
+use crate::protocol::ids::{Endpoint, NodeId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HEARTBEAT_INTERVAL, KEEP_ROUTE_FOR, WATCH_FOR};
 
 /// A row or a column has a crossing in every node, so this many senders at each are a good part of the cluster.
 const POPULAR_FROM: usize = 3;
@@ -34,13 +34,13 @@ impl Transit {
 }
 
 impl Node {
-    pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, parcel: Parcel, interval: Duration) {
+    pub(super) fn pass_on(&mut self, sender: NodeId, node: NodeId, routed_frame: RoutedFrame, interval: Duration) {
         self.transit.note_sender(self.now, sender, node);
-        if let Some(Party::Owner(process)) = parcel.sender() {
+        if let Some(Endpoint::Owner(process)) = routed_frame.sender() {
             self.fan_out.note_asked(self.now, process, interval);
         }
-        let onward_interval = self.fan_out.interval_to(parcel.addressee());
-        self.send_hop(node, parcel, onward_interval, Frame::from);
+        let onward_interval = self.fan_out.interval_to(routed_frame.addressee());
+        self.send_hop(node, routed_frame, onward_interval, Frame::from);
     }
 
     pub(crate) fn tend_transit(&mut self) {
@@ -62,10 +62,14 @@ impl Node {
         }
         let is_blocked = !self.is_addressable(node) || self.liveness.is_late(self.now, node);
         let is_news = mem::replace(&mut onward.is_blocked, is_blocked) != is_blocked;
-        let way = if is_blocked { Way::Blocked { popular: onward.senders.len() >= POPULAR_FROM } } else { Way::Open };
+        let status = if is_blocked {
+            RelayStatus::Blocked { affects_many: onward.senders.len() >= POPULAR_FROM }
+        } else {
+            RelayStatus::Open
+        };
         for (&sender, &at) in &onward.senders {
-            if is_news || (is_blocked && self.now - at <= BEAT) {
-                self.send_directly(sender, Frame::Way { node, way });
+            if is_news || (is_blocked && self.now - at <= HEARTBEAT_INTERVAL) {
+                self.send_directly(sender, Frame::RelayStatus { node, status });
             }
         }
     }

@@ -9,13 +9,13 @@ use std::mem;
 use std::time::Duration;
 
 use super::layout::Crossings;
-use crate::frame::{Frame, Packet, Parcel, Way};
-use crate::ids::{NodeId, Party};
-use crate::member::{Health, Standing};
-use crate::message::Message;
 use crate::node::Node;
-use crate::time::Time;
-use crate::timing::{DIAL_DIRECTLY_AFTER, DIAL_MANY_DIRECTLY_AFTER, KEEP_ROUTE_FOR, SUSPECT_AFTER, TICK};
+use crate::protocol::frame::{Frame, Packet, RelayStatus, RoutedFrame};
+use crate::protocol::ids::{Endpoint, NodeId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::Message;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DIAL_DIRECTLY_AFTER, DIAL_MANY_DIRECTLY_AFTER, KEEP_ROUTE_FOR, SUSPECT_AFTER, TICK};
 use crate::{Map, Set};
 
 /// A pair that sends about half of this in every tick is worth a link. A packet counts as its bytes and some more.
@@ -84,21 +84,21 @@ impl Node {
 
     /// For each packet between this node and `peer`. Small reads are no reason for a link: a task that wants a piece
     /// from each of hundreds would have its node dial them all, and be dialled and probed by them all.
-    pub(super) fn note_business(&mut self, peer: Party, packet: &Packet) {
-        let (Party::Node(node), Some(messages)) = (peer, &packet.messages) else { return };
+    pub(super) fn note_business(&mut self, peer: Endpoint, packet: &Packet) {
+        let (Endpoint::Node(node), Some(messages)) = (peer, &packet.messages) else { return };
         if !messages.iter().all(Message::may_be_relayed) || packet.weight() >= LARGE_READ_BYTES {
             self.keep_direct(node);
         }
         // If our link to it is cut, it must meet the cut too, and not wait while a crossing says that we are well.
         let route = self.ways.route(self.now, node);
         if let Some(crossing) = route.heard_through.take_if(|_| self.now < route.direct_until) {
-            let parcel = Parcel::Direct { from: self.me.id, to: node };
-            self.send_directly(crossing, Frame::Via { node, parcel, interval: Duration::ZERO });
+            let routed_frame = RoutedFrame::UseDirectLink { from: self.me.id, to: node };
+            self.send_directly(crossing, Frame::Relay { node, routed_frame, interval: Duration::ZERO });
         }
     }
 
-    pub(super) fn note_way_in(&mut self, link: Party, packet: &Packet) {
-        if let (Party::Node(link), Party::Node(node), Some(_)) = (link, packet.from, &packet.messages) {
+    pub(super) fn note_way_in(&mut self, link: Endpoint, packet: &Packet) {
+        if let (Endpoint::Node(link), Endpoint::Node(node), Some(_)) = (link, packet.from, &packet.messages) {
             self.ways.route(self.now, node).heard_through = (link != node).then_some(link);
         }
     }
@@ -126,7 +126,7 @@ impl Node {
     fn choose_crossing(&mut self, node: NodeId, mut crossings: Crossings) -> Option<NodeId> {
         let now = self.now;
         crossings.retain(|&mut it| {
-            self.roster.standing(it) == Standing::Alive && self.liveness.is_worth_waiting_for(now, it.into())
+            self.membership.status(it) == MemberStatus::Alive && self.liveness.is_worth_waiting_for(now, it.into())
         });
         let (first, route) = (*crossings.first()?, self.ways.route(now, node));
         let is_blocked = |crossing: NodeId| route.blocked.iter().any(|(it, _)| *it == crossing);
@@ -144,21 +144,21 @@ impl Node {
         (!stranded.has_dialled).then_some(first)
     }
 
-    pub(super) fn on_way(&mut self, crossing: NodeId, node: NodeId, way: Way) {
+    pub(super) fn on_relay_status(&mut self, crossing: NodeId, node: NodeId, status: RelayStatus) {
         let route = self.ways.route(self.now, node);
         route.blocked.retain(|(it, _)| *it != crossing);
-        match way {
-            Way::Open => route.stranded = None,
-            Way::Blocked { popular } => {
+        match status {
+            RelayStatus::Open => route.stranded = None,
+            RelayStatus::Blocked { affects_many } => {
                 route.blocked.push((crossing, self.now));
-                route.is_popular = popular;
+                route.is_popular = affects_many;
             }
         }
     }
 
     pub(crate) fn tend_ways(&mut self) {
         for node in mem::take(&mut self.ways.to_warn) {
-            self.send_directly(node, Frame::Direct { from: self.me.id });
+            self.send_directly(node, Frame::UseDirectLink { from: self.me.id });
         }
         let now = self.now;
         self.ways.routes.retain(|&node, route| {

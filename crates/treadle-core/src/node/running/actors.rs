@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use crate::failure::Failure;
-use crate::ids::{Attempt, OwnerId, RecordId, Version};
-use crate::message::{Call, Children, Fate, Miss, NodeToOwner, Retire};
 use crate::node::Node;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::tasks::{Stage, Task};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
+use crate::protocol::message::{ActorCall, AttemptResult, ChildPolicy, NodeToOwner, ReadMiss, RetirePolicy};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{ACTOR_EXIT_LIMIT, LEASE, RENEW_LEASE_EVERY};
 use crate::serial_map::SerialMap;
-use crate::time::Time;
-use crate::timing::{ACTOR_EXIT_LIMIT, LEASE, RENEW_LEASE_EVERY};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -34,17 +34,17 @@ struct Actor {
 #[derive(Debug, Default)]
 struct Caller {
     /// May name calls that have since been cancelled.
-    calls: VecDeque<Version>,
+    calls: VecDeque<AttemptId>,
     first_valid_round: u32,
 }
 
 impl Caller {
     /// The calls up to the first that lacks its inputs.
-    fn take_ready(&mut self, tasks: &SerialMap<Version, Box<Task>>) -> Vec<Version> {
+    fn take_ready(&mut self, tasks: &SerialMap<AttemptId, Box<Task>>) -> Vec<AttemptId> {
         let mut ready = Vec::new();
-        while let Some(&version) = self.calls.front() {
-            match tasks.get(&version) {
-                Some(task) if task.has_inputs() => ready.push(version),
+        while let Some(&attempt_id) = self.calls.front() {
+            match tasks.get(&attempt_id) {
+                Some(task) if task.has_inputs() => ready.push(attempt_id),
                 Some(_) => break,
                 None => {}
             }
@@ -62,7 +62,7 @@ struct Lease {
 }
 
 impl Actors {
-    pub fn worker_of(&self, call: Call) -> Option<OwnerId> {
+    pub fn worker_of(&self, call: ActorCall) -> Option<OwnerId> {
         self.hosted.get(&call.actor).filter(|actor| actor.epoch == call.epoch).map(|actor| actor.worker)
     }
 
@@ -80,7 +80,7 @@ impl Actors {
 }
 
 impl Node {
-    pub(super) fn host_actor(&mut self, constructor: Version, worker: OwnerId) {
+    pub(super) fn host_actor(&mut self, constructor: AttemptId, worker: OwnerId) {
         let (actor, epoch) = (constructor.record, constructor.attempt);
         if let Some(earlier) = self.actors.hosted.get(&actor) {
             self.stop_actor(actor, earlier.epoch, true);
@@ -92,16 +92,16 @@ impl Node {
         self.renew_leases();
     }
 
-    pub(crate) fn queue_call(&mut self, call: Call, version: Version) {
+    pub(crate) fn queue_call(&mut self, call: ActorCall, attempt_id: AttemptId) {
         let Some(actor) = self.actors.hosted.get_mut(&call.actor).filter(|actor| actor.epoch == call.epoch) else {
-            return self.end_task(version, Fate::ActorGone { may_have_run: false });
+            return self.end_task(attempt_id, AttemptResult::ActorGone { may_have_run: false });
         };
-        let caller = actor.callers.entry(version.record.owner).or_default();
+        let caller = actor.callers.entry(attempt_id.record.owner).or_default();
         if call.round < caller.first_valid_round {
-            self.remove_task(version);
+            self.remove_task(attempt_id);
         } else {
-            caller.calls.push_back(version);
-            self.actors.stir(call.actor, version.record.owner);
+            caller.calls.push_back(attempt_id);
+            self.actors.stir(call.actor, attempt_id.record.owner);
         }
     }
 
@@ -121,8 +121,8 @@ impl Node {
                 // Later calls must not overtake it, so their caller sends them again, in a new round.
                 queue.first_valid_round = queue.first_valid_round.max(call.round) + 1;
                 let dropped = mem::take(&mut queue.calls);
-                self.end_task(next, Fate::InputMissing(miss));
-                dropped.into_iter().for_each(|version| _ = self.remove_task(version));
+                self.end_task(next, AttemptResult::InputMissing(miss));
+                dropped.into_iter().for_each(|attempt_id| _ = self.remove_task(attempt_id));
             } else {
                 self.fetch_inputs(next);
             }
@@ -132,27 +132,27 @@ impl Node {
 
     /// The worker could not read an input of this call, and has dropped the calls that the same caller made after it.
     /// They all go back to the front of the caller's queue, as if this node had found the input missing.
-    pub(super) fn take_back_calls_from(&mut self, worker: OwnerId, unread: Version, miss: Miss) {
+    pub(super) fn take_back_calls_from(&mut self, worker: OwnerId, unread: AttemptId, miss: ReadMiss) {
         let (caller, first) = (unread.record.owner, self.tasks[&unread].sent_as);
-        let sent = self.workers.all[&worker].sent.iter().filter(|version| version.record.owner == caller);
-        let mut calls: Vec<_> = sent.map(|&version| (self.tasks[&version].sent_as, version)).collect();
+        let sent = self.workers.all[&worker].sent.iter().filter(|attempt_id| attempt_id.record.owner == caller);
+        let mut calls: Vec<_> = sent.map(|&attempt_id| (self.tasks[&attempt_id].sent_as, attempt_id)).collect();
         calls.retain(|&(sent_as, _)| sent_as >= first);
         calls.sort_unstable();
         self.tell_owner(worker, NodeToOwner::ResumeCalls(caller));
-        for (_, version) in calls.into_iter().rev() {
-            let task = &self.tasks[&version];
+        for (_, attempt_id) in calls.into_iter().rev() {
+            let task = &self.tasks[&attempt_id];
             let call = task.batch.call.expect("an actor's worker is sent only calls");
             if task.is_cancelled {
-                self.end_task(version, Fate::failed(Failure::Cancelled { task: version.record }));
+                self.end_task(attempt_id, AttemptResult::failed(Failure::Cancelled { task: attempt_id.record }));
             } else if let Some(actor) = self.actors.hosted.get_mut(&call.actor).filter(|it| it.worker == worker) {
-                actor.callers.entry(caller).or_default().calls.push_front(version);
+                actor.callers.entry(caller).or_default().calls.push_front(attempt_id);
                 self.actors.stir(call.actor, caller);
-                self.unassign(worker, version);
-                let task = self.tasks.get_mut(&version).expect("it was just looked at");
+                self.unassign(worker, attempt_id);
+                let task = self.tasks.get_mut(&attempt_id).expect("it was just looked at");
                 task.stage = Stage::Queued;
-                task.inputs = if version == unread { Inputs::Missing(miss) } else { Inputs::NotAskedFor };
+                task.inputs = if attempt_id == unread { Inputs::Missing(miss) } else { Inputs::NotAskedFor };
             } else {
-                self.end_task(version, Fate::ActorGone { may_have_run: false });
+                self.end_task(attempt_id, AttemptResult::ActorGone { may_have_run: false });
             }
         }
     }
@@ -160,8 +160,8 @@ impl Node {
     /// Takes no more calls for the actor, and hands back those that are waiting.
     fn unhost(&mut self, id: RecordId) -> Option<Actor> {
         let mut actor = self.actors.hosted.remove(&id)?;
-        for version in mem::take(&mut actor.callers).into_values().flat_map(|caller| caller.calls) {
-            self.end_task(version, Fate::ActorGone { may_have_run: false });
+        for attempt_id in mem::take(&mut actor.callers).into_values().flat_map(|caller| caller.calls) {
+            self.end_task(attempt_id, AttemptResult::ActorGone { may_have_run: false });
         }
         Some(actor)
     }
@@ -173,7 +173,7 @@ impl Node {
                 self.kill_worker(worker);
             }
             Some(worker) => self.dismiss_actor(worker, None),
-            None => self.on_cancel(Version { record: id, attempt: epoch }, true, Children::Unwanted),
+            None => self.on_cancel(AttemptId { record: id, attempt: epoch }, true, ChildPolicy::Unwanted),
         }
     }
 
@@ -195,7 +195,7 @@ impl Node {
         if let Some(reason) = reason.map(str::to_owned) {
             self.tell_owner(id.owner, NodeToOwner::ActorEnded { actor: id, epoch, reason, may_restart: false });
         }
-        self.retire(worker, Retire::WhenIdle);
+        self.retire(worker, RetirePolicy::WhenIdle);
         self.workers.set_deadline(worker, Some(self.now + ACTOR_EXIT_LIMIT));
     }
 

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use crate::Map;
-use crate::ids::{JobId, OwnerId};
-use crate::message::{Batch, Body, Ended, Fate, Product};
 use crate::node::Node;
 use crate::node::copying::commit::Storage;
-use crate::time::Time;
+use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::message::{AttemptReport, AttemptResult, Batch, OutputBody, TaskOutput};
+use crate::protocol::time::Time;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(5);
 
@@ -21,20 +21,20 @@ pub(crate) struct Convoys(Map<OwnerId, Convoy>);
 struct Convoy {
     job: JobId,
     leaves_by: Time,
-    results: Vec<Ended>,
+    results: Vec<AttemptReport>,
 }
 
 impl Node {
     /// Only a small result that has nothing to do with refs may be passed by other news.
-    pub(super) fn report_in_convoy(&mut self, job: JobId, batch: &Batch, ended: Ended, storage: Storage) {
-        let owner = ended.version.record.owner;
-        let is_plain = matches!(&ended.fate, Fate::Made(Product { body: Body::Inline(segment), nested: None, .. })
-            if segment.data.len() <= storage.inline_bytes as usize && ended.borrower.is_none());
+    pub(super) fn report_in_convoy(&mut self, job: JobId, batch: &Batch, report: AttemptReport, storage: Storage) {
+        let owner = report.attempt_id.record.owner;
+        let is_plain = matches!(&report.result, AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(segment), nested: None, .. })
+            if segment.data.len() <= storage.inline_bytes as usize && report.borrower.is_none());
         if !(is_plain && batch.is_brief() && batch.call.is_none()) || self.links.is_attached(owner) {
-            return self.report_result(ended, storage);
+            return self.report_result(report, storage);
         }
         let new = || Convoy { job, leaves_by: self.now + LONGEST_WAIT, results: Vec::new() };
-        self.convoys.0.entry(owner).or_insert_with(new).results.push(ended);
+        self.convoys.0.entry(owner).or_insert_with(new).results.push(report);
     }
 
     /// Returns when to look again.
@@ -42,7 +42,7 @@ impl Node {
         let queued = |job| self.jobs.get(&job).map_or(0, |job| job.queues.iter().map(|(_, queue)| queue.len()).sum());
         let is_due = |_: &OwnerId, it: &mut Convoy| it.leaves_by <= self.now || it.results.len() >= queued(it.job);
         for (_, convoy) in self.convoys.0.extract_if(is_due).collect::<Vec<_>>() {
-            convoy.results.into_iter().for_each(|ended| self.report_ended(ended));
+            convoy.results.into_iter().for_each(|report| self.report_ended(report));
         }
         self.convoys.0.values().map(|convoy| convoy.leaves_by).min()
     }

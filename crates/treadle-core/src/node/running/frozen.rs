@@ -8,10 +8,10 @@
 //! in between its callers' waiters are given an error that is not final.
 
 use crate::Set;
-use crate::ids::{OwnerId, Version};
-use crate::member::Health;
-use crate::message::NodeToOwner;
 use crate::node::Node;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::member::Health;
+use crate::protocol::message::NodeToOwner;
 
 impl Node {
     /// The operating system says that a worker was stopped by a signal. One that has yet to attach cannot be pinged,
@@ -48,21 +48,21 @@ impl Node {
     }
 
     fn move_tasks_off(&mut self, id: OwnerId, is_given_up: bool) {
-        for version in self.workers.all[&id].unsent.clone() {
-            self.requeue(id, version);
+        for attempt_id in self.workers.all[&id].unsent.clone() {
+            self.requeue(id, attempt_id);
         }
         self.workers.on_last_task.remove(&id);
         let worker = self.workers.all.get_mut(&id).expect("it is frozen, not gone");
-        let sent: Vec<Version> = worker.sent.iter().copied().collect();
+        let sent: Vec<AttemptId> = worker.sent.iter().copied().collect();
         // A second attempt may need the resources that the first holds. A frozen process keeps its GPUs' memory, though.
-        let may_run_twice = sent.iter().all(|version| self.tasks[version].batch.template.retries > 0);
+        let may_run_twice = sent.iter().all(|attempt_id| self.tasks[attempt_id].batch.template.retries > 0);
         if let Some(grant) = worker.grant.take_if(|grant| is_given_up || (may_run_twice && grant.gpus.is_empty())) {
             let job = worker.job;
             self.give_back(id, job, Some(grant));
         }
         // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
-        for version in sent.into_iter().chain(self.commits.tasks_awaiting(id)).collect::<Set<_>>() {
-            self.tell_owner(version.record.owner, NodeToOwner::WorkerFrozen { version, is_given_up });
+        for attempt_id in sent.into_iter().chain(self.commits.tasks_awaiting(id)).collect::<Set<_>>() {
+            self.tell_owner(attempt_id.record.owner, NodeToOwner::WorkerFrozen { attempt_id, is_given_up });
         }
     }
 }

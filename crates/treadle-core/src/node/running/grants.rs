@@ -1,16 +1,16 @@
 //! A worker holds a slot from when it is assigned a task until it has none left, and lends it out while it is blocked.
 
 use super::workers::Worker;
-use crate::ids::{JobId, OwnerId, Version};
-use crate::message::NodeToOwner;
 use crate::node::Node;
 use crate::node::scheduling::slots::Grant;
 use crate::node::scheduling::tasks::Stage;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::NodeToOwner;
 
 impl Node {
-    pub(crate) fn assign(&mut self, id: OwnerId, grant: Grant, tasks: Vec<Version>) {
-        for version in &tasks {
-            self.tasks.get_mut(version).expect("it was just queued").stage = Stage::Assigned(id);
+    pub(crate) fn assign(&mut self, id: OwnerId, grant: Grant, tasks: Vec<AttemptId>) {
+        for attempt_id in &tasks {
+            self.tasks.get_mut(attempt_id).expect("it was just queued").stage = Stage::Assigned(id);
         }
         let worker = self.workers.all.get_mut(&id).expect("it is idle or new");
         (worker.grant, worker.unsent, worker.blocked) = (Some(grant), tasks, false);
@@ -18,12 +18,12 @@ impl Node {
     }
 
     /// The worker no longer has this task. If that was its last, its slot is free.
-    pub(crate) fn unassign(&mut self, id: OwnerId, version: Version) {
+    pub(crate) fn unassign(&mut self, id: OwnerId, attempt_id: AttemptId) {
         // A worker that hands a task back is busy with a long one, and would hand back the next as well.
-        let handed_back = self.tasks.contains_key(&version);
+        let handed_back = self.tasks.contains_key(&attempt_id);
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
-        if !worker.sent.remove(&version) {
-            worker.unsent.retain(|&unsent| unsent != version);
+        if !worker.sent.remove(&attempt_id) {
+            worker.unsent.retain(|&unsent| unsent != attempt_id);
             self.workers.stirred.push(id);
         }
         if worker.sent.len() == 1 && worker.actor.is_none() && !handed_back {
@@ -60,8 +60,8 @@ impl Node {
     pub(crate) fn on_blocked(&mut self, id: OwnerId, blocked: bool) {
         let Some(worker) = self.workers.all.get_mut(&id).filter(|worker| worker.actor.is_none()) else { return };
         worker.blocked = blocked;
-        if let Some(&version) = worker.sent.iter().next().filter(|_| blocked) {
-            self.tell_owner(version.record.owner, NodeToOwner::Blocked(version));
+        if let Some(&attempt_id) = worker.sent.iter().next().filter(|_| blocked) {
+            self.tell_owner(attempt_id.record.owner, NodeToOwner::TaskBlocked(attempt_id));
         }
         self.update_lent_cpus(id);
     }

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use crate::ids::{JobId, OwnerId, Version};
 use crate::node::Node;
 use crate::node::scheduling::tasks::Task;
-use crate::task::{Kind, Returns};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::task::{Kind, Returns};
 
 /// Brief tasks go to a worker this much work at a time.
 const HANDFUL: Duration = Duration::from_millis(1);
@@ -30,7 +30,7 @@ impl Task {
 
 impl Node {
     /// Takes the head of its queue out, with as many of those behind it as should go along.
-    pub(crate) fn take_handful(&mut self, job: JobId, first: Version) -> Vec<Version> {
+    pub(crate) fn take_handful(&mut self, job: JobId, first: AttemptId) -> Vec<AttemptId> {
         let (task, job) = (&self.tasks[&first], self.jobs.get_mut(&job).expect("it has a task queued"));
         let demand = &task.batch.template.demand;
         let mut handful = vec![first];
@@ -39,10 +39,10 @@ impl Node {
             let by_time = HANDFUL.div_duration_f32(task.batch.estimate.unwrap_or(HANDFUL)) as usize;
             let fair = queue.len().div_ceil(self.slots.cpu_room(demand).clamp(1, 4) as usize);
             let more = by_time.min(fair).min(HANDFUL_TASKS).saturating_sub(1);
-            let alike = |other: &&Version| self.tasks[other].may_follow(task) && self.tasks[other].has_inputs();
+            let alike = |other: &&AttemptId| self.tasks[other].may_follow(task) && self.tasks[other].has_inputs();
             handful.extend(queue.values().skip(1).take(more).take_while(alike));
         }
-        handful.iter().for_each(|version| job.remove(demand, self.tasks[version].rank));
+        handful.iter().for_each(|attempt_id| job.remove(demand, self.tasks[attempt_id].rank));
         handful
     }
 
@@ -60,7 +60,7 @@ impl Node {
         }
     }
 
-    fn next_for(&self, id: OwnerId, job_id: JobId) -> Option<Version> {
+    fn next_for(&self, id: OwnerId, job_id: JobId) -> Option<AttemptId> {
         let (worker, job) = (&self.workers.all[&id], &self.jobs[&job_id]);
         let grant = worker.grant.as_ref().filter(|grant| !grant.lent)?;
         if worker.job != job_id || worker.retiring || job.queues.len() != 1 || self.is_held_back(job) {

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crate::failure::Failure;
-use crate::ids::{JobId, OwnerId, Version};
-use crate::message::{NodeToOwner, Retire};
 use crate::node::{Effect, Node};
-use crate::timing::{KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::{NodeToOwner, RetirePolicy};
+use crate::protocol::timing::{KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK};
 
 /// This many jobs may each keep an idle worker here, or one job for each CPU if that is more.
 const JOBS_WITH_IDLE_WORKER: usize = 64;
@@ -22,7 +22,7 @@ impl Node {
         }
     }
 
-    pub(super) fn retire(&mut self, id: OwnerId, when: Retire) {
+    pub(super) fn retire(&mut self, id: OwnerId, when: RetirePolicy) {
         self.stop_using(id);
         self.tell_owner(id, NodeToOwner::Retire(when));
     }
@@ -59,14 +59,14 @@ impl Node {
         for id in idle {
             let worker = &self.workers.all[&id];
             if worker.attached && self.now - worker.idle_since >= least {
-                self.retire(id, Retire::WhenUnneeded);
+                self.retire(id, RetirePolicy::WhenUnneeded);
             }
         }
     }
 
     pub(crate) fn retire_idle_workers(&mut self) {
         let idle = self.jobs.values().flat_map(|job| job.idle_workers.iter().copied());
-        let when = if self.is_leaving() { Retire::BeforeItsNodeLeaves } else { Retire::WhenUnneeded };
+        let when = if self.is_leaving() { RetirePolicy::BeforeItsNodeLeaves } else { RetirePolicy::WhenUnneeded };
         for id in idle.filter(|id| self.workers.all[id].attached).collect::<Vec<_>>() {
             self.retire(id, when);
         }
@@ -76,7 +76,7 @@ impl Node {
     pub(crate) fn hurry_retiring_workers(&mut self) {
         let retiring = self.workers.all.iter().filter(|(_, worker)| worker.retiring && worker.attached);
         for id in retiring.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.retire(id, Retire::BeforeItsNodeLeaves);
+            self.retire(id, RetirePolicy::BeforeItsNodeLeaves);
         }
     }
 
@@ -92,7 +92,7 @@ impl Node {
 
     /// Kills a worker to stop one task. If an earlier task's result still waits for the worker to supply its records,
     /// the worker is first given a moment to do so, since that task would otherwise fail through no fault of its own.
-    pub(crate) fn kill_worker_for(&mut self, id: OwnerId, task: Version, failure: Failure) {
+    pub(crate) fn kill_worker_for(&mut self, id: OwnerId, task: AttemptId, failure: Failure) {
         let Some(worker) = self.workers.all.get_mut(&id) else { return };
         let may_wait = worker.killed_for.is_none() && self.commits.tasks_awaiting(id).any(|other| other != task);
         worker.killed_for.get_or_insert((task, failure));
@@ -122,9 +122,9 @@ impl Node {
     pub(crate) fn kill_overdue_workers(&mut self) {
         while let Some(id) = self.workers.first_overdue(self.now) {
             self.workers.set_deadline(id, None);
-            let timeout = |version: &Version| Some((*version, self.tasks[version].batch.template.timeout?));
+            let timeout = |attempt_id: &AttemptId| Some((*attempt_id, self.tasks[attempt_id].batch.template.timeout?));
             match self.workers.all[&id].sent.iter().find_map(timeout) {
-                Some((version, timeout)) => self.kill_worker_for(id, version, Failure::TimedOut(timeout)),
+                Some((attempt_id, timeout)) => self.kill_worker_for(id, attempt_id, Failure::TimedOut(timeout)),
                 None => self.kill_worker(id),
             }
         }

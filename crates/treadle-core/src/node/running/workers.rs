@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use crate::failure::Failure;
-use crate::ids::{FunctionId, JobId, OwnerId, RecordId, Version};
-use crate::message::{Fate, NodeToOwner};
 use crate::node::reading::gather::Purpose;
 use crate::node::scheduling::inputs::Inputs;
 use crate::node::scheduling::slots::Grant;
 use crate::node::{Effect, Node};
-use crate::resources::UNIT;
-use crate::task::Strategy;
-use crate::time::Time;
-use crate::timing::DISK_UNUSABLE_AFTER;
-use crate::wire::Blob;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
+use crate::protocol::message::{AttemptResult, NodeToOwner};
+use crate::protocol::resources::UNIT;
+use crate::protocol::task::Strategy;
+use crate::protocol::time::Time;
+use crate::protocol::timing::DISK_UNUSABLE_AFTER;
+use crate::protocol::wire::Blob;
 use crate::{Map, Set};
 
 const MOST_WORKERS: usize = 8192;
@@ -37,8 +37,8 @@ pub(crate) struct Worker {
     pub attached: bool,
     pub grant: Option<Grant>,
     /// Assigned, and waiting to be sent.
-    pub unsent: Vec<Version>,
-    pub sent: Set<Version>,
+    pub unsent: Vec<AttemptId>,
+    pub sent: Set<AttemptId>,
     pub functions: Set<FunctionId>,
     pub function_bytes: usize,
     /// Counted only for functions that have a `max_calls`.
@@ -50,7 +50,7 @@ pub(crate) struct Worker {
     /// It has stopped answering, so it is given no tasks (`frozen`).
     pub frozen: bool,
     /// The task that it was killed to stop, and what its owner is told.
-    pub killed_for: Option<(Version, Failure)>,
+    pub killed_for: Option<(AttemptId, Failure)>,
     deadline: Option<Time>,
     pub idle_since: Time,
 }
@@ -144,7 +144,7 @@ impl Node {
         self.workers.starting -= 1;
         self.disk.note_worker_progress(self.now);
         if let Some(job) = self.jobs.get(&worker.job) {
-            self.tell_owner(id, NodeToOwner::Job(job.job.clone()));
+            self.tell_owner(id, NodeToOwner::DefineJob(job.job.clone()));
         }
         self.workers.stir(Some(id));
         self.dispatch.stir();
@@ -160,15 +160,15 @@ impl Node {
     /// Tasks and actors that wait for a worker are better off elsewhere. One whose inputs are still coming is left, so that
     /// a miss is reported as one; but a bulk read pauses until there is a worker to stream it to.
     fn hand_back_tasks_with_no_worker(&mut self) {
-        let may_move = |version: Version| {
-            let task = &self.tasks[&version];
+        let may_move = |attempt_id: AttemptId| {
+            let task = &self.tasks[&attempt_id];
             !matches!(task.batch.template.strategy, Strategy::OnNode { soft: false, .. })
-                && (!matches!(task.inputs, Inputs::Coming) || self.is_gather_paused(Purpose::Task(version)))
+                && (!matches!(task.inputs, Inputs::Coming) || self.is_gather_paused(Purpose::Task(attempt_id)))
                 && self.now - task.arrived_at >= DISK_UNUSABLE_AFTER
         };
         let waiting = self.workers.all.values().filter(|worker| !worker.attached).flat_map(|worker| &worker.unsent);
-        for version in waiting.copied().filter(|&version| may_move(version)).collect::<Vec<_>>() {
-            self.end_task(version, Fate::NoWorker);
+        for attempt_id in waiting.copied().filter(|&attempt_id| may_move(attempt_id)).collect::<Vec<_>>() {
+            self.end_task(attempt_id, AttemptResult::NoWorker);
         }
     }
 }

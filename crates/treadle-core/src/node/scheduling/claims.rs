@@ -6,9 +6,9 @@
 
 use super::queues::{JobQueues, Rank};
 use super::tasks::Task;
-use crate::ids::JobId;
 use crate::node::Node;
-use crate::resources::Resources;
+use crate::protocol::ids::JobId;
+use crate::protocol::resources::Resources;
 
 #[derive(Debug)]
 pub(crate) struct Claim<'n> {
@@ -34,7 +34,7 @@ impl Node {
     pub(super) fn claim(&self) -> Option<Claim<'_>> {
         let heads = || {
             let jobs = self.jobs.values().filter(|job| !self.is_held_back(job));
-            jobs.flat_map(|job| job.heads().map(move |version| (job, &*self.tasks[&version])))
+            jobs.flat_map(|job| job.heads().map(move |attempt_id| (job, &*self.tasks[&attempt_id])))
         };
         let fits = |task: &Task| self.slots.fits(&task.batch.template.demand);
         heads().find(|(_, task)| fits(task))?;

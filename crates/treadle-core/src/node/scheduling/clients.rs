@@ -4,36 +4,35 @@ use std::sync::Arc;
 
 use super::queues::JobQueues;
 use crate::Map;
-use crate::ids::{FunctionId, JobId, OwnerId, TableId};
-use crate::message::Picks;
-use crate::message::{Children, Sources};
 use crate::node::Node;
-use crate::piece::{ColumnHashes, IdHash};
-use crate::task::{Function, Job};
-use crate::wire::{self, Blob};
+use crate::protocol::ids::{FunctionId, InputListId, JobId, OwnerId};
+use crate::protocol::message::{ChildPolicy, InputIndices, Sources};
+use crate::protocol::piece::{ColumnHashes, IdHash};
+use crate::protocol::task::{Function, Job};
+use crate::protocol::wire::{self, Blob};
 
 /// What one owner has sent ahead of its tasks.
 #[derive(Debug, Default)]
 pub(crate) struct Client {
     job: Option<JobId>,
     functions: Map<FunctionId, Arc<Function>>,
-    tables: Map<TableId, Arc<Table>>,
+    input_lists: Map<InputListId, Arc<InputList>>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Table {
-    pub id: TableId,
+pub(crate) struct InputList {
+    pub id: InputListId,
     pub sources: Arc<Sources>,
     pub expected_bytes: u64,
     column_hashes: ColumnHashes,
 }
 
-impl Table {
+impl InputList {
     /// The hash of the ids of the objects that a task picks from this table.
-    pub fn id_hash(&self, picks: &Picks) -> IdHash {
-        match picks {
-            Picks::Same(index) => self.column_hashes.at(*index),
-            Picks::Each(indices) => {
+    pub fn id_hash(&self, input_indices: &InputIndices) -> IdHash {
+        match input_indices {
+            InputIndices::Same(index) => self.column_hashes.at(*index),
+            InputIndices::Each(indices) => {
                 let objects = self.sources.0.iter().zip(indices).map(|((record, _), &index)| record.object(index));
                 objects.map(IdHash::of).fold(IdHash::default(), IdHash::followed_by)
             }
@@ -50,8 +49,8 @@ impl Client {
         self.functions.get(&id).cloned()
     }
 
-    pub fn table(&self, id: TableId) -> Arc<Table> {
-        self.tables[&id].clone()
+    pub fn input_list(&self, id: InputListId) -> Arc<InputList> {
+        self.input_lists[&id].clone()
     }
 
     pub fn define(&mut self, id: FunctionId, code: Blob) {
@@ -62,17 +61,22 @@ impl Client {
         self.functions.remove(&id);
     }
 
-    pub fn set_table(&mut self, id: TableId, encoded: &[u8]) {
+    pub fn set_input_list(&mut self, id: InputListId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner of our own version encoded it");
         let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
-        self.tables.insert(
+        self.input_lists.insert(
             id,
-            Arc::new(Table { id, expected_bytes: sources.expected_bytes(), sources: sources.into(), column_hashes }),
+            Arc::new(InputList {
+                id,
+                expected_bytes: sources.expected_bytes(),
+                sources: sources.into(),
+                column_hashes,
+            }),
         );
     }
 
-    pub fn forget_table(&mut self, id: TableId) {
-        self.tables.remove(&id);
+    pub fn forget_input_list(&mut self, id: InputListId) {
+        self.input_lists.remove(&id);
     }
 }
 
@@ -94,8 +98,8 @@ impl Node {
     pub(crate) fn drop_client(&mut self, owner: OwnerId) {
         if self.clients.remove(&owner).is_some() {
             let orphans = self.tasks.iter().filter(|(id, task)| id.record.owner == owner && task.batch.call.is_none());
-            for version in orphans.map(|(version, _)| *version).collect::<Vec<_>>() {
-                self.on_cancel(version, false, Children::Unwanted);
+            for attempt_id in orphans.map(|(attempt_id, _)| *attempt_id).collect::<Vec<_>>() {
+                self.on_cancel(attempt_id, false, ChildPolicy::Unwanted);
             }
         }
     }
@@ -104,8 +108,8 @@ impl Node {
         if self.jobs.remove(&job).is_some() {
             self.kill_workers_of(job);
             let waiting = self.tasks.iter().filter(|(_, task)| task.job == job && task.worker().is_none());
-            for version in waiting.map(|(version, _)| *version).collect::<Vec<_>>() {
-                self.remove_task(version);
+            for attempt_id in waiting.map(|(attempt_id, _)| *attempt_id).collect::<Vec<_>>() {
+                self.remove_task(attempt_id);
             }
             if self.jobs.is_empty() {
                 self.cache.drop_unused(self.now, Default::default());

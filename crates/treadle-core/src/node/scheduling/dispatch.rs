@@ -11,13 +11,13 @@ use super::extra_slots::Request;
 use super::queues::{JobQueues, Rank};
 use super::tasks::Task;
 use crate::BUDGET;
-use crate::ids::{JobId, Version};
-use crate::message::Fate;
 use crate::node::Node;
-use crate::resources::{Resources, UNIT};
-use crate::task::Kind;
-use crate::time::Time;
-use crate::timing::EXTRA_SLOT_DELAY;
+use crate::protocol::ids::{AttemptId, JobId};
+use crate::protocol::message::AttemptResult;
+use crate::protocol::resources::{Resources, UNIT};
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+use crate::protocol::timing::EXTRA_SLOT_DELAY;
 
 const REVIEW_CLAIM_AFTER: Duration = Duration::from_millis(20);
 /// For each CPU: a job's tasks wait while this much of what they made is still on its way to a second node.
@@ -69,20 +69,20 @@ impl Node {
             let claim = self.claim();
             let mut extra_slot_at = None;
             let candidates = self.jobs.iter().filter_map(|(&id, job)| {
-                let (_, version) = self.next_of(job, claim.as_ref(), inputs_claimant, &mut extra_slot_at)?;
-                Some((job.driver_is_silent, job.turn(), id, version))
+                let (_, attempt_id) = self.next_of(job, claim.as_ref(), inputs_claimant, &mut extra_slot_at)?;
+                Some((job.driver_is_silent, job.turn(), id, attempt_id))
             });
             let next = candidates.min();
             self.dispatch.review_claim_at =
                 (claim.is_some() || inputs_claimant.is_some()).then(|| self.now + REVIEW_CLAIM_AFTER);
             self.dispatch.extra_slot_at = extra_slot_at;
-            let Some((.., job, version)) = next else { return };
-            let task = &self.tasks[&version];
-            if task.may_bounce && !self.slots.fits(&task.batch.template.demand) {
-                self.tell_full(version, Duration::ZERO);
-                self.end_task(version, Fate::Unstarted);
+            let Some((.., job, attempt_id)) = next else { return };
+            let task = &self.tasks[&attempt_id];
+            if task.may_spill_back && !self.slots.fits(&task.batch.template.demand) {
+                self.tell_full(attempt_id, Duration::ZERO);
+                self.end_task(attempt_id, AttemptResult::NotStarted);
             } else {
-                self.grant(job, version);
+                self.grant(job, attempt_id);
             }
         }
         self.dispatch.stir();
@@ -99,7 +99,7 @@ impl Node {
         claim: Option<&Claim>,
         inputs_claimant: Option<u64>,
         extra_slot_at: &mut Option<Time>,
-    ) -> Option<(Rank, Version)> {
+    ) -> Option<(Rank, AttemptId)> {
         if self.is_held_back(job) {
             return None;
         }
@@ -120,8 +120,8 @@ impl Node {
             due <= self.now
         };
         let heads = job.queues.iter().filter_map(|(demand, queue)| Some((demand, queue.first_key_value()?)));
-        let able = heads.filter(|(demand, (_, version))| can_start(demand, &self.tasks[version]));
-        able.map(|(_, (rank, version))| (*rank, *version)).min()
+        let able = heads.filter(|(demand, (_, attempt_id))| can_start(demand, &self.tasks[attempt_id]));
+        able.map(|(_, (rank, attempt_id))| (*rank, *attempt_id)).min()
     }
 
     /// When the task, which does not fit in the regular slots, may take an extra one.
@@ -153,7 +153,7 @@ impl Node {
         }
     }
 
-    fn grant(&mut self, job_id: JobId, first: Version) {
+    fn grant(&mut self, job_id: JobId, first: AttemptId) {
         let turn = self.new_id();
         let batch = self.tasks[&first].batch.clone();
         let demand = &batch.template.demand;

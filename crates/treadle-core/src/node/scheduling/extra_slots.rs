@@ -14,10 +14,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::ids::{JobId, OwnerId};
-use crate::task::Template;
-use crate::time::Time;
-use crate::timing::{EXTRA_SLOT_DELAY, LONG_TASK};
+use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::task::Template;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{EXTRA_SLOT_DELAY, LONG_TASK};
 
 const FEWEST_EXTRA_SLOTS: usize = 4;
 
@@ -143,8 +143,8 @@ impl ExtraSlots {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{FunctionId, NodeId};
-    use crate::task::{Kind, Returns, Strategy};
+    use crate::protocol::ids::{FunctionId, NodeId};
+    use crate::protocol::task::{Kind, Returns, Strategy};
 
     const START: Time = Time(1_000_000_000);
     const SECOND: Duration = Duration::from_secs(1);

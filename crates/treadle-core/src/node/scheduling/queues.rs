@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use super::extra_slots::ExpectedRunTime;
 use crate::Map;
-use crate::ids::{FunctionId, OwnerId, Version};
-use crate::message::Batch;
 use crate::node::insight::history::History;
-use crate::node::insight::shares::Scores;
-use crate::resources::Resources;
-use crate::task::{Job, Kind, Template};
+use crate::node::insight::job_stats::TaskCountsByProcess;
+use crate::protocol::ids::{AttemptId, FunctionId, OwnerId};
+use crate::protocol::message::Batch;
+use crate::protocol::resources::Resources;
+use crate::protocol::task::{Job, Kind, Template};
 
 const MOST_FIRST_RUNS: usize = 256;
 
@@ -27,12 +27,12 @@ pub(crate) struct Rank {
 pub(crate) struct JobQueues {
     pub job: Arc<Job>,
     /// None is empty.
-    pub queues: Vec<(Resources, BTreeMap<Rank, Version>)>,
+    pub queues: Vec<(Resources, BTreeMap<Rank, AttemptId>)>,
     /// The most recently used last.
     pub idle_workers: Vec<OwnerId>,
     pub cpu_used: u64,
     /// The nodes that take its second copies while it is confined to a node set. Otherwise it is empty.
-    pub row: crate::seal::Row,
+    pub row: crate::protocol::replica_locations::StripeRow,
     pub driver_is_silent: bool,
     pub uncommitted_bytes: u64,
     /// Orders jobs by when they last got a slot.
@@ -40,7 +40,7 @@ pub(crate) struct JobQueues {
     /// How long functions took here that their owners had no estimate for. Tasks that were sent meanwhile carry none.
     first_runs: Map<FunctionId, Duration>,
     pub history: History,
-    pub scores: Scores,
+    pub counts_by_process: TaskCountsByProcess,
 }
 
 impl JobQueues {
@@ -56,7 +56,7 @@ impl JobQueues {
             last_turn: 0,
             first_runs: Map::default(),
             history: History::default(),
-            scores: Scores::default(),
+            counts_by_process: TaskCountsByProcess::default(),
         }
     }
 
@@ -87,19 +87,19 @@ impl JobQueues {
         }
     }
 
-    pub fn queue(&self, demand: &Resources) -> Option<&BTreeMap<Rank, Version>> {
+    pub fn queue(&self, demand: &Resources) -> Option<&BTreeMap<Rank, AttemptId>> {
         self.queues.iter().find(|(needs, _)| needs == demand).map(|(_, queue)| queue)
     }
 
     /// The first task of each queue.
-    pub fn heads(&self) -> impl Iterator<Item = Version> {
+    pub fn heads(&self) -> impl Iterator<Item = AttemptId> {
         self.queues.iter().filter_map(|(_, queue)| queue.values().next().copied())
     }
 
-    pub fn insert(&mut self, demand: &Resources, rank: Rank, version: Version) {
+    pub fn insert(&mut self, demand: &Resources, rank: Rank, attempt_id: AttemptId) {
         match self.queues.iter_mut().find(|(needs, _)| needs == demand) {
-            Some((_, queue)) => _ = queue.insert(rank, version),
-            None => self.queues.push((demand.clone(), BTreeMap::from([(rank, version)]))),
+            Some((_, queue)) => _ = queue.insert(rank, attempt_id),
+            None => self.queues.push((demand.clone(), BTreeMap::from([(rank, attempt_id)]))),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::mem;
 
-use crate::resources::{GPU, Resources, UNIT};
-use crate::time::Time;
+use crate::protocol::resources::{GPU, Resources, UNIT};
+use crate::protocol::time::Time;
 
 #[derive(Debug)]
 pub(crate) struct Slots {

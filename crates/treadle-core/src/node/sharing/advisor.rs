@@ -10,10 +10,10 @@
 
 use super::assignment::{Capacity, Request, assign};
 use crate::Map;
-use crate::ids::{JobId, OwnerId};
-use crate::message::{Demand, NodeSet};
-use crate::time::Time;
-use crate::timing::{ARRIVALS_SETTLE_IN, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY, TOGETHER_WITHIN};
+use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::message::{Demand, NodeSet};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY, TOGETHER_WITHIN};
 
 /// Jobs are confined if this many start together.
 const CONFINE_FROM_STARTING_TOGETHER: usize = 8;
@@ -131,7 +131,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::ids::NodeId;
+    use crate::protocol::ids::NodeId;
 
     fn demand(nth: u32) -> Demand {
         let owner = OwnerId::driver(NodeId::new(0, 0), nth);

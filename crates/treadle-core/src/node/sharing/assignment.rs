@@ -5,9 +5,9 @@
 //! end to end round the ring of nodes, and each job's set begins at its share and is twice as long. So every node serves
 //! two jobs, and has one to work for while the other waits for a slower node.
 
-use crate::ids::{JobId, NodeId};
-use crate::member::Member;
 use crate::node::ONE_ROW_UP_TO;
+use crate::protocol::ids::{JobId, NodeId};
+use crate::protocol::member::Member;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
@@ -113,7 +113,7 @@ fn raise_quotas_for_storage(nodes: &[Capacity], requests: &[Request], quotas: &m
 mod tests {
     use super::*;
     use crate::Set;
-    use crate::ids::OwnerId;
+    use crate::protocol::ids::OwnerId;
 
     const STORE: u64 = 1 << 30;
 

@@ -12,12 +12,12 @@ pub(crate) use self::advisor::NodeSetNotifier;
 use self::assignment::{Capacity, Request};
 use super::Node;
 use crate::Map;
-use crate::ids::{JobId, NodeId, OwnerId};
-use crate::member::{Health, Standing};
-use crate::message::{Demand, NodeToOwner, Rumour};
-use crate::seal::Row;
-use crate::time::Time;
-use crate::timing::DEMAND_LASTS;
+use crate::protocol::ids::{JobId, NodeId, OwnerId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{Demand, GossipUpdate, NodeToOwner};
+use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::time::Time;
+use crate::protocol::timing::DEMAND_LASTS;
 
 impl Node {
     pub(super) fn on_demand(&mut self, demand: Demand) {
@@ -26,15 +26,15 @@ impl Node {
     }
 
     pub(super) fn hear_demand(&mut self, demand: Demand, from: Option<NodeId>) {
-        let had_demand = self.roster.demand_of(demand.owner).is_some_and(|known| known.cpu > 0);
-        if self.roster.merge(self.now, Rumour::Demand(demand), from) {
+        let had_demand = self.membership.demand_of(demand.owner).is_some_and(|known| known.cpu > 0);
+        if self.membership.merge(self.now, GossipUpdate::Demand(demand), from) {
             self.advisor.on_news(self.now, &demand, had_demand);
         }
     }
 
     /// An owner that has died, or has stopped answering, will place nothing, so its nodes are better used by others.
     pub(super) fn withdraw_demand_of(&mut self, owner: OwnerId) {
-        if let Some(demand) = self.roster.demand_of(owner).filter(|it| it.cpu > 0 && self.advisor.advises(owner)) {
+        if let Some(demand) = self.membership.demand_of(owner).filter(|it| it.cpu > 0 && self.advisor.advises(owner)) {
             self.on_demand(Demand { sequence: demand.sequence + 1, cpu: 0, ..*demand });
         }
     }
@@ -50,11 +50,13 @@ impl Node {
     /// Tells local owners of changes to their node sets. Returns when to look again.
     pub(super) fn advise_owners(&mut self) -> Option<Time> {
         if self.advisor.is_due(self.now) {
-            let alive =
-                self.roster.listings().filter(|it| it.standing == Standing::Alive && it.member.resources.cpu > 0);
+            let alive = self
+                .membership
+                .member_states()
+                .filter(|it| it.status == MemberStatus::Alive && it.member.resources.cpu > 0);
             let nodes = alive.map(|it| Capacity::of(&it.member)).collect();
             let mut requests = Map::<JobId, Request>::default();
-            for demand in self.roster.demands_since(self.now.earlier_by(DEMAND_LASTS)).filter(|it| it.cpu > 0) {
+            for demand in self.membership.demands_since(self.now.earlier_by(DEMAND_LASTS)).filter(|it| it.cpu > 0) {
                 let request =
                     requests.entry(demand.job).or_insert(Request { job: demand.job, cpu: 0, stored_bytes: 0 });
                 request.cpu += demand.cpu;
@@ -67,7 +69,7 @@ impl Node {
         self.advisor.next_due()
     }
 
-    pub(super) fn on_stripe_over(&mut self, owner: OwnerId, row: Row) {
+    pub(super) fn on_set_stripe_row(&mut self, owner: OwnerId, row: StripeRow) {
         if let Some(job) = self.client(owner).job().and_then(|job| self.jobs.get_mut(&job)) {
             job.row = row;
         }

@@ -4,10 +4,10 @@
 use std::ops::Range;
 
 use crate::Map;
-use crate::ids::{OwnerId, Version};
-use crate::message::{LIST_LIMIT, NodeToOwner};
 use crate::node::Node;
-use crate::timing::TICK;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
+use crate::protocol::timing::TICK;
 
 /// Copies are audited when they are this many ticks old, and then less and less often.
 const AUDIT_TICKS: u64 = 32;
@@ -18,18 +18,18 @@ impl Node {
             return;
         }
         let (round, round_length) = (self.ticks / AUDIT_TICKS, TICK * AUDIT_TICKS as u32);
-        let mut due = Map::<OwnerId, Vec<(Version, Range<u32>)>>::default();
-        for (version, part) in self.store.iter() {
+        let mut due = Map::<OwnerId, Vec<(AttemptId, Range<u32>)>>::default();
+        for (attempt_id, part) in self.store.iter() {
             let age = (self.now - part.stored_at).as_secs() / round_length.as_secs();
             if age > 0 && (self.is_leaving() || round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
-                due.entry(self.responsible_for(version)).or_default().push((version, part.indices.clone()));
+                due.entry(self.responsible_for(attempt_id)).or_default().push((attempt_id, part.indices.clone()));
             }
         }
         due.retain(|&owner, _| self.transport.has_credit(owner.into()));
         let stamp = self.store.last_stamp();
         for (owner, replicas) in due {
             for replicas in replicas.chunks(LIST_LIMIT) {
-                self.tell_owner(owner, NodeToOwner::Replicas { stamp, replicas: replicas.to_vec() });
+                self.tell_owner(owner, NodeToOwner::ReplicaReport { stamp, replicas: replicas.to_vec() });
             }
         }
     }

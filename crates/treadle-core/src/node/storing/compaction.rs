@@ -6,11 +6,11 @@ use std::ops::Range;
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Part, Place};
 use crate::BUDGET;
-use crate::ids::Version;
 use crate::node::{Caching, Effect, Extent, FileId, IoError, IoJob, IoResult, Node};
-use crate::segment::Contents;
-use crate::time::Time;
-use crate::timing::RETRY_COMPACTION_AFTER;
+use crate::protocol::ids::AttemptId;
+use crate::protocol::segment::Contents;
+use crate::protocol::time::Time;
+use crate::protocol::timing::RETRY_COMPACTION_AFTER;
 
 /// What is left of a spilled copy is brought back to memory if it is no larger than this, which works on a full disk
 /// too. More than this is copied from file to file, and so needs no memory.
@@ -19,9 +19,9 @@ const MOST_LOADED_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Compaction {
     running: usize,
-    waiting: VecDeque<(Version, LivePieces)>,
+    waiting: VecDeque<(AttemptId, LivePieces)>,
     /// Those that met a transient error, with when to try them again, soonest first.
-    backing_off: VecDeque<(Time, Version, LivePieces)>,
+    backing_off: VecDeque<(Time, AttemptId, LivePieces)>,
 }
 
 /// The pieces of a version that are still held.
@@ -43,26 +43,27 @@ pub(crate) struct Compacting {
 }
 
 impl Node {
-    pub(crate) fn compact(&mut self, version: Version, live: LivePieces) {
-        self.compaction.waiting.push_back((version, live));
+    pub(crate) fn compact(&mut self, attempt_id: AttemptId, live: LivePieces) {
+        self.compaction.waiting.push_back((attempt_id, live));
     }
 
     pub(super) fn start_compactions(&mut self) {
-        while let Some((_, version, live)) = self.compaction.backing_off.pop_front_if(|(at, ..)| *at <= self.now) {
-            self.compact(version, live);
+        while let Some((_, attempt_id, live)) = self.compaction.backing_off.pop_front_if(|(at, ..)| *at <= self.now) {
+            self.compact(attempt_id, live);
         }
         for _ in 0..BUDGET {
             let has_room = self.compaction.running < IO_JOBS_AT_ONCE;
-            let Some((version, live)) = self.compaction.waiting.pop_front_if(|_| has_room) else { break };
-            let plans: Vec<_> = self.store.parts_of(version).iter().filter_map(|it| plan(version, it, &live)).collect();
+            let Some((attempt_id, live)) = self.compaction.waiting.pop_front_if(|_| has_room) else { break };
+            let plans: Vec<_> =
+                self.store.parts_of(attempt_id).iter().filter_map(|it| plan(attempt_id, it, &live)).collect();
             plans.into_iter().for_each(|(compacting, extents)| self.start_compaction(compacting, extents));
         }
     }
 
     fn start_compaction(&mut self, mut compacting: Compacting, extents: Vec<Extent>) {
-        let Rewrite { version, stamp, ref contents } = compacting.rewrite;
+        let Rewrite { attempt_id, stamp, ref contents } = compacting.rewrite;
         if extents.is_empty() {
-            return self.store.remove_part(version, stamp);
+            return self.store.remove_part(attempt_id, stamp);
         }
         let stays_on_disk = compacting.from.is_some() && contents.bytes() > MOST_LOADED_BYTES;
         compacting.to = stays_on_disk.then(|| FileId(self.new_id()));
@@ -75,30 +76,30 @@ impl Node {
     }
 
     pub(super) fn on_compacted(&mut self, Compacting { rewrite, live, from, to }: Compacting, result: IoResult) {
-        let Rewrite { version, stamp, contents } = rewrite;
+        let Rewrite { attempt_id, stamp, contents } = rewrite;
         self.compaction.running -= 1;
-        let smaller = self.store.part(version, stamp).is_some_and(|part| contents.count() < part.contents.count());
+        let smaller = self.store.part(attempt_id, stamp).is_some_and(|part| contents.count() < part.contents.count());
         match result {
             Ok(data) if smaller => {
-                self.store.replace(version, stamp, contents, to.map_or(Place::Memory(data), Place::Disk))
+                self.store.replace(attempt_id, stamp, contents, to.map_or(Place::Memory(data), Place::Disk))
             }
             Ok(_) => self.effects.extend(to.map(Effect::Delete)),
             Err(IoError::Damaged)
-                if self.drop_corrupt_copy(version, |part| part.stamp == stamp && part.file() == from) => {}
-            Err(_) => self.compaction.backing_off.push_back((self.now + RETRY_COMPACTION_AFTER, version, live)),
+                if self.drop_corrupt_copy(attempt_id, |part| part.stamp == stamp && part.file() == from) => {}
+            Err(_) => self.compaction.backing_off.push_back((self.now + RETRY_COMPACTION_AFTER, attempt_id, live)),
         }
     }
 }
 
 /// What is to be kept of a part, and where that is now; or `None` if packing it is neither required nor worthwhile.
-fn plan(version: Version, part: &Part, live: &LivePieces) -> Option<(Compacting, Vec<Extent>)> {
+fn plan(attempt_id: AttemptId, part: &Part, live: &LivePieces) -> Option<(Compacting, Vec<Extent>)> {
     let pieces: Vec<_> = live.indices.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
     let contents = Contents::packed(pieces.iter().map(|(index, place)| (*index, place.end - place.start)));
     let saves_a_fifth = contents.bytes() * 5 < part.contents.bytes() * 4;
     (saves_a_fifth || (live.must_delete && contents.count() < part.contents.count())).then(|| {
         let extents = pieces.into_iter().map(|(_, place)| part.extent(place)).collect();
         // A retry must not judge the other parts by the pieces of this one, so it keeps the whole list.
-        let (rewrite, live) = (Rewrite { version, stamp: part.stamp, contents }, live.clone());
+        let (rewrite, live) = (Rewrite { attempt_id, stamp: part.stamp, contents }, live.clone());
         (Compacting { rewrite, live, from: part.file(), to: None }, extents)
     })
 }

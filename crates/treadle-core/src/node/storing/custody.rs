@@ -4,9 +4,9 @@
 //! created it (`owner/inheritance`). So a node remembers the job of each worker for which it stores anything.
 
 use crate::Map;
-use crate::ids::{JobId, OwnerId, Version};
-use crate::message::NodeToOwner;
 use crate::node::Node;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::NodeToOwner;
 
 /// The job of each worker whose copies this node has stored or sent on. An entry lasts until its job ends.
 #[derive(Debug, Default)]
@@ -32,8 +32,8 @@ impl WorkerJobs {
 impl Node {
     /// The process that decides whether this copy is still wanted, and that is told when it moves or is lost.
     /// That is its creator, or the job's driver once the creator has died.
-    pub(crate) fn responsible_for(&self, version: Version) -> OwnerId {
-        let creator = version.record.owner;
+    pub(crate) fn responsible_for(&self, attempt_id: AttemptId) -> OwnerId {
+        let creator = attempt_id.record.owner;
         match self.transport.is_dead(creator.into()) {
             true => self.worker_jobs.job_of(creator).map_or(creator, |job| job.driver),
             false => creator,
@@ -41,14 +41,14 @@ impl Node {
     }
 
     /// Whether nobody is left who could want this copy, so that it should be neither accepted nor sent on.
-    pub(crate) fn is_abandoned(&self, version: Version) -> bool {
-        self.transport.is_dead(self.responsible_for(version).into())
+    pub(crate) fn is_abandoned(&self, attempt_id: AttemptId) -> bool {
+        self.transport.is_dead(self.responsible_for(attempt_id).into())
     }
 
     /// Call this before a copy of this version is stored or pushed.
-    pub(crate) fn note_job_of(&mut self, version: Version, job: Option<JobId>) {
+    pub(crate) fn note_job_of(&mut self, attempt_id: AttemptId, job: Option<JobId>) {
         if let Some(job) = job.filter(|job| !self.transport.is_dead(job.driver.into())) {
-            self.worker_jobs.note(version.record.owner, job);
+            self.worker_jobs.note(attempt_id.record.owner, job);
             // The job may end while the worker is out of reach, and only those who know the driver are told.
             self.make_contact(job.driver);
         }
@@ -64,11 +64,13 @@ impl Node {
         }
     }
 
-    pub(crate) fn report_sought_replicas(&mut self, owner: OwnerId, versions: &[Version]) {
-        let of = |&version: &Version| self.store.parts_of(version).iter().map(move |it| (version, it.indices.clone()));
-        let replicas: Vec<_> = versions.iter().flat_map(of).collect();
+    pub(crate) fn report_sought_replicas(&mut self, owner: OwnerId, attempt_ids: &[AttemptId]) {
+        let of = |&attempt_id: &AttemptId| {
+            self.store.parts_of(attempt_id).iter().map(move |it| (attempt_id, it.indices.clone()))
+        };
+        let replicas: Vec<_> = attempt_ids.iter().flat_map(of).collect();
         if !replicas.is_empty() {
-            self.tell_owner(owner, NodeToOwner::Replicas { stamp: self.store.last_stamp(), replicas });
+            self.tell_owner(owner, NodeToOwner::ReplicaReport { stamp: self.store.last_stamp(), replicas });
         }
     }
 

@@ -8,8 +8,8 @@
 use std::time::Duration;
 
 use crate::node::IoJobId;
-use crate::time::Time;
-use crate::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::io::{IO_JOBS_AT_ONCE, Pending};
 use super::store::Part;
-use crate::ids::{OwnerId, Version};
-use crate::message::{LIST_LIMIT, NodeToOwner};
 use crate::node::{IoJob, Node};
-use crate::timing::DISK_UNUSABLE_AFTER;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
+use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 use crate::{Map, Set};
 
 /// The owners that have been told that the disk is unreadable, and not yet that it has recovered.
@@ -27,7 +27,7 @@ impl Node {
         let stalled_for = self.disk.unreadable_for(self.now);
         if stalled_for < DISK_UNUSABLE_AFTER {
             for owner in mem::take(&mut self.told_of_stall) {
-                self.tell_owner(owner, NodeToOwner::DiskStirred);
+                self.tell_owner(owner, NodeToOwner::DiskRecovered);
             }
         } else if self.told_of_stall.is_empty() {
             self.report_stall(stalled_for);
@@ -37,15 +37,15 @@ impl Node {
     /// The file is drawn at random, so that one file that always fails does not make the whole disk look unreadable.
     fn probe_disk(&mut self) {
         let on_disk = || self.store.iter().filter(|(_, part)| has_bytes_on_disk(part));
-        let (version, part) = on_disk().nth(self.rng.usize(..on_disk().count())).expect("it is in range");
+        let (attempt_id, part) = on_disk().nth(self.rng.usize(..on_disk().count())).expect("it is in range");
         let file = part.file().expect("it is on disk");
-        self.run_io(IoJob::Load(vec![part.extent(0..1)]), Pending::Probe(version, file), None);
+        self.run_io(IoJob::Load(vec![part.extent(0..1)]), Pending::Probe(attempt_id, file), None);
     }
 
     fn report_stall(&mut self, stalled_for: Duration) {
-        let mut by_owner = Map::<OwnerId, Vec<(Version, Range<u32>)>>::default();
-        for (version, part) in self.store.iter().filter(|(_, part)| has_bytes_on_disk(part)) {
-            by_owner.entry(self.responsible_for(version)).or_default().push((version, part.indices.clone()));
+        let mut by_owner = Map::<OwnerId, Vec<(AttemptId, Range<u32>)>>::default();
+        for (attempt_id, part) in self.store.iter().filter(|(_, part)| has_bytes_on_disk(part)) {
+            by_owner.entry(self.responsible_for(attempt_id)).or_default().push((attempt_id, part.indices.clone()));
         }
         for (owner, copies) in by_owner {
             self.told_of_stall.insert(owner);

@@ -8,14 +8,14 @@ use std::mem;
 use super::compaction::Compacting;
 use super::store::{Part, Stamp};
 use crate::Map;
-use crate::ids::Version;
-use crate::message::RequestId;
 use crate::node::copying::repairs::RepairLoad;
 use crate::node::credit::{ByteCredit, Consumer, Grant};
 use crate::node::reading::request::PullRequest;
 use crate::node::reading::serve::Reply;
 use crate::node::{Effect, Extent, FileId, Incident, IoError, IoJob, IoJobId, IoResult, Node};
-use crate::segment::Contents;
+use crate::protocol::ids::AttemptId;
+use crate::protocol::message::RequestId;
+use crate::protocol::segment::Contents;
 
 /// The most reads, spills and compactions that run at once, each kind counted apart.
 pub(super) const IO_JOBS_AT_ONCE: usize = 16;
@@ -43,14 +43,14 @@ pub(crate) enum Pending {
     /// The ranges of a large piece are being joined into one buffer.
     Join(Box<PullRequest>),
     Serve(Box<Reply>),
-    Probe(Version, FileId),
+    Probe(AttemptId, FileId),
     Repair(Box<RepairLoad>),
 }
 
 /// A stored part that is being written anew, with these contents. It may be changed or dropped meanwhile.
 #[derive(Debug)]
 pub(crate) struct Rewrite {
-    pub version: Version,
+    pub attempt_id: AttemptId,
     pub stamp: Stamp,
     pub contents: Contents,
 }
@@ -147,9 +147,9 @@ impl Node {
             Pending::Pull(id) => self.on_loaded(id, results),
             Pending::Join(request) => self.on_joined(*request, only()),
             Pending::Serve(reply) => self.on_loaded_for_reply(*reply, results),
-            Pending::Probe(version, file) => {
+            Pending::Probe(attempt_id, file) => {
                 if only() == Err(IoError::Damaged) {
-                    self.drop_corrupt_copy(version, |part| part.file() == Some(file));
+                    self.drop_corrupt_copy(attempt_id, |part| part.file() == Some(file));
                 }
             }
             Pending::Repair(load) => self.on_loaded_for_repair(*load, only()),
@@ -159,13 +159,13 @@ impl Node {
     /// Drops the part that has proved corrupt, and says whether it was still there. Only a failed checksum or
     /// [`IoError::Damaged`] proves that. `is_corrupt` should name the file that was read, since compaction may have
     /// replaced and deleted that file meanwhile.
-    pub(crate) fn drop_corrupt_copy(&mut self, version: Version, is_corrupt: impl Fn(&Part) -> bool) -> bool {
-        let Some(part) = self.store.parts_of(version).iter().find(|part| is_corrupt(part)) else { return false };
+    pub(crate) fn drop_corrupt_copy(&mut self, attempt_id: AttemptId, is_corrupt: impl Fn(&Part) -> bool) -> bool {
+        let Some(part) = self.store.parts_of(attempt_id).iter().find(|part| is_corrupt(part)) else { return false };
         let (stamp, indices) = (part.stamp, part.indices.clone());
         self.counters.corrupt_copies += 1;
         self.note(Incident::CorruptCopy);
-        self.report_lost_replica(version, indices);
-        self.store.remove_part(version, stamp);
+        self.report_lost_replica(attempt_id, indices);
+        self.store.remove_part(attempt_id, stamp);
         true
     }
 }

@@ -11,10 +11,10 @@ use std::ops::Range;
 
 use super::io::{IO_JOBS_AT_ONCE, Pending, Rewrite};
 use super::store::{Part, Place, Role, SpillRank, Stamp};
-use crate::ids::{NodeId, Version};
-use crate::message::RequestId;
 use crate::node::{Caching, Effect, Extent, FileId, Incident, IoJob, Node};
-use crate::segment::Segment;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::message::RequestId;
+use crate::protocol::segment::Segment;
 
 /// Few enough that the disk stays free for reads.
 const EARLY_SPILLS_AT_ONCE: usize = 3;
@@ -27,13 +27,15 @@ pub(crate) struct Upkeep {
     spilling_bytes: u64,
     /// Parts up to this one are being spilled, or have been.
     spilled_up_to: SpillRank,
-    awaiting_room: VecDeque<(Version, Stamp, Depositor)>,
+    awaiting_room: VecDeque<(AttemptId, Stamp, Depositor)>,
 }
 
 impl Upkeep {
     /// Whether this part has arrived, but may yet be refused for lack of room.
-    pub fn is_awaiting_room(&self, version: Version, stamp: Stamp) -> bool {
-        self.awaiting_room.iter().any(|&(its_version, its_stamp, _)| (its_version, its_stamp) == (version, stamp))
+    pub fn is_awaiting_room(&self, attempt_id: AttemptId, stamp: Stamp) -> bool {
+        self.awaiting_room
+            .iter()
+            .any(|&(its_attempt_id, its_stamp, _)| (its_attempt_id, its_stamp) == (attempt_id, stamp))
     }
 }
 
@@ -47,15 +49,15 @@ pub(crate) enum Depositor {
 impl Node {
     pub(crate) fn deposit(
         &mut self,
-        version: Version,
+        attempt_id: AttemptId,
         indices: Range<u32>,
         segment: Segment,
         role: Role,
         from: Depositor,
     ) {
-        self.make_contact(self.responsible_for(version));
-        let stamp = self.store.insert(self.now, version, indices, segment, role);
-        self.upkeep.awaiting_room.push_back((version, stamp, from));
+        self.make_contact(self.responsible_for(attempt_id));
+        let stamp = self.store.insert(self.now, attempt_id, indices, segment, role);
+        self.upkeep.awaiting_room.push_back((attempt_id, stamp, from));
     }
 
     pub(crate) fn make_room(&mut self) {
@@ -74,13 +76,13 @@ impl Node {
                 false if self.disk.is_unwritable(self.now) => self.upkeep.awaiting_room.pop_back(),
                 false => None,
             };
-            let Some((version, stamp, depositor)) = waiting else { break };
+            let Some((attempt_id, stamp, depositor)) = waiting else { break };
             if !fits {
-                self.store.remove_part(version, stamp);
+                self.store.remove_part(attempt_id, stamp);
             }
-            let kept = self.store.part(version, stamp).is_some();
+            let kept = self.store.part(attempt_id, stamp).is_some();
             match depositor {
-                Depositor::Ourselves => self.on_first_copy(version, kept),
+                Depositor::Ourselves => self.on_first_copy(attempt_id, kept),
                 Depositor::Peer(node, id) => self.answer_push(node, id, kept),
             }
         }
@@ -95,7 +97,7 @@ impl Node {
             if self.upkeep.spills == 0 {
                 self.upkeep.spilled_up_to = SpillRank::default();
             }
-            let Some((rank, version, part)) = self.store.next_to_spill(self.upkeep.spilled_up_to) else { break };
+            let Some((rank, attempt_id, part)) = self.store.next_to_spill(self.upkeep.spilled_up_to) else { break };
             let is_urgent = resident(self) > self.me.store_bytes / 5 * 4;
             let Some(caching) = (if is_urgent { Some(Caching::All) } else { self.early_spill(part) }) else { break };
             let Place::Memory(data) = &part.place else { unreachable!("it is listed as in memory") };
@@ -105,7 +107,7 @@ impl Node {
             self.upkeep.spills += 1;
             self.upkeep.spilling_bytes += contents.bytes();
             let job = IoJob::Spill { file, extents: vec![Extent::Memory(data)], caching };
-            self.start_io(job, Pending::Spill(Rewrite { version, stamp, contents }, file));
+            self.start_io(job, Pending::Spill(Rewrite { attempt_id, stamp, contents }, file));
         }
     }
 
@@ -115,18 +117,18 @@ impl Node {
         let Role::Backup { read_here } = &part.role else { return None };
         let is_worthwhile = self.upkeep.spills < EARLY_SPILLS_AT_ONCE
             && part.contents.bytes() >= EARLY_SPILL_FROM_BYTES
-            && self.roster.others().all(|node| node.machine() != self.me.id.machine());
+            && self.membership.others().all(|node| node.machine() != self.me.id.machine());
         let offset = |index| part.contents.bytes_within(0..index);
         is_worthwhile.then(|| Caching::Only(offset(read_here.start)..offset(read_here.end)))
     }
 
     /// `file` is `None` if the disk refused.
-    pub(super) fn on_spilled(&mut self, Rewrite { version, stamp, contents }: Rewrite, file: Option<FileId>) {
+    pub(super) fn on_spilled(&mut self, Rewrite { attempt_id, stamp, contents }: Rewrite, file: Option<FileId>) {
         self.upkeep.spills -= 1;
         self.upkeep.spilling_bytes -= contents.bytes();
-        let unchanged = self.store.part(version, stamp).is_some_and(|part| part.contents == contents);
+        let unchanged = self.store.part(attempt_id, stamp).is_some_and(|part| part.contents == contents);
         match file {
-            Some(file) if unchanged => self.store.replace(version, stamp, contents, Place::Disk(file)),
+            Some(file) if unchanged => self.store.replace(attempt_id, stamp, contents, Place::Disk(file)),
             Some(file) => self.effects.push(Effect::Delete(file)),
             None => {
                 self.counters.spills_failed += 1;
@@ -147,10 +149,10 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::ids::{Attempt, OwnerId, RecordId};
-    use crate::member::Member;
     use crate::node::Event;
-    use crate::time::Time;
+    use crate::protocol::ids::{Attempt, OwnerId, RecordId};
+    use crate::protocol::member::Member;
+    use crate::protocol::time::Time;
 
     const MIB: u64 = 1 << 20;
     const BACKUP: Role = Role::Backup { read_here: 1..2 };
@@ -173,11 +175,11 @@ mod tests {
     /// What a store of 100 MiB starts to write once it has this many parts of two pieces, each of 1 MiB.
     fn spills(parts: u64, role: Role, peers_machine: u32) -> Vec<Caching> {
         let mut node = Node::new(Arc::unwrap_or_clone(member(NodeId::new(0, 0))), 0, Time(0));
-        node.handle(Time(0), Event::Met(member(NodeId::new(peers_machine, 1))));
+        node.handle(Time(0), Event::HandshakeCompleted(member(NodeId::new(peers_machine, 1))));
         let segment = Segment::new([MIB, 2 * MIB], vec![0; 2 << 20].into());
         for serial in 0..parts {
             let record = RecordId { owner: OwnerId::driver(node.me.id, 0), serial, item: 0 };
-            node.store.insert(Time(0), Version { record, attempt: Attempt(0) }, 0..2, segment.clone(), role.clone());
+            node.store.insert(Time(0), AttemptId { record, attempt: Attempt(0) }, 0..2, segment.clone(), role.clone());
         }
         node.start_spills();
         let caching = |effect| match effect {

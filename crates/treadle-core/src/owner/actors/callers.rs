@@ -5,11 +5,11 @@ use std::mem;
 use std::sync::Arc;
 
 use super::lives::died;
-use crate::failure::Failure;
-use crate::ids::{Attempt, NodeId, RecordId, Version};
-use crate::message::{OwnerToOwner, Whereabouts};
 use crate::owner::Owner;
-use crate::time::Time;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::message::{ActorState, OwnerToOwner};
+use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -34,12 +34,12 @@ pub(super) enum Obstacle {
 
 #[derive(Debug)]
 pub(crate) struct Caller {
-    pub whereabouts: Whereabouts,
+    pub actor_state: ActorState,
     /// An instance that we know has ended, though its owner has not said so yet.
     pub ended_epoch: Option<Attempt>,
     /// The instance that the calls that are out were sent to.
     pub sent_to: Option<Attempt>,
-    /// See [`Call::round`](crate::message::Call::round).
+    /// See [`ActorCall::round`](crate::protocol::message::Call::round).
     pub round: u32,
     /// While there are any, we hold the actor.
     unfinished: usize,
@@ -113,9 +113,9 @@ impl Callers {
         }
     }
 
-    pub fn update(&mut self, actor: RecordId, whereabouts: Whereabouts) {
-        if let Some(caller) = self.all.get_mut(&actor).filter(|it| !matches!(it.whereabouts, Whereabouts::Dead(_))) {
-            caller.whereabouts = whereabouts;
+    pub fn update(&mut self, actor: RecordId, actor_state: ActorState) {
+        if let Some(caller) = self.all.get_mut(&actor).filter(|it| !matches!(it.actor_state, ActorState::Dead(_))) {
+            caller.actor_state = actor_state;
             self.stir(actor);
         }
     }
@@ -142,7 +142,7 @@ impl Callers {
         self.stirred_mut(actor).out -= 1;
     }
 
-    pub fn withdraw(&mut self, actor: RecordId, call: Version) {
+    pub fn withdraw(&mut self, actor: RecordId, call: AttemptId) {
         self.fresh_round += 1;
         self.get_mut(actor).withdrawn.insert(call.record.serial, call.attempt);
     }
@@ -156,7 +156,7 @@ impl Callers {
     }
 
     /// The node has reported on a call that is not out. Returns its actor, if it was withdrawn.
-    pub fn take_withdrawn(&mut self, call: Version) -> Option<RecordId> {
+    pub fn take_withdrawn(&mut self, call: AttemptId) -> Option<RecordId> {
         let serial = call.record.serial;
         let (&actor, caller) = self.all.iter_mut().find(|(_, it)| it.withdrawn.get(&serial) == Some(&call.attempt))?;
         caller.withdrawn.remove(&serial);
@@ -177,17 +177,17 @@ impl Callers {
 
 impl Caller {
     fn host(&self) -> Option<NodeId> {
-        if let Whereabouts::At { node, .. } = self.whereabouts { Some(node) } else { None }
+        if let ActorState::At { node, .. } = self.actor_state { Some(node) } else { None }
     }
 }
 
 impl Owner {
     pub(super) fn follow_actor(&mut self, actor: RecordId) -> &mut Caller {
         if !self.callers.all.contains_key(&actor) {
-            self.tell_owner(actor.owner, OwnerToOwner::FollowActor(actor));
+            self.tell_owner(actor.owner, OwnerToOwner::SubscribeToActor(actor));
         }
         self.callers.all.entry(actor).or_insert_with(|| Caller {
-            whereabouts: Whereabouts::Starting,
+            actor_state: ActorState::Starting,
             ended_epoch: None,
             sent_to: None,
             round: self.callers.fresh_round,
@@ -225,10 +225,10 @@ impl Owner {
     /// We have asked for the actor to be killed, so our later calls must not reach the instance that is running.
     pub(super) fn expect_death(&mut self, actor: RecordId, restart: bool) {
         let caller = self.follow_actor(actor);
-        match caller.whereabouts {
-            Whereabouts::At { epoch, .. } if restart => caller.ended_epoch = Some(epoch),
+        match caller.actor_state {
+            ActorState::At { epoch, .. } if restart => caller.ended_epoch = Some(epoch),
             _ if restart => {}
-            _ => self.callers.update(actor, Whereabouts::Dead(died(actor, "it was killed by `kill`"))),
+            _ => self.callers.update(actor, ActorState::Dead(died(actor, "it was killed by `kill`"))),
         }
     }
 
@@ -246,9 +246,9 @@ impl Owner {
         let position = caller.sent.iter().rposition(|&sent| sent == serial).expect("it was out until now");
         for later in caller.sent.split_off(position + 1).into_iter().rev() {
             self.callers.get_mut(actor).withdrawn.remove(&later);
-            if let Some(version) = self.oldest_attempt_out(later) {
-                self.land(version, None);
-                self.try_again(version.record);
+            if let Some(attempt_id) = self.oldest_attempt_out(later) {
+                self.land(attempt_id, None);
+                self.try_again(attempt_id.record);
             }
         }
     }

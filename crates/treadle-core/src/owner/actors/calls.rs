@@ -12,13 +12,13 @@ use std::sync::Arc;
 use super::callers::{Caller, Obstacle};
 use super::lives::died;
 use crate::BUDGET;
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{Attempt, NodeId, RecordId};
-use crate::member::Health;
-use crate::message::{Call, Whereabouts};
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Status};
-use crate::timing::LATE_ANSWERS_WITHIN;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{Attempt, NodeId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorCall, ActorState};
+use crate::protocol::timing::LATE_ANSWERS_WITHIN;
 
 /// An async actor's calls may wait for each other, so this is far more than a round trip needs.
 const MOST_OUT: usize = 1 << 16;
@@ -39,29 +39,29 @@ fn unavailable(actor: RecordId, reason: &str) -> Arc<Failure> {
 
 impl Owner {
     fn outlook(&self, actor: RecordId, caller: &Caller) -> Outlook {
-        match (&caller.whereabouts, self.health(actor.owner)) {
-            (Whereabouts::Dead(failure), _) => Outlook::Fail(failure.clone()),
+        match (&caller.actor_state, self.health(actor.owner)) {
+            (ActorState::Dead(failure), _) => Outlook::Fail(failure.clone()),
             (_, Health::Dead) => Outlook::Fail(died(actor, "the process that created it died")),
             (_, Health::GivenUp) => Outlook::Blocked(lost(actor.object(0), Loss::ActorOwnerSilent)),
-            (Whereabouts::Unavailable(loss), _) => Outlook::Blocked(loss.clone()),
-            (Whereabouts::Starting, _) => Outlook::AwaitStart,
-            (&Whereabouts::At { node, .. }, _) if self.health(node) >= Health::GivenUp => {
+            (ActorState::Unavailable(loss), _) => Outlook::Blocked(loss.clone()),
+            (ActorState::Starting, _) => Outlook::AwaitStart,
+            (&ActorState::At { node, .. }, _) if self.health(node) >= Health::GivenUp => {
                 let waited = caller.interrupted_at.is_some_and(|at| self.now - at >= LATE_ANSWERS_WITHIN);
                 if waited { Outlook::Blocked(lost(actor.object(0), Loss::ActorSilent)) } else { Outlook::AwaitNews }
             }
-            (&Whereabouts::At { epoch, .. }, _) if caller.ended_epoch >= Some(epoch) => Outlook::AwaitNews,
-            (&Whereabouts::At { node, epoch }, _) => Outlook::Send(node, epoch),
+            (&ActorState::At { epoch, .. }, _) if caller.ended_epoch >= Some(epoch) => Outlook::AwaitNews,
+            (&ActorState::At { node, epoch }, _) => Outlook::Send(node, epoch),
         }
     }
 
     /// Whether a call to this actor, to which we hold a handle, would have to wait for it.
     pub(crate) fn is_actor_out_of_reach(&mut self, actor: RecordId) -> bool {
-        let whereabouts = self.follow_actor(actor).whereabouts.clone();
-        match whereabouts {
+        let actor_state = self.follow_actor(actor).actor_state.clone();
+        match actor_state {
             _ if self.health(actor.owner) == Health::Dead => false,
-            Whereabouts::Starting | Whereabouts::Unavailable(_) => true,
-            Whereabouts::At { node, .. } => self.health(node) == Health::Suspect || self.is_given_up(node),
-            Whereabouts::Dead(_) => false,
+            ActorState::Starting | ActorState::Unavailable(_) => true,
+            ActorState::At { node, .. } => self.health(node) == Health::Suspect || self.is_given_up(node),
+            ActorState::Dead(_) => false,
         }
     }
 
@@ -122,8 +122,8 @@ impl Owner {
             return false;
         }
         for serial in mem::take(&mut self.callers.get_mut(actor).sent) {
-            if let Some(version) = self.oldest_attempt_out(serial) {
-                self.abandon(version);
+            if let Some(attempt_id) = self.oldest_attempt_out(serial) {
+                self.abandon(attempt_id);
                 self.callers.get_mut(actor).limbo.push((serial, true));
             }
         }
@@ -165,7 +165,7 @@ impl Owner {
                 _ if self.task(id).is_none() => {}
                 Outlook::Fail(ref failure) => self.fail(id, failure.clone()),
                 Outlook::Send(node, epoch) if has_room && self.may_launch(id) => {
-                    self.send_attempt(id, node, None, false, Some(Call { actor, epoch, round }));
+                    self.send_attempt(id, node, None, false, Some(ActorCall { actor, epoch, round }));
                     let caller = self.callers.get_mut(actor);
                     (caller.sent_to, caller.out) = (Some(epoch), caller.out + 1);
                     caller.sent.push_back(serial);

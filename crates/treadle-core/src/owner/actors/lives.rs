@@ -3,17 +3,17 @@
 
 use std::sync::Arc;
 
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{Attempt, NodeId, OwnerId, RecordId, Version};
-use crate::member::Health;
-use crate::message::{Fate, OwnerToNode, OwnerToOwner, Product, Whereabouts};
 use crate::owner::objects::record::State;
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Submission};
-use crate::task::Strategy;
-use crate::time::Time;
-use crate::timing::{LEASE, LEASE_SLACK};
-use crate::wire::Blob;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorState, AttemptResult, OwnerToNode, OwnerToOwner, TaskOutput};
+use crate::protocol::task::Strategy;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{LEASE, LEASE_SLACK};
+use crate::protocol::wire::Blob;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -27,7 +27,7 @@ pub(crate) struct Actors {
 
 #[derive(Debug)]
 struct Actor {
-    whereabouts: Whereabouts,
+    actor_state: ActorState,
     host: Option<(NodeId, Attempt)>,
     /// The latest instance that its node has called frozen, until it answers again. It may be in its constructor.
     frozen: Option<Attempt>,
@@ -38,7 +38,7 @@ struct Actor {
 
 impl Actors {
     pub fn is_alive(&self, id: RecordId) -> bool {
-        !self.all.is_empty() && self.all.get(&id).is_some_and(|it| !matches!(it.whereabouts, Whereabouts::Dead(_)))
+        !self.all.is_empty() && self.all.get(&id).is_some_and(|it| !matches!(it.actor_state, ActorState::Dead(_)))
     }
 
     pub fn has_run(&self, id: RecordId) -> bool {
@@ -60,8 +60,8 @@ pub(super) fn died(actor: RecordId, reason: &str) -> Arc<Failure> {
     Arc::new(Failure::ActorDied { actor, reason: reason.to_owned(), cause: None })
 }
 
-fn silent(actor: RecordId) -> Whereabouts {
-    Whereabouts::Unavailable(lost(actor.object(0), Loss::ActorSilent))
+fn silent(actor: RecordId) -> ActorState {
+    ActorState::Unavailable(lost(actor.object(0), Loss::ActorSilent))
 }
 
 impl Owner {
@@ -84,8 +84,8 @@ impl Owner {
     /// Makes the record, so that those who find the actor's name can hold it and follow it.
     pub(super) fn conceive(&mut self, id: RecordId, named: bool) {
         self.create(id, 1);
-        let (whereabouts, followers) = (Whereabouts::Starting, Set::default());
-        let actor = Actor { whereabouts, host: None, frozen: None, followers, named, has_run: false };
+        let (actor_state, followers) = (ActorState::Starting, Set::default());
+        let actor = Actor { actor_state, host: None, frozen: None, followers, named, has_run: false };
         self.actors.all.insert(id, actor);
     }
 
@@ -93,7 +93,7 @@ impl Owner {
         self.expect_death(actor, restart);
         if !restart {
             // From here too, so that it reaches the driver before our next claim of the name.
-            self.unname(actor);
+            self.remove_actor_name(actor);
         }
         self.tell_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
     }
@@ -113,34 +113,34 @@ impl Owner {
         }
     }
 
-    pub(crate) fn on_follow_actor(&mut self, follower: OwnerId, id: RecordId) {
-        let whereabouts = match self.actors.all.get_mut(&id) {
+    pub(crate) fn on_subscribe_to_actor(&mut self, follower: OwnerId, id: RecordId) {
+        let actor_state = match self.actors.all.get_mut(&id) {
             Some(actor) => {
                 actor.followers.insert(follower);
-                actor.whereabouts.clone()
+                actor.actor_state.clone()
             }
-            None => Whereabouts::Dead(died(id, "every handle to it was dropped")),
+            None => ActorState::Dead(died(id, "every handle to it was dropped")),
         };
-        self.tell_owner(follower, OwnerToOwner::Actor { actor: id, whereabouts });
+        self.tell_owner(follower, OwnerToOwner::ActorState { actor: id, actor_state });
     }
 
-    fn publish(&mut self, id: RecordId, whereabouts: Whereabouts) {
+    fn publish(&mut self, id: RecordId, actor_state: ActorState) {
         let actor = self.actors.all.get_mut(&id).expect("only a known actor has news");
-        if actor.whereabouts != whereabouts {
-            actor.whereabouts = whereabouts.clone();
+        if actor.actor_state != actor_state {
+            actor.actor_state = actor_state.clone();
             actor.followers.retain(|&follower| !self.transport.is_dead(follower.into()));
             for follower in actor.followers.clone() {
-                self.tell_owner(follower, OwnerToOwner::Actor { actor: id, whereabouts: whereabouts.clone() });
+                self.tell_owner(follower, OwnerToOwner::ActorState { actor: id, actor_state: actor_state.clone() });
             }
         }
     }
 
-    pub(crate) fn on_constructed(&mut self, node: NodeId, version: Version, product: Product) {
-        let id = version.record;
+    pub(crate) fn on_constructed(&mut self, node: NodeId, attempt_id: AttemptId, output: TaskOutput) {
+        let id = attempt_id.record;
         if self.records[&id].is_pending() {
-            self.take_fate(version, Fate::Made(product));
+            self.take_result(attempt_id, AttemptResult::Succeeded(output));
         } else {
-            self.discard(version, Fate::Made(product));
+            self.discard(attempt_id, AttemptResult::Succeeded(output));
         }
         self.forget_parking(id);
         let task = self.task_mut(id);
@@ -149,18 +149,18 @@ impl Owner {
             self.shed_arguments(id);
         }
         let actor = self.actors.all.get_mut(&id).expect("a constructor is out only while its actor lives");
-        (actor.host, actor.has_run) = (Some((node, version.attempt)), true);
-        self.publish_host(id, node, version.attempt);
+        (actor.host, actor.has_run) = (Some((node, attempt_id.attempt)), true);
+        self.publish_host(id, node, attempt_id.attempt);
     }
 
     fn publish_host(&mut self, id: RecordId, node: NodeId, epoch: Attempt) {
         let is_frozen = self.actors.all[&id].frozen == Some(epoch);
-        self.publish(id, if is_frozen { silent(id) } else { Whereabouts::At { node, epoch } });
+        self.publish(id, if is_frozen { silent(id) } else { ActorState::At { node, epoch } });
     }
 
     /// A frozen instance is never restarted, since it keeps its state and its resources, and may go on at any moment.
     pub(crate) fn on_actor_frozen(&mut self, id: RecordId, epoch: Attempt, is_frozen: bool) {
-        let is_alive = |actor: &&mut Actor| !matches!(actor.whereabouts, Whereabouts::Dead(_));
+        let is_alive = |actor: &&mut Actor| !matches!(actor.actor_state, ActorState::Dead(_));
         if let Some(actor) = self.actors.all.get_mut(&id).filter(is_alive).filter(|it| it.frozen <= Some(epoch)) {
             actor.frozen = is_frozen.then_some(epoch);
             self.tend_actor(id);
@@ -193,7 +193,7 @@ impl Owner {
             return self.end_actor(id, reason, None);
         }
         self.stop_instance(id, true);
-        self.publish(id, Whereabouts::Starting);
+        self.publish(id, ActorState::Starting);
         self.task_mut(id).stage = Stage::Waiting;
         self.review(id);
     }
@@ -214,9 +214,9 @@ impl Owner {
 
     fn bury_actor(&mut self, id: RecordId, failure: Arc<Failure>, force: bool) {
         self.stop_instance(id, force);
-        self.publish(id, Whereabouts::Dead(failure.clone()));
+        self.publish(id, ActorState::Dead(failure.clone()));
         if self.actors.all[&id].named {
-            self.unname(id);
+            self.remove_actor_name(id);
         }
         if self.records[&id].is_pending() {
             self.resolve(id, State::Failed(failure));
@@ -232,7 +232,7 @@ impl Owner {
         match self.health(node) {
             Health::Healthy => {
                 self.actors.granted_at.insert(node, self.clock.real());
-                self.tell_node(node, OwnerToNode::Lease { asked });
+                self.tell_node(node, OwnerToNode::GrantLease { asked });
             }
             Health::Suspect | Health::GivenUp => _ = self.actors.ungranted.insert(node, asked),
             Health::Dead => _ = self.actors.granted_at.remove(&node),
@@ -240,10 +240,10 @@ impl Owner {
     }
 
     pub(crate) fn tend_actors(&mut self) {
-        let is_settled = |actor: &Actor| match actor.whereabouts {
-            Whereabouts::At { node, .. } => self.health(node) < Health::GivenUp,
-            Whereabouts::Starting | Whereabouts::Unavailable(_) => false,
-            Whereabouts::Dead(_) => true,
+        let is_settled = |actor: &Actor| match actor.actor_state {
+            ActorState::At { node, .. } => self.health(node) < Health::GivenUp,
+            ActorState::Starting | ActorState::Unavailable(_) => false,
+            ActorState::Dead(_) => true,
         };
         let unsettled = self.actors.all.iter().filter(|(_, actor)| !is_settled(actor));
         for id in unsettled.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -273,7 +273,7 @@ impl Owner {
                 self.publish(id, silent(id));
             }
             // Callers that heard nothing would give up on it before it could be restarted.
-            Health::GivenUp if !lease_over => self.publish(id, Whereabouts::Starting),
+            Health::GivenUp if !lease_over => self.publish(id, ActorState::Starting),
             Health::GivenUp => self.leave_node(id, node, "does not answer"),
             Health::Dead => self.leave_node(id, node, "died"),
         }
@@ -284,7 +284,7 @@ impl Owner {
         self.restart_or_end(id, format!("node {node} {what_happened}"));
         if let Some(task) = self.task(id).filter(|_| self.actors.is_alive(id)) {
             let class = task.template.name.trim_end_matches(".__init__");
-            let address = self.view.listings.get(&node).map(|it| format!(" at {}", it.member.address()));
+            let address = self.view.member_states.get(&node).map(|it| format!(" at {}", it.member.address()));
             self.warn(format!(
                 "Actor {class} ({id}) is being restarted, because node {node}{} {what_happened}. Its state is reset: \
                  the constructor runs again. To have an actor wait for a paused or cut-off node instead, leave \
@@ -304,11 +304,11 @@ impl Owner {
         let mut nodes = self.flights.of(id.serial).iter().map(|flight| flight.node).chain(self.tied_to(id));
         let is_cut_off = !self.has_no_node() && nodes.any(|node| self.is_given_up(node));
         let is_frozen = self.flights.of(id.serial).iter().any(|it| Some(it.attempt) == self.actors.all[&id].frozen);
-        let whereabouts = match self.blocked.loss(id) {
-            Some(loss) => Whereabouts::Unavailable(loss.clone()),
+        let actor_state = match self.blocked.loss(id) {
+            Some(loss) => ActorState::Unavailable(loss.clone()),
             None if is_cut_off || is_frozen => silent(id),
-            None => Whereabouts::Starting,
+            None => ActorState::Starting,
         };
-        self.publish(id, whereabouts);
+        self.publish(id, actor_state);
     }
 }

@@ -1,12 +1,12 @@
 //! Actors' names. They live with the job's driver, which lives as long as anything that could ask for one.
 
 use crate::Map;
-use crate::failure::{Loss, lost};
-use crate::ids::{OwnerId, RecordId, Ticket};
-use crate::member::Health;
-use crate::message::OwnerToOwner;
-use crate::owner::waiting::tickets::Question;
-use crate::owner::{Answer, NamedActor, Owner, Step};
+use crate::owner::waiting::operations::Question;
+use crate::owner::{Answer, Owner, Step};
+use crate::protocol::failure::{Loss, lost};
+use crate::protocol::ids::{OperationId, OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{NamedActor, OwnerToOwner};
 
 #[derive(Debug, Default)]
 pub(crate) struct Names {
@@ -31,31 +31,37 @@ impl Owner {
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
         let (driver, claimant) = (self.driver_id(), claim.as_ref().map(|claim| claim.actor));
         claimant.into_iter().for_each(|actor| self.conceive(actor, true));
-        let ticket = self.tickets.issue(Question::Name { driver: driver.into(), claimant });
-        self.tell_owner(driver, OwnerToOwner::Name { ticket, name, claim });
+        let operation = self.operations.issue(Question::Name { driver: driver.into(), claimant });
+        self.tell_owner(driver, OwnerToOwner::ResolveActorName { operation, name, claim });
         self.fail_names_if_driver_is_lost();
-        Step::Pending(ticket)
+        Step::Pending(operation)
     }
 
-    pub(super) fn unname(&mut self, actor: RecordId) {
-        self.tell_owner(self.driver_id(), OwnerToOwner::Unname(actor));
+    pub(super) fn remove_actor_name(&mut self, actor: RecordId) {
+        self.tell_owner(self.driver_id(), OwnerToOwner::RemoveActorName(actor));
     }
 
-    pub(crate) fn on_name(&mut self, from: OwnerId, ticket: Ticket, name: String, claim: Option<NamedActor>) {
-        let holder = self.names.actors.get(&name).cloned();
-        if let Some(claim) = claim.filter(|_| holder.is_none()) {
+    pub(crate) fn on_resolve_actor_name(
+        &mut self,
+        from: OwnerId,
+        operation: OperationId,
+        name: String,
+        claim: Option<NamedActor>,
+    ) {
+        let existing = self.names.actors.get(&name).cloned();
+        if let Some(claim) = claim.filter(|_| existing.is_none()) {
             self.names.names.insert(claim.actor, name.clone());
             self.names.actors.insert(name, claim);
         }
-        self.tell_owner(from, OwnerToOwner::Named { ticket, holder });
+        self.tell_owner(from, OwnerToOwner::ActorNameResolved { operation, existing });
     }
 
-    pub(crate) fn on_named(&mut self, ticket: Ticket, holder: Option<NamedActor>) {
-        if let Some(&Question::Name { claimant, .. }) = self.tickets.open.get(&ticket) {
-            let granted = claimant.filter(|_| holder.is_none());
-            claimant.filter(|_| holder.is_some()).into_iter().for_each(|actor| self.withdraw_claim(actor));
-            self.answer(ticket, Answer::Name(holder));
-            self.tickets.open.extend(granted.map(|actor| (ticket, Question::Granted(actor))));
+    pub(crate) fn on_actor_name_resolved(&mut self, operation: OperationId, existing: Option<NamedActor>) {
+        if let Some(&Question::Name { claimant, .. }) = self.operations.open.get(&operation) {
+            let granted = claimant.filter(|_| existing.is_none());
+            claimant.filter(|_| existing.is_some()).into_iter().for_each(|actor| self.withdraw_claim(actor));
+            self.answer(operation, Answer::Name(existing));
+            self.operations.open.extend(granted.map(|actor| (operation, Question::Granted(actor))));
         }
     }
 
@@ -68,17 +74,17 @@ impl Owner {
     }
 
     pub(crate) fn fail_names_if_driver_is_lost(&mut self) {
-        for ticket in self.tickets.those(|question| matches!(question, Question::Name { .. })) {
+        for operation in self.operations.those(|question| matches!(question, Question::Name { .. })) {
             let cause = match self.health(self.driver_id()) {
                 Health::Healthy | Health::Suspect => return,
                 Health::GivenUp => Loss::OwnerSilent,
                 Health::Dead => Loss::OwnerDied,
             };
-            if let Some(&Question::Name { claimant: Some(actor), .. }) = self.tickets.open.get(&ticket) {
+            if let Some(&Question::Name { claimant: Some(actor), .. }) = self.operations.open.get(&operation) {
                 self.withdraw_claim(actor);
             }
             let registry = RecordId { owner: self.driver_id(), serial: 0, item: 0 }.object(0);
-            self.answer(ticket, Answer::Failed(registry, lost(registry, cause)));
+            self.answer(operation, Answer::Failed(registry, lost(registry, cause)));
         }
     }
 }

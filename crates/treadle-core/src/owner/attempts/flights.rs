@@ -5,11 +5,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::Map;
-use crate::ids::{Attempt, NodeId, RecordId, Version};
-use crate::message::{Children, OwnerToNode};
 use crate::owner::Owner;
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::message::{ChildPolicy, OwnerToNode};
+use crate::protocol::task::Kind;
 use crate::serial_map::SerialMap;
-use crate::task::Kind;
 
 #[derive(Debug, Default)]
 pub(crate) struct Flights {
@@ -31,8 +31,8 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
-    pub fn version(&self, record: RecordId) -> Version {
-        Version { record, attempt: self.attempt }
+    pub fn attempt_id(&self, record: RecordId) -> AttemptId {
+        AttemptId { record, attempt: self.attempt }
     }
 }
 
@@ -53,16 +53,16 @@ impl Flights {
         self.by_task.contains_key(&serial)
     }
 
-    pub fn get(&self, version: Version) -> Option<&Flight> {
-        self.of(version.record.serial).iter().find(|flight| flight.attempt == version.attempt)
+    pub fn get(&self, attempt_id: AttemptId) -> Option<&Flight> {
+        self.of(attempt_id.record.serial).iter().find(|flight| flight.attempt == attempt_id.attempt)
     }
 
-    pub fn get_mut(&mut self, version: Version) -> Option<&mut Flight> {
-        self.by_task.get_mut(&version.record.serial)?.iter_mut().find(|flight| flight.attempt == version.attempt)
+    pub fn get_mut(&mut self, attempt_id: AttemptId) -> Option<&mut Flight> {
+        self.by_task.get_mut(&attempt_id.record.serial)?.iter_mut().find(|flight| flight.attempt == attempt_id.attempt)
     }
 
-    pub fn is_out(&self, version: Version) -> bool {
-        self.get(version).is_some()
+    pub fn is_out(&self, attempt_id: AttemptId) -> bool {
+        self.get(attempt_id).is_some()
     }
 
     pub fn add(&mut self, serial: u64, flight: Flight) {
@@ -70,11 +70,11 @@ impl Flights {
         *self.count_by_node.entry(flight.node).or_default() += 1;
     }
 
-    fn take(&mut self, version: Version) -> Option<Flight> {
-        let out = self.by_task.get_mut(&version.record.serial)?;
-        let flight = out.remove(out.iter().position(|flight| flight.attempt == version.attempt)?);
+    fn take(&mut self, attempt_id: AttemptId) -> Option<Flight> {
+        let out = self.by_task.get_mut(&attempt_id.record.serial)?;
+        let flight = out.remove(out.iter().position(|flight| flight.attempt == attempt_id.attempt)?);
         if out.is_empty() {
-            self.by_task.remove(&version.record.serial);
+            self.by_task.remove(&attempt_id.record.serial);
         }
         crate::count_down(&mut self.count_by_node, flight.node);
         Some(flight)
@@ -82,25 +82,25 @@ impl Flights {
 }
 
 impl Owner {
-    pub(crate) fn oldest_attempt_out(&self, serial: u64) -> Option<Version> {
-        Some(self.flights.of(serial).first()?.version(self.own_record(serial)))
+    pub(crate) fn oldest_attempt_out(&self, serial: u64) -> Option<AttemptId> {
+        Some(self.flights.of(serial).first()?.attempt_id(self.own_record(serial)))
     }
 
     /// Takes an attempt off the books, if it is on them. `took` if it ran.
-    pub(crate) fn land(&mut self, version: Version, took: Option<Duration>) -> Option<Flight> {
-        let flight = self.flights.take(version)?;
-        self.vacate_seat(version.record, flight, took);
-        if let Some(actor) = self.task(version.record).and_then(|task| task.target.actor()) {
+    pub(crate) fn land(&mut self, attempt_id: AttemptId, took: Option<Duration>) -> Option<Flight> {
+        let flight = self.flights.take(attempt_id)?;
+        self.vacate_seat(attempt_id.record, flight, took);
+        if let Some(actor) = self.task(attempt_id.record).and_then(|task| task.target.actor()) {
             self.callers.landed(actor);
         }
         Some(flight)
     }
 
-    pub(crate) fn on_blocked(&mut self, version: Version) {
-        if let Some(flight) = self.flights.get_mut(version) {
+    pub(crate) fn on_blocked(&mut self, attempt_id: AttemptId) {
+        if let Some(flight) = self.flights.get_mut(attempt_id) {
             let before = *flight;
             flight.work = None;
-            self.vacate_seat(version.record, before, None);
+            self.vacate_seat(attempt_id.record, before, None);
         }
     }
 
@@ -114,23 +114,23 @@ impl Owner {
     }
 
     pub(crate) fn abandon_attempts(&mut self, id: RecordId) {
-        while let Some(version) = self.oldest_attempt_out(id.serial) {
-            self.abandon(version);
+        while let Some(attempt_id) = self.oldest_attempt_out(id.serial) {
+            self.abandon(attempt_id);
         }
     }
 
     /// Writes an attempt off, and has it stopped. What it was given is kept a while, in case it passed a ref on.
-    pub(crate) fn abandon(&mut self, version: Version) {
-        let Some(Flight { node, .. }) = self.land(version, None) else { return };
-        if let Some(actor) = self.task_mut(version.record).target.actor() {
-            self.callers.withdraw(actor, version);
+    pub(crate) fn abandon(&mut self, attempt_id: AttemptId) {
+        let Some(Flight { node, .. }) = self.land(attempt_id, None) else { return };
+        if let Some(actor) = self.task_mut(attempt_id.record).target.actor() {
+            self.callers.withdraw(actor, attempt_id);
         }
-        self.lend_arguments(version, node.into());
+        self.lend_arguments(attempt_id, node.into());
         self.send_runs();
-        let stop = match self.task_mut(version.record).template.kind {
-            Kind::Actor => OwnerToNode::StopActor { actor: version.record, epoch: version.attempt, force: true },
+        let stop = match self.task_mut(attempt_id.record).template.kind {
+            Kind::Actor => OwnerToNode::StopActor { actor: attempt_id.record, epoch: attempt_id.attempt, force: true },
             Kind::Function | Kind::Method => {
-                OwnerToNode::Cancel { version, force: false, children: Children::Unwanted }
+                OwnerToNode::Cancel { attempt_id, force: false, children: ChildPolicy::Unwanted }
             }
         };
         self.tell_node(node, stop);

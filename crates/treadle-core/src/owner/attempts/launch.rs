@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::flights::Flight;
-use crate::ids::{FunctionId, NodeId, Party, RecordId};
-use crate::message::{Batch, Call, Order, OwnerToNode};
 use crate::owner::objects::puts::HELD_BYTES;
 use crate::owner::placing::backlog::WINDOW;
 use crate::owner::{Owner, Target};
-use crate::task::{Function, Kind};
-use crate::wire::Recurring;
+use crate::protocol::ids::{Endpoint, FunctionId, NodeId, RecordId};
+use crate::protocol::message::{ActorCall, Batch, OwnerToNode, TaskSpec};
+use crate::protocol::task::{Function, Kind};
+use crate::protocol::wire::DeduplicatedBlob;
 use crate::{Map, Set};
 
 /// Results up to this size ride to the owner; or up to the smaller, once it holds a great deal.
@@ -25,11 +25,11 @@ const MOST_WORK: Duration = Duration::from_millis(2);
 const BOUNCE_FROM: Duration = Duration::from_millis(20);
 /// How often a node may hand a task back because another might be idle.
 const MOST_BOUNCES: u8 = 2;
-const ORDERS_A_RUN: usize = 512;
+const SPECS_A_MESSAGE: usize = 512;
 /// How far back a brief task looks for a run of its own kind to join.
 const RUNS_PASSED: usize = 8;
 
-type Run = (Arc<Batch>, Vec<Order>);
+type Run = (Arc<Batch>, Vec<TaskSpec>);
 
 #[derive(Debug, Default)]
 pub(crate) struct Launches {
@@ -43,8 +43,8 @@ pub(crate) struct Launches {
 }
 
 impl Launches {
-    pub fn forget_node(&mut self, party: Party) {
-        if let Party::Node(node) = party {
+    pub fn forget_node(&mut self, endpoint: Endpoint) {
+        if let Endpoint::Node(node) = endpoint {
             self.knows_job.remove(&node);
         }
     }
@@ -59,8 +59,8 @@ impl Owner {
         let precious = task.retries_left == 0 || task.template.kind == Kind::Actor;
         let work = if precious { WINDOW } else { estimate.map_or(MOST_WORK, |it| it.clamp(LEAST_WORK, MOST_WORK)) };
         let is_long = |usual| usual >= BOUNCE_FROM && self.estimates.if_short(task.template.function).is_none();
-        let may_bounce = has_choice && task.bounces < MOST_BOUNCES && estimate.is_none_or(is_long);
-        self.send_attempt(id, node, Some(work), may_bounce, None);
+        let may_spill_back = has_choice && task.bounces < MOST_BOUNCES && estimate.is_none_or(is_long);
+        self.send_attempt(id, node, Some(work), may_spill_back, None);
         work
     }
 
@@ -69,8 +69,8 @@ impl Owner {
         id: RecordId,
         node: NodeId,
         work: Option<Duration>,
-        may_bounce: bool,
-        call: Option<Call>,
+        may_spill_back: bool,
+        call: Option<ActorCall>,
     ) {
         self.introduce(id, node);
         self.set_blocked_by(id, None);
@@ -80,8 +80,8 @@ impl Owner {
         let is_rerun = !record.is_pending() && !self.actors.is_alive(id);
         let inline_bytes = if is_rerun { 0 } else { inline_limit(held_bytes) };
         let task = record.task.as_mut().expect("it is queued");
-        let order = task.next_order(id.serial, may_bounce);
-        let flight = Flight { node, attempt: order.attempt, is_unacknowledged: false, work, backed_up: false };
+        let spec = task.next_order(id.serial, may_spill_back);
+        let flight = Flight { node, attempt: spec.attempt, is_unacknowledged: false, work, backed_up: false };
         self.flights.add(id.serial, flight);
         if task.has_spent_a_retry() {
             self.launches.with_retries.insert(node);
@@ -94,18 +94,18 @@ impl Owner {
                 && (batch.inline_bytes, batch.call, batch.restarted) == (inline_bytes, call, restarted)
         };
         let runs = self.launches.unsent.entry(node).or_default();
-        if let Some(orders) = run_to_join(runs, call.is_some(), fits) {
-            return orders.push(order);
+        if let Some(specs) = run_to_join(runs, call.is_some(), fits) {
+            return specs.push(spec);
         }
         let estimate = self.estimates.usual(template.function);
         let short = self.estimates.if_short(template.function).is_some();
         let batch = Batch { template: template.clone(), estimate, short, inline_bytes, call, restarted };
-        runs.push((Arc::new(batch), vec![order]));
+        runs.push((Arc::new(batch), vec![spec]));
     }
 
     pub(crate) fn introduce_job(&mut self, node: NodeId) {
         if self.launches.knows_job.insert(node) {
-            self.tell_node(node, OwnerToNode::Job(self.own_job().clone()));
+            self.tell_node(node, OwnerToNode::DefineJob(self.own_job().clone()));
         }
     }
 
@@ -113,14 +113,14 @@ impl Owner {
         self.introduce_job(node);
         self.tell_row(node);
         let task = self.records[&id].task.as_ref().expect("it is queued");
-        let table = task.table();
+        let input_list = task.input_list();
         if let Target::Function(function) = &task.target {
             let entry = self.launches.functions.entry(function.id);
             if entry.or_insert_with(|| (function.clone(), Set::default())).1.insert(node) {
-                self.tell_node(node, OwnerToNode::Define(function.id, Recurring(function.code.clone())));
+                self.tell_node(node, OwnerToNode::DefineFunction(function.id, DeduplicatedBlob(function.code.clone())));
             }
         }
-        table.into_iter().for_each(|table| self.send_table(table, node));
+        input_list.into_iter().for_each(|input_list| self.send_input_list(input_list, node));
     }
 
     pub(crate) fn send_runs(&mut self) {
@@ -128,7 +128,7 @@ impl Owner {
             return;
         }
         for (node, runs) in mem::take(&mut self.launches.unsent) {
-            runs.into_iter().for_each(|(batch, orders)| self.tell_node(node, OwnerToNode::Run { batch, orders }));
+            runs.into_iter().for_each(|(batch, specs)| self.tell_node(node, OwnerToNode::RunTasks { batch, specs }));
         }
         for node in mem::take(&mut self.launches.with_retries) {
             self.transport.request_receipt(node.into());
@@ -138,7 +138,7 @@ impl Owner {
     pub(crate) fn tend_functions(&mut self) {
         let unused = self.launches.functions.extract_if(|_, (function, _)| Arc::strong_count(function) == 1);
         for (id, (_, nodes)) in unused.collect::<Vec<_>>() {
-            nodes.into_iter().for_each(|node| self.tell_node(node, OwnerToNode::Undefine(id)));
+            nodes.into_iter().for_each(|node| self.tell_node(node, OwnerToNode::ForgetFunction(id)));
         }
     }
 }
@@ -149,9 +149,9 @@ pub(crate) fn inline_limit(held_bytes: usize) -> u32 {
 
 /// The last run, or one just before it: a worker's handful is all of one function, so brief tasks that were submitted
 /// in turns are sorted out. Calls keep their order.
-fn run_to_join(runs: &mut [Run], is_call: bool, fits: impl Fn(&Batch) -> bool) -> Option<&mut Vec<Order>> {
+fn run_to_join(runs: &mut [Run], is_call: bool, fits: impl Fn(&Batch) -> bool) -> Option<&mut Vec<TaskSpec>> {
     let may_pass = |batch: &Batch| !is_call && batch.call.is_none() && batch.is_brief();
     let passed = runs.iter().rev().take(RUNS_PASSED).take_while(|(batch, _)| may_pass(batch)).count();
-    let (_, orders) = runs.iter_mut().rev().take(passed.max(1)).find(|(batch, _)| fits(batch))?;
-    (orders.len() < ORDERS_A_RUN).then_some(orders)
+    let (_, specs) = runs.iter_mut().rev().take(passed.max(1)).find(|(batch, _)| fits(batch))?;
+    (specs.len() < SPECS_A_MESSAGE).then_some(specs)
 }

@@ -10,13 +10,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::Map;
-use crate::failure::{Failure, Interruption, Loss, lost};
-use crate::ids::{ObjectId, RecordId};
-use crate::member::Health;
 use crate::owner::Owner;
 use crate::owner::waiting::readiness::Readability;
-use crate::time::Time;
-use crate::timing::{FORGET_AFTER, LONGEST_RETRY_PAUSE, RETRY_PAUSE};
+use crate::protocol::failure::{Failure, Interruption, Loss, lost};
+use crate::protocol::ids::{ObjectId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{FORGET_AFTER, LONGEST_RETRY_PAUSE, RETRY_PAUSE};
 
 /// By serial. A task keeps its entry from when it is first parked until it ends, so that its backoff grows.
 #[derive(Debug, Default)]
@@ -182,7 +182,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::ids::{NodeId, OwnerId};
+    use crate::protocol::ids::{NodeId, OwnerId};
 
     fn interruption(occurrence: u64) -> Interruption {
         let record = RecordId { owner: OwnerId::worker(NodeId::from_bits(1), 1), serial: 1, item: 0 };

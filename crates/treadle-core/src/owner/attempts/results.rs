@@ -4,83 +4,93 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::failure::Failure;
-use crate::ids::{NodeId, Version};
-use crate::message::{Body, Ended, Fate, OwnerToOwner, Product};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
-use crate::task::{Kind, Strategy};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToOwner, TaskOutput};
+use crate::protocol::task::{Kind, Strategy};
 
 impl Owner {
-    pub(crate) fn on_ended(&mut self, node: NodeId, Ended { version, fate, took, borrower, .. }: Ended) {
-        let id = version.record;
-        if self.bequests.is_storing(version) {
-            return self.on_stored_for_heirs(version, fate);
+    pub(crate) fn on_attempt_ended(
+        &mut self,
+        node: NodeId,
+        AttemptReport { attempt_id, result, took, borrower, .. }: AttemptReport,
+    ) {
+        let id = attempt_id.record;
+        if self.bequests.is_storing(attempt_id) {
+            return self.on_stored_for_heirs(attempt_id, result);
         }
-        if self.is_stranded(version, &fate) {
-            self.discard(version, fate);
-            self.abandon(version.task());
+        if self.is_stranded(attempt_id, &result) {
+            self.discard(attempt_id, result);
+            self.abandon(attempt_id.task());
             return self.try_again(id.task());
         }
-        let fate = self.refuse_if_unsaved(version, fate);
+        let result = self.refuse_if_unsaved(attempt_id, result);
         if id.item > 0 {
-            return self.on_item(version, fate);
+            return self.on_item(attempt_id, result);
         }
-        if self.puts.is_storing(version) {
-            return self.on_put_ended(version, fate);
+        if self.puts.is_storing(attempt_id) {
+            return self.on_put_ended(attempt_id, result);
         }
-        if self.land(version, took).is_none() {
-            if let (Some(actor), Fate::InputMissing(_)) = (self.callers.take_withdrawn(version), &fate) {
+        if self.land(attempt_id, took).is_none() {
+            if let (Some(actor), AttemptResult::InputMissing(_)) = (self.callers.take_withdrawn(attempt_id), &result) {
                 self.take_back_calls_after(actor, id.serial);
             }
-            return self.discard(version, fate);
+            return self.discard(attempt_id, result);
         }
         if let Some(worker) = borrower {
-            self.lend_arguments(version, worker.into());
+            self.lend_arguments(attempt_id, worker.into());
         }
-        self.act_on_fate(node, version, fate, took);
+        self.act_on_result(node, attempt_id, result, took);
     }
 
     /// For a task's attempt that was out until now.
-    fn act_on_fate(&mut self, node: NodeId, version: Version, fate: Fate, took: Option<Duration>) {
-        let id = version.record;
+    fn act_on_result(&mut self, node: NodeId, attempt_id: AttemptId, result: AttemptResult, took: Option<Duration>) {
+        let id = attempt_id.record;
         let task = self.task_mut(id);
         let (function, kind) = (task.template.function, task.template.kind);
         let actor = task.target.actor();
         took.into_iter().for_each(|took| self.estimates.note(function, took));
 
-        match (fate, actor) {
-            (Fate::Made(product), _) if kind == Kind::Actor => self.on_constructed(node, version, product),
-            (Fate::Made(product), _) if self.records[&id].is_pending() => {
-                self.task_mut(id).digest = product.digest;
-                self.take_fate(version, Fate::Made(product));
+        match (result, actor) {
+            (AttemptResult::Succeeded(output), _) if kind == Kind::Actor => {
+                self.on_constructed(node, attempt_id, output)
+            }
+            (AttemptResult::Succeeded(output), _) if self.records[&id].is_pending() => {
+                self.task_mut(id).digest = output.digest;
+                self.take_result(attempt_id, AttemptResult::Succeeded(output));
                 self.conclude(id, true);
             }
-            (Fate::Made(product), _) => self.on_rerun_ended(version, product),
-            (Fate::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
+            (AttemptResult::Succeeded(output), _) => self.on_rerun_ended(attempt_id, output),
+            (AttemptResult::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
                 self.prefer_other_nodes(id, node);
                 // The call has run, and its actor's later calls may have too.
                 self.retry_or_fail(id, failure, retryable && kind != Kind::Method);
             }
-            (Fate::Failed { failure: Failure::TimedOut(limit), .. }, _)
+            (AttemptResult::Failed { failure: Failure::TimedOut(limit), .. }, _)
                 if kind == Kind::Function && !self.records[&id].is_pending() =>
             {
                 self.rerun_with_more_time(id, limit);
             }
-            (Fate::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
-            (Fate::Interrupted { error, retryable, by }, _) => {
+            (AttemptResult::Failed { failure, retryable }, _) => self.retry_or_fail(id, failure, retryable),
+            (AttemptResult::Interrupted { error, retryable, by }, _) => {
                 if !self.park_interrupted_task(id, *by) {
                     self.retry_or_fail(id, Failure::Raised(error), retryable);
                 }
             }
-            (Fate::InputMissing(miss), Some(actor)) => {
+            (AttemptResult::InputMissing(miss), Some(actor)) => {
                 self.take_back_calls_after(actor, id.serial);
                 self.on_input_missing(id, node, miss);
             }
-            (Fate::InputMissing(miss) | Fate::Overtaken(miss), _) => self.on_input_missing(id, node, miss),
-            (Fate::ActorGone { may_have_run }, Some(actor)) => self.on_actor_gone(actor, id.serial, may_have_run),
-            (Fate::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
-            (Fate::NoWorker, _) => {
+            (AttemptResult::InputMissing(miss) | AttemptResult::InputMissingOutOfOrder(miss), _) => {
+                self.on_input_missing(id, node, miss)
+            }
+            (AttemptResult::ActorGone { may_have_run }, Some(actor)) => {
+                self.on_actor_gone(actor, id.serial, may_have_run)
+            }
+            (AttemptResult::ActorGone { .. }, None) => self.end_actor(id, "it called exit_actor".to_owned(), None),
+            (AttemptResult::NoWorker, _) => {
                 // A node that starts no worker is unavailable, which is when a soft affinity gives way.
                 if matches!(self.task_mut(id).template.strategy, Strategy::OnNode { soft: true, .. }) {
                     Arc::make_mut(&mut self.task_mut(id).template).strategy = Strategy::Default;
@@ -88,7 +98,7 @@ impl Owner {
                 self.prefer_other_nodes(id, node);
                 self.try_again(id);
             }
-            (Fate::Unstarted, _) => {
+            (AttemptResult::NotStarted, _) => {
                 let task = self.task_mut(id);
                 task.bounces = task.bounces.saturating_add(1);
                 self.try_again(id);
@@ -97,52 +107,52 @@ impl Owner {
     }
 
     /// Records what an attempt made, or how it failed, if the record is still wanted.
-    pub(crate) fn take_fate(&mut self, version: Version, fate: Fate) {
-        match fate {
-            _ if !self.records.contains_key(&version.record) => self.discard(version, fate),
-            Fate::Made(product) => {
-                let state = self.take_product(version, product);
-                self.resolve(version.record, state);
+    pub(crate) fn take_result(&mut self, attempt_id: AttemptId, result: AttemptResult) {
+        match result {
+            _ if !self.records.contains_key(&attempt_id.record) => self.discard(attempt_id, result),
+            AttemptResult::Succeeded(output) => {
+                let state = self.take_output(attempt_id, output);
+                self.resolve(attempt_id.record, state);
             }
-            Fate::Failed { failure, .. } => self.resolve(version.record, State::Failed(Arc::new(failure))),
-            fate => unreachable!("a value that is being stored cannot end as {fate:?}"),
+            AttemptResult::Failed { failure, .. } => self.resolve(attempt_id.record, State::Failed(Arc::new(failure))),
+            result => unreachable!("a value that is being stored cannot end as {result:?}"),
         }
     }
 
-    fn take_product(&mut self, version: Version, product: Product) -> State {
-        if let Some(nested) = product.nested {
-            self.take_nested(version, *nested);
+    fn take_output(&mut self, attempt_id: AttemptId, output: TaskOutput) -> State {
+        if let Some(nested) = output.nested {
+            self.take_nested(attempt_id, *nested);
         }
-        match product.body {
-            Body::Stored(seal) => State::Stored(seal),
-            Body::Inline(segment) if segment.contents.count() == 1 => State::Value(segment.data.0),
-            Body::Inline(segment) => {
+        match output.body {
+            OutputBody::Stored(locations) => State::Stored(locations),
+            OutputBody::Inline(segment) if segment.contents.count() == 1 => State::Value(segment.data.0),
+            OutputBody::Inline(segment) => {
                 State::Pieces((0..segment.contents.count() as u32).filter_map(|index| segment.piece(index)).collect())
             }
         }
     }
 
-    pub(crate) fn discard(&mut self, version: Version, fate: Fate) {
-        let Fate::Made(product) = fate else { return };
-        if let Some(nested) = product.nested {
-            self.tell_owner(nested.worker, OwnerToOwner::Unpin(version));
+    pub(crate) fn discard(&mut self, attempt_id: AttemptId, result: AttemptResult) {
+        let AttemptResult::Succeeded(output) = result else { return };
+        if let Some(nested) = output.nested {
+            self.tell_owner(nested.worker, OwnerToOwner::UnpinResultRefs(attempt_id));
         }
-        if let Body::Stored(seal) = product.body {
-            self.drop_copies(version.record, seal);
+        if let OutputBody::Stored(locations) = output.body {
+            self.drop_copies(attempt_id.record, locations);
         }
     }
 
-    fn on_rerun_ended(&mut self, version: Version, product: Product) {
-        let id = version.record;
-        let same = product.digest == self.task_mut(id).digest;
+    fn on_rerun_ended(&mut self, attempt_id: AttemptId, output: TaskOutput) {
+        let id = attempt_id.record;
+        let same = output.digest == self.task_mut(id).digest;
         if same && (self.recovery.is_troubled(id) || self.records[&id].lacks_wanted_pieces()) {
-            let state = self.take_product(version, product);
+            let state = self.take_output(attempt_id, output);
             self.set_state(id, state);
             self.records[&id].rare().trimmed = Default::default();
             self.lifetimes.unsettle(id);
             self.update_heirs(id);
         } else {
-            self.discard(version, Fate::Made(product));
+            self.discard(attempt_id, AttemptResult::Succeeded(output));
         }
         self.conclude(id, same);
         self.recovery.examine_soon(id);

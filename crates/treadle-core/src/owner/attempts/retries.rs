@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{NodeId, RecordId};
-use crate::message::Miss;
 use crate::owner::tasks::task::{Stage, Task};
 use crate::owner::{Owner, Target};
-use crate::task::Kind;
-use crate::timing::{AVOID_AFTER_MISS_FOR, AVOID_UNFIT_NODE_FOR};
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{NodeId, RecordId};
+use crate::protocol::message::ReadMiss;
+use crate::protocol::task::Kind;
+use crate::protocol::timing::{AVOID_AFTER_MISS_FOR, AVOID_UNFIT_NODE_FOR};
 
 impl Owner {
     pub(super) fn retry_or_fail(&mut self, id: RecordId, failure: Failure, retryable: bool) {
@@ -43,15 +43,15 @@ impl Owner {
         self.review(id);
     }
 
-    pub(super) fn on_input_missing(&mut self, id: RecordId, node: NodeId, miss: Miss) {
-        let Miss { object, sought_for, cut_off, .. } = miss;
+    pub(super) fn on_input_missing(&mut self, id: RecordId, node: NodeId, miss: ReadMiss) {
+        let ReadMiss { object, sought_for, cut_off, .. } = miss;
         if cut_off {
             self.note_cut(node, miss);
             self.try_detour(id, node, miss);
         }
         let is_overdue = self.recovery.availability.task_missed(self.now, id.serial, object.record, sought_for);
         let task = self.task_mut(id);
-        let (actor, table) = (task.target.actor(), task.table().expect("it missed an input"));
+        let (actor, input_list) = (task.target.actor(), task.input_list().expect("it missed an input"));
         if self.is_gone(object) {
             return self.fail(id, lost(object, Loss::Freed));
         }
@@ -63,7 +63,7 @@ impl Owner {
         if !is_overdue && (!self.owns(object.record) || !self.recovery.is_troubled(object.record)) {
             self.shun(id, node, AVOID_AFTER_MISS_FOR);
         }
-        self.tables.reconsider(table);
+        self.input_lists.reconsider(input_list);
         self.try_again(id);
     }
 

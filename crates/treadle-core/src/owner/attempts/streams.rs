@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use crate::failure::Failure;
-use crate::ids::{ObjectId, RecordId, Version};
-use crate::message::Fate;
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, ObjectId, RecordId};
+use crate::protocol::message::AttemptResult;
 
 /// Items count from one. The stream itself holds those that have arrived and have not been taken.
 #[derive(Debug, Default)]
@@ -48,11 +48,13 @@ impl Owner {
         untaken.for_each(|item| self.release(RecordId { item, ..task }.span(0..1)));
     }
 
-    pub(super) fn on_item(&mut self, version: Version, fate: Fate) {
-        let id = version.record;
+    pub(super) fn on_item(&mut self, attempt_id: AttemptId, result: AttemptResult) {
+        let id = attempt_id.record;
         // A retry yields again what an earlier attempt already has.
-        let next = |stream: &&mut Stream| id.item == stream.arrived + 1 && self.flights.is_out(version);
-        let Some(stream) = self.streams.get_mut(&id.serial).filter(next) else { return self.discard(version, fate) };
+        let next = |stream: &&mut Stream| id.item == stream.arrived + 1 && self.flights.is_out(attempt_id);
+        let Some(stream) = self.streams.get_mut(&id.serial).filter(next) else {
+            return self.discard(attempt_id, result);
+        };
         stream.arrived = id.item;
         if id.item > stream.taken && !stream.closed {
             self.create(id, 1);
@@ -62,7 +64,7 @@ impl Owner {
         {
             record.rare().one_copy = true;
         }
-        self.take_fate(version, fate);
+        self.take_result(attempt_id, result);
     }
 
     /// The items of a stream that have been taken and have yet to arrive. For any other task there are none.

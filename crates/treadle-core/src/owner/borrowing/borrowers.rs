@@ -4,23 +4,23 @@ use std::collections::hash_map;
 
 use crate::Map;
 use crate::Set;
-use crate::ids::ObjectId;
-use crate::ids::{OwnerId, RecordId, Span};
-use crate::message::{OwnerToOwner, RequestId};
 use crate::owner::Owner;
-use crate::tally::Tally;
-use crate::time::Time;
+use crate::protocol::ids::ObjectId;
+use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::message::{OwnerToOwner, RequestId};
+use crate::protocol::time::Time;
+use crate::ref_counts::RefCounts;
 
 #[derive(Debug, Default)]
 pub(crate) struct Borrowers {
     all: Map<OwnerId, Borrower>,
     /// What borrowers had when they died, now that their grace is over.
-    dead_holds: Vec<hash_map::IntoIter<RecordId, Tally>>,
+    dead_holds: Vec<hash_map::IntoIter<RecordId, RefCounts>>,
 }
 
 #[derive(Debug, Default)]
 struct Borrower {
-    holds: Map<RecordId, Tally>,
+    holds: Map<RecordId, RefCounts>,
     died_at: Option<Time>,
 }
 
@@ -52,7 +52,7 @@ impl Borrowers {
 }
 
 impl Owner {
-    pub(crate) fn on_hold(&mut self, from: OwnerId, id: RequestId, spans: &[Span]) {
+    pub(crate) fn on_add_borrows(&mut self, from: OwnerId, id: RequestId, spans: &[Span]) {
         self.hold(spans);
         let borrower = self.borrowers.all.entry(from).or_default();
         spans.iter().for_each(|span| borrower.holds.entry(span.record).or_default().add(span.indices()));
@@ -61,19 +61,19 @@ impl Owner {
         }
         // The driver also counts holds on records that it borrows. Its own hold with their creator must cover those.
         if spans.iter().all(|&span| self.owns(span.record) || self.is_hold_confirmed(span)) {
-            self.tell_owner(from, OwnerToOwner::Held(id));
+            self.tell_owner(from, OwnerToOwner::BorrowsAdded(id));
         } else {
-            self.holds.once_registered(from, OwnerToOwner::Held(id));
+            self.holds.once_registered(from, OwnerToOwner::BorrowsAdded(id));
         }
         for span in spans {
             self.tell_of_any_loss(span.record, from);
             if let loss @ Some(_) = self.blocked.add_borrower(span.record, from) {
-                self.tell_owner(from, OwnerToOwner::Blocked { record: span.record, loss });
+                self.tell_owner(from, OwnerToOwner::RecordBlocked { record: span.record, loss });
             }
         }
     }
 
-    pub(crate) fn on_release(&mut self, from: OwnerId, spans: &[Span]) {
+    pub(crate) fn on_remove_borrows(&mut self, from: OwnerId, spans: &[Span]) {
         let Some(borrower) = self.borrowers.all.get_mut(&from) else { return };
         let mut released = Vec::with_capacity(spans.len());
         for &span in spans {

@@ -6,12 +6,14 @@
 //! the first, or be passed on by one that then dies.
 
 use crate::Set;
-use crate::ids::{NodeId, Party};
-use crate::member::Health;
-use crate::message::{OwnerToNode, OwnerToOwner, RequestId};
 use crate::owner::Owner;
-use crate::time::Time;
-use crate::timing::{FORGET_AFTER, HOLD_GRACE, RETRY_ROLL_CALL_AFTER, ROLL_CALL_AFTER, ROLL_CALL_LASTS};
+use crate::protocol::ids::{Endpoint, NodeId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
+    BORROW_BARRIER_AFTER, BORROW_BARRIER_LASTS, DEAD_BORROWER_GRACE, FORGET_AFTER, RETRY_BORROW_BARRIER_AFTER,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct Grace {
@@ -27,35 +29,35 @@ pub(crate) struct Grace {
 struct Call {
     id: RequestId,
     began: Time,
-    awaited: Set<Party>,
+    awaited: Set<Endpoint>,
 }
 
 impl Grace {
     pub fn is_over(&self, now: Time, since: Time) -> bool {
-        now - since >= if self.has_cleared(since) { HOLD_GRACE } else { FORGET_AFTER }
+        now - since >= if self.has_cleared(since) { DEAD_BORROWER_GRACE } else { FORGET_AFTER }
     }
 
     fn has_cleared(&self, since: Time) -> bool {
-        self.cleared - since >= ROLL_CALL_AFTER
+        self.cleared - since >= BORROW_BARRIER_AFTER
     }
 
-    pub fn answered(&mut self, id: RequestId, party: Party) -> bool {
-        self.call.as_mut().is_some_and(|call| call.id == id && call.awaited.remove(&party))
+    pub fn answered(&mut self, id: RequestId, endpoint: Endpoint) -> bool {
+        self.call.as_mut().is_some_and(|call| call.id == id && call.awaited.remove(&endpoint))
     }
 }
 
 impl Owner {
     /// Whether a process has been silent for so long that nothing is kept for it any more.
-    pub(super) fn is_long_silent(&self, party: Party) -> bool {
-        self.health(party) == Health::GivenUp && self.now - self.last_known_good(party) >= FORGET_AFTER
+    pub(super) fn is_long_silent(&self, endpoint: Endpoint) -> bool {
+        self.health(endpoint) == Health::GivenUp && self.now - self.last_known_good(endpoint) >= FORGET_AFTER
     }
 
     pub(crate) fn tend_grace(&mut self) {
         let now = self.now;
-        if let Some(call) = self.grace.call.take_if(|call| now - call.began >= ROLL_CALL_LASTS) {
+        if let Some(call) = self.grace.call.take_if(|call| now - call.began >= BORROW_BARRIER_LASTS) {
             self.close_call(&call);
         }
-        let wants_a_call = |since: Time| now - since >= ROLL_CALL_AFTER && !self.grace.has_cleared(since);
+        let wants_a_call = |since: Time| now - since >= BORROW_BARRIER_AFTER && !self.grace.has_cleared(since);
         let may_call = self.grace.call.is_none() && now >= self.grace.next_call_from;
         let in_grace = self.borrowers.in_grace_since().chain(self.loans.in_grace_since());
         if may_call && in_grace.chain(self.succession.in_grace_since()).any(wants_a_call) {
@@ -65,26 +67,26 @@ impl Owner {
     }
 
     fn close_call(&mut self, call: &Call) {
-        if !call.awaited.iter().all(|&party| self.transport.is_dead(party)) {
-            (self.grace.last_full, self.grace.next_call_from) = (None, self.now + RETRY_ROLL_CALL_AFTER);
+        if !call.awaited.iter().all(|&endpoint| self.transport.is_dead(endpoint)) {
+            (self.grace.last_full, self.grace.next_call_from) = (None, self.now + RETRY_BORROW_BARRIER_AFTER);
         } else if let Some(began) = self.grace.last_full.replace(call.began) {
             self.grace.cleared = began;
         }
     }
 
-    pub(crate) fn on_roll(&mut self, node: NodeId, id: RequestId, parties: Vec<Party>) {
+    pub(crate) fn on_barrier_participants(&mut self, node: NodeId, id: RequestId, endpoints: Vec<Endpoint>) {
         if self.grace.answered(id, node.into()) {
-            parties.into_iter().for_each(|party| self.call_on(party, false));
+            endpoints.into_iter().for_each(|endpoint| self.call_on(endpoint, false));
         }
     }
 
-    fn call_on(&mut self, party: Party, first: bool) {
+    fn call_on(&mut self, endpoint: Endpoint, first: bool) {
         let (Some(call), Some(job)) = (&mut self.grace.call, &self.job) else { return };
         let (id, job) = (call.id, job.id);
-        call.awaited.insert(party);
-        match party {
-            Party::Node(node) => self.tell_node(node, OwnerToNode::CallRoll { id, job, first }),
-            Party::Owner(owner) => self.tell_owner(owner, OwnerToOwner::Call(id)),
+        call.awaited.insert(endpoint);
+        match endpoint {
+            Endpoint::Node(node) => self.tell_node(node, OwnerToNode::ListBarrierParticipants { id, job, first }),
+            Endpoint::Owner(owner) => self.tell_owner(owner, OwnerToOwner::BorrowBarrier(id)),
         }
     }
 }

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use super::lull::Lull;
-use crate::ids::{OwnerId, RecordId, Span};
-use crate::message::{OwnerToOwner, RequestId, Runs};
 use crate::owner::Owner;
 use crate::owner::inheritance::lookup::Lender;
-use crate::tally::Tally;
+use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::message::{IdRuns, OwnerToOwner, RequestId};
+use crate::ref_counts::RefCounts;
 use crate::{BUDGET, Map, Set};
 
 type Letter = (OwnerId, OwnerToOwner);
@@ -117,7 +117,7 @@ impl Owner {
     /// A driver is not one of hundreds that do the same, and it tends to keep its refs.
     pub(crate) fn tend_lull(&mut self) {
         if !self.id.is_driver() {
-            self.holds.lull.tick(self.now, self.holds.sources(), || self.tickets.oldest_read());
+            self.holds.lull.tick(self.now, self.holds.sources(), || self.operations.oldest_read());
         }
     }
 
@@ -191,7 +191,7 @@ impl Owner {
         for span in spans.iter().filter(|span| span.record.owner == worker && worker != self.id) {
             let record = &mut self.records[&span.record];
             if record.lender == Lender::Creator {
-                let (registered, mut returned) = (&mut record.rare().registered, Tally::default());
+                let (registered, mut returned) = (&mut record.rare().registered, RefCounts::default());
                 returned.add(span.indices());
                 for indices in returned.without(registered) {
                     registered.add(indices.clone());
@@ -201,7 +201,7 @@ impl Owner {
         }
         if !gained.is_empty() {
             let id = self.new_request();
-            self.tell_owner(worker, OwnerToOwner::Hold { id, spans: Runs::of(&gained) });
+            self.tell_owner(worker, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&gained) });
         }
     }
 
@@ -238,10 +238,10 @@ impl Owner {
             if !gained.is_empty() {
                 let id = self.new_request();
                 self.holds.unconfirmed.insert(id, owner);
-                self.tell_owner(owner, OwnerToOwner::Hold { id, spans: Runs::of(&gained) });
+                self.tell_owner(owner, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&gained) });
             }
             if !lost.is_empty() {
-                self.holds.once_registered(owner, OwnerToOwner::Release(Runs::of(&lost)));
+                self.holds.once_registered(owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&lost)));
             }
         }
     }
@@ -261,7 +261,7 @@ impl Owner {
         let waiting = gated.drain(..).map(|(_, letters)| letters).chain(round.take().map(|(_, letters)| letters));
         let letters: Vec<Letter> = waiting.flatten().chain(letting_go.drain(..)).collect();
         self.holds.changed.clear();
-        let releases = held.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::Release(Runs::of(&spans))));
+        let releases = held.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&spans))));
         letters.into_iter().chain(releases).for_each(|(to, message)| self.tell_owner(to, message));
     }
 }

@@ -4,27 +4,27 @@
 use std::mem;
 
 use crate::Map;
-use crate::ids::{Party, Span, TableId, Version};
-use crate::member::Health;
-use crate::message::OwnerToOwner;
 use crate::owner::Owner;
-use crate::time::Time;
+use crate::protocol::ids::{AttemptId, Endpoint, InputListId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::message::OwnerToOwner;
+use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
 pub(crate) struct Loans(Map<Subject, Loan>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Subject {
-    Arguments(Version),
-    Result(Version),
+    Arguments(AttemptId),
+    Result(AttemptId),
 }
 
 #[derive(Debug)]
 struct Loan {
     /// A worker, or the node that an abandoned attempt was sent to, if we never learned who ran it.
-    to: Party,
+    to: Endpoint,
     spans: Vec<Span>,
-    table: Option<TableId>,
+    input_list: Option<InputListId>,
     in_grace_since: Option<Time>,
 }
 
@@ -41,32 +41,34 @@ impl Loans {
         self.0.values().filter_map(|loan| loan.in_grace_since)
     }
 
-    pub fn borrowers(&self) -> impl Iterator<Item = Party> {
+    pub fn borrowers(&self) -> impl Iterator<Item = Endpoint> {
         self.0.values().map(|loan| loan.to)
     }
 }
 
 impl Owner {
     /// Keeps what an attempt was given beyond its end, if it could have taken refs from it.
-    pub(crate) fn lend_arguments(&mut self, version: Version, to: Party) {
-        let Some(needs) = self.task(version.record).and_then(|task| task.needs.as_ref()) else { return };
+    pub(crate) fn lend_arguments(&mut self, attempt_id: AttemptId, to: Endpoint) {
+        let Some(needs) = self.task(attempt_id.record).and_then(|task| task.needs.as_ref()) else { return };
         let may_hold_refs = |id| !self.owns(id) || self.records[&id].has_refs_inside();
-        let table = needs.table().filter(|&table| self.tables.records(table).iter().copied().any(may_hold_refs));
+        let input_list = needs
+            .input_list()
+            .filter(|&input_list| self.input_lists.records(input_list).iter().copied().any(may_hold_refs));
         let spans = needs.nested.clone();
-        if table.is_none() && spans.is_empty() {
+        if input_list.is_none() && spans.is_empty() {
             return;
         }
-        table.into_iter().for_each(|table| self.use_table(table));
-        self.lend(Subject::Arguments(version), Loan { to, spans, table, in_grace_since: None });
-        if let Party::Owner(worker) = to {
-            self.tell_owner(worker, OwnerToOwner::Settle(version));
+        input_list.into_iter().for_each(|input_list| self.use_input_list(input_list));
+        self.lend(Subject::Arguments(attempt_id), Loan { to, spans, input_list, in_grace_since: None });
+        if let Endpoint::Owner(worker) = to {
+            self.tell_owner(worker, OwnerToOwner::FlushBorrows(attempt_id));
         }
     }
 
-    pub(crate) fn lend_result(&mut self, version: Version, spans: Vec<Span>) {
+    pub(crate) fn lend_result(&mut self, attempt_id: AttemptId, spans: Vec<Span>) {
         self.lend(
-            Subject::Result(version),
-            Loan { to: version.record.owner.into(), spans, table: None, in_grace_since: None },
+            Subject::Result(attempt_id),
+            Loan { to: attempt_id.record.owner.into(), spans, input_list: None, in_grace_since: None },
         );
     }
 
@@ -76,18 +78,18 @@ impl Owner {
         self.loans.0.insert(subject, loan);
     }
 
-    pub(crate) fn end_argument_loan(&mut self, version: Version) {
-        self.end_loan(Subject::Arguments(version));
+    pub(crate) fn end_argument_loan(&mut self, attempt_id: AttemptId) {
+        self.end_loan(Subject::Arguments(attempt_id));
     }
 
-    pub(crate) fn end_result_loan(&mut self, version: Version) {
-        self.end_loan(Subject::Result(version));
+    pub(crate) fn end_result_loan(&mut self, attempt_id: AttemptId) {
+        self.end_loan(Subject::Result(attempt_id));
     }
 
     fn end_loan(&mut self, subject: Subject) {
         if let Some(loan) = self.loans.0.remove(&subject) {
             self.let_go(&loan.spans);
-            loan.table.into_iter().for_each(|table| self.stop_using_table(table));
+            loan.input_list.into_iter().for_each(|input_list| self.stop_using_input_list(input_list));
         }
     }
 
@@ -96,7 +98,7 @@ impl Owner {
         for (subject, loan) in &mut loans {
             // A worker on a silent node cannot register anything, and may yet come back.
             let in_grace =
-                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Party::Node(_), Health::Healthy));
+                matches!((loan.to, self.health(loan.to)), (_, Health::Dead) | (Endpoint::Node(_), Health::Healthy));
             loan.in_grace_since = in_grace.then(|| loan.in_grace_since.unwrap_or(self.now));
             let is_over = loan.in_grace_since.is_some_and(|since| self.grace.is_over(self.now, since));
             expired.extend((is_over || self.is_long_silent(loan.to)).then_some(*subject));

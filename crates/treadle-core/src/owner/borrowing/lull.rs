@@ -3,8 +3,8 @@
 //! A task that reads a piece from each of hundreds of owners will most likely drop them all when it ends. Registering with
 //! each would cost several times what the reads do, on a machine that is busy already.
 
-use crate::time::Time;
-use crate::timing::DEFER_HOLDS_FOR;
+use crate::protocol::time::Time;
+use crate::protocol::timing::DEFER_BORROWS_FOR;
 
 const MANY_LENDERS: usize = 16;
 
@@ -25,7 +25,7 @@ impl Lull {
     /// A read that began in the lull keeps it up.
     pub fn tick(&mut self, now: Time, lenders: usize, oldest_read: impl FnOnce() -> Option<Time>) {
         self.stage = match self.stage {
-            Stage::FewLenders if lenders >= MANY_LENDERS => Stage::Until(now + DEFER_HOLDS_FOR),
+            Stage::FewLenders if lenders >= MANY_LENDERS => Stage::Until(now + DEFER_BORROWS_FOR),
             Stage::Until(end) if end <= now && oldest_read().is_none_or(|since| since >= end) => Stage::Over,
             stage => stage,
         };

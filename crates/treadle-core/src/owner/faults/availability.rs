@@ -14,10 +14,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::Map;
-use crate::ids::{NodeId, Party, RecordId, Version};
-use crate::time::Time;
-use crate::timing::{
-    CUT_BELIEVED_FOR, GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_MISSES, LONGEST_STALLED_READ, LOSS_DEADLINE, TIME_TO_LOCATE,
+use crate::protocol::ids::{AttemptId, Endpoint, NodeId, RecordId};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{
+    GIVE_UP_AFTER, LONGEST_GAP_BETWEEN_MISSES, LONGEST_STALLED_READ, LOSS_DEADLINE, PARTITION_BELIEVED_FOR,
+    TIME_TO_LOCATE,
 };
 
 #[derive(Debug, Default)]
@@ -29,7 +30,7 @@ pub(crate) struct Availability {
     /// The outages of tasks that have lately missed an input, by serial.
     tasks: Map<u64, Outage>,
     /// By the reader's node, and the holder that it cannot reach.
-    cuts: Map<(NodeId, Party), Cut>,
+    cuts: Map<(NodeId, Endpoint), Cut>,
     disks: Map<NodeId, StalledDisk>,
 }
 
@@ -50,7 +51,7 @@ struct Cut {
 #[derive(Debug)]
 struct StalledDisk {
     last_good: Time,
-    copies: Map<Version, Vec<Range<u32>>>,
+    copies: Map<AttemptId, Vec<Range<u32>>>,
     is_given_up: bool,
 }
 
@@ -101,7 +102,7 @@ impl Outage {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        self.was_met_within(now, CUT_BELIEVED_FOR) && now - self.last_good >= LOSS_DEADLINE
+        self.was_met_within(now, PARTITION_BELIEVED_FOR) && now - self.last_good >= LOSS_DEADLINE
     }
 }
 
@@ -148,7 +149,7 @@ impl Availability {
     }
 
     /// The reader's node has missed a record because it has heard nothing from the holder for `silent_for`.
-    pub fn met_cut(&mut self, now: Time, reader: NodeId, holder: Party, record: RecordId, silent_for: Duration) {
+    pub fn met_cut(&mut self, now: Time, reader: NodeId, holder: Endpoint, record: RecordId, silent_for: Duration) {
         let outage = &mut self.cuts.entry((reader, holder)).or_default().outage;
         outage.add_miss(now, record, silent_for);
         // Unlike a record, a holder was good whenever the reader's node last heard from it.
@@ -160,27 +161,31 @@ impl Availability {
     }
 
     /// Whether this reader has lately found this holder silent.
-    pub fn has_met_cut(&self, reader: NodeId, holder: Party) -> bool {
+    pub fn has_met_cut(&self, reader: NodeId, holder: Endpoint) -> bool {
         self.cuts.contains_key(&(reader, holder))
     }
 
     /// Whether the cut has outlasted the deadline, and has just been met. Nothing has to announce that it has healed.
-    pub fn cut_stands(&self, now: Time, reader: NodeId, holder: Party) -> bool {
+    pub fn cut_stands(&self, now: Time, reader: NodeId, holder: Endpoint) -> bool {
         self.cuts.get(&(reader, holder)).is_some_and(|cut| cut.outage.is_overdue(now))
     }
 
     /// These copies are on a disk that has finished nothing since `last_good`.
-    pub fn disk_stalled(&mut self, node: NodeId, last_good: Time, copies: Vec<(Version, Range<u32>)>) {
+    pub fn disk_stalled(&mut self, node: NodeId, last_good: Time, copies: Vec<(AttemptId, Range<u32>)>) {
         let new = StalledDisk { last_good, copies: Map::default(), is_given_up: false };
         let disk = self.disks.entry(node).or_insert(new);
         // The next tick reports the new copies too, if the disk has been given up on.
         disk.is_given_up = false;
-        copies.into_iter().for_each(|(version, indices)| disk.copies.entry(version).or_default().push(indices));
+        copies.into_iter().for_each(|(attempt_id, indices)| disk.copies.entry(attempt_id).or_default().push(indices));
     }
 
     /// The disk has made progress, or its node has died. Returns the records that had copies on it.
     pub fn end_stall(&mut self, node: NodeId) -> impl Iterator<Item = RecordId> + use<> {
-        self.disks.remove(&node).into_iter().flat_map(|disk| disk.copies.into_keys()).map(|version| version.record)
+        self.disks
+            .remove(&node)
+            .into_iter()
+            .flat_map(|disk| disk.copies.into_keys())
+            .map(|attempt_id| attempt_id.record)
     }
 
     pub fn has_stalled_disks(&self) -> bool {
@@ -188,9 +193,9 @@ impl Availability {
     }
 
     /// When this node's copy of the piece was last good, if it is on a disk that has stalled.
-    pub fn stalled_since(&self, node: NodeId, version: Version, index: u32) -> Option<Time> {
+    pub fn stalled_since(&self, node: NodeId, attempt_id: AttemptId, index: u32) -> Option<Time> {
         let disk = self.disks.get(&node)?;
-        disk.copies.get(&version)?.iter().any(|indices| indices.contains(&index)).then_some(disk.last_good)
+        disk.copies.get(&attempt_id)?.iter().any(|indices| indices.contains(&index)).then_some(disk.last_good)
     }
 
     pub fn tick(&mut self, now: Time) -> Changes {
@@ -201,7 +206,7 @@ impl Availability {
         }
         for disk in self.disks.values_mut().filter(|it| !it.is_given_up && now - it.last_good >= GIVE_UP_AFTER) {
             disk.is_given_up = true;
-            changes.records.extend(disk.copies.keys().map(|version| version.record));
+            changes.records.extend(disk.copies.keys().map(|attempt_id| attempt_id.record));
         }
         self.cuts.retain(|_, cut| {
             let stands = cut.outage.is_overdue(now);
@@ -217,7 +222,7 @@ impl Availability {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{Attempt, OwnerId};
+    use crate::protocol::ids::{Attempt, OwnerId};
 
     const DEADLINE: u64 = LOSS_DEADLINE.as_secs();
 
@@ -293,7 +298,7 @@ mod tests {
 
     #[test]
     fn a_cut_stands_only_while_its_holder_stays_silent_and_readers_keep_meeting_it() {
-        let (mut availability, holder) = (Availability::default(), Party::Node(node(2)));
+        let (mut availability, holder) = (Availability::default(), Endpoint::Node(node(2)));
         for second in 0..100 {
             availability.met_cut(at(second), node(1), holder, record(1), seconds(second % 10));
             assert!(!availability.tick(at(second)).cuts);
@@ -311,11 +316,12 @@ mod tests {
 
     #[test]
     fn a_stalled_disk_is_given_up_on_when_a_silent_node_would_be() {
-        let (mut availability, version) = (Availability::default(), Version { record: record(1), attempt: Attempt(0) });
-        availability.disk_stalled(node(2), at(0), vec![(version, 2..4)]);
-        assert_eq!([1, 2].map(|index| availability.stalled_since(node(2), version, index)), [None, Some(at(0))]);
+        let (mut availability, attempt_id) =
+            (Availability::default(), AttemptId { record: record(1), attempt: Attempt(0) });
+        availability.disk_stalled(node(2), at(0), vec![(attempt_id, 2..4)]);
+        assert_eq!([1, 2].map(|index| availability.stalled_since(node(2), attempt_id, index)), [None, Some(at(0))]);
         assert_eq!(reported_at(&mut availability, 3), Some(GIVE_UP_AFTER.as_secs()));
         assert!(availability.end_stall(node(2)).eq([record(1)]));
-        assert_eq!(availability.stalled_since(node(2), version, 2), None);
+        assert_eq!(availability.stalled_since(node(2), attempt_id, 2), None);
     }
 }

@@ -9,12 +9,12 @@
 use std::sync::Arc;
 
 use crate::Map;
-use crate::failure::Failure;
-use crate::ids::{OwnerId, RecordId};
-use crate::message::OwnerToOwner;
 use crate::owner::Owner;
-use crate::time::Time;
-use crate::timing::{EXPIRE_BLOCKED_TASKS_EVERY, FORGET_AFTER, OWN_SILENCE_WITHDRAWN_WITHIN};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::message::OwnerToOwner;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{EXPIRE_BLOCKED_TASKS_EVERY, FORGET_AFTER, OWN_SILENCE_WITHDRAWN_WITHIN};
 
 /// The blocked records that this process owns, and the borrowed ones whose owners have said that they are blocked.
 #[derive(Debug, Default)]
@@ -98,7 +98,7 @@ impl Owner {
         };
         let Some(borrowers) = news else { return };
         for borrower in borrowers {
-            self.tell_owner(borrower, OwnerToOwner::Blocked { record: id, loss: loss.clone() });
+            self.tell_owner(borrower, OwnerToOwner::RecordBlocked { record: id, loss: loss.clone() });
         }
         self.fire_local_watchers(id);
         if let Some(task) = self.task(id) {
@@ -146,10 +146,10 @@ mod tests {
     use std::iter;
 
     use super::*;
-    use crate::failure::{Loss, lost};
-    use crate::ids::NodeId;
-    use crate::member::Member;
     use crate::owner::Status;
+    use crate::protocol::failure::{Loss, lost};
+    use crate::protocol::ids::NodeId;
+    use crate::protocol::member::Member;
 
     fn process(nth: u32) -> OwnerId {
         OwnerId::worker(NodeId::from_bits(1), nth)

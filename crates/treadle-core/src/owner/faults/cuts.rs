@@ -5,18 +5,18 @@
 
 use std::sync::Arc;
 
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{NodeId, ObjectId, RecordId};
-use crate::message::Miss;
 use crate::owner::tasks::task::Task;
 use crate::owner::waiting::readiness::Readability;
 use crate::owner::{Owner, Target};
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::message::ReadMiss;
 
 impl Owner {
     /// The node heard from none of those who have the object.
-    pub(crate) fn note_cut(&mut self, node: NodeId, Miss { object, sought_for, .. }: Miss) {
-        for keeper in self.outcome_of(object.record).keepers(object) {
-            self.recovery.availability.met_cut(self.now, node, keeper, object.record, sought_for);
+    pub(crate) fn note_cut(&mut self, node: NodeId, ReadMiss { object, sought_for, .. }: ReadMiss) {
+        for source in self.outcome_of(object.record).sources(object) {
+            self.recovery.availability.met_cut(self.now, node, source, object.record, sought_for);
         }
     }
 
@@ -30,9 +30,9 @@ impl Owner {
         let task = self.task(id)?;
         let nodes = Some(self.nodes_for(task)).filter(|nodes| !nodes.is_empty())?;
         self.inputs(task).find(|&input| {
-            let keepers = self.outcome_of(input.record).keepers(input);
-            let is_cut_off = |&node| keepers.iter().all(|&keeper| availability.cut_stands(self.now, node, keeper));
-            !keepers.is_empty() && nodes.iter().all(is_cut_off)
+            let sources = self.outcome_of(input.record).sources(input);
+            let is_cut_off = |&node| sources.iter().all(|&source| availability.cut_stands(self.now, node, source));
+            !sources.is_empty() && nodes.iter().all(is_cut_off)
         })
     }
 

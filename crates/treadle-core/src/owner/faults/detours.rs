@@ -4,12 +4,12 @@
 //! are, and one of them should pass a copy to a node that it can still reach.
 
 use crate::Map;
-use crate::ids::{NodeId, ObjectId, RecordId};
-use crate::member::Health;
-use crate::message::{Miss, OwnerToNode};
 use crate::owner::Owner;
-use crate::time::Time;
-use crate::timing::GIVE_UP_AFTER;
+use crate::protocol::ids::{NodeId, ObjectId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{OwnerToNode, ReadMiss};
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
 
 const MOST_HOLDERS: usize = 4;
 
@@ -31,7 +31,7 @@ impl Detours {
 }
 
 impl Owner {
-    pub(crate) fn try_detour(&mut self, id: RecordId, node: NodeId, miss: Miss) {
+    pub(crate) fn try_detour(&mut self, id: RecordId, node: NodeId, miss: ReadMiss) {
         if self.recovery.is_troubled(miss.object.record) || (miss.isolated && self.prefer_other_nodes(id, node)) {
             return;
         }
@@ -41,7 +41,7 @@ impl Owner {
             let task = self.task(id).expect("it has just missed");
             let is_beyond = |input: &ObjectId| {
                 self.outcome_of(input.record)
-                    .keepers(*input)
+                    .sources(*input)
                     .iter()
                     .all(|&it| self.recovery.availability.has_met_cut(node, it))
             };
@@ -56,19 +56,22 @@ impl Owner {
 
     /// `None` unless the object is ours and is stored.
     fn stripe_of(&self, object: ObjectId) -> Option<(RecordId, u32)> {
-        let seal = self.records.get(&object.record)?.seal().filter(|_| self.owns(object.record))?;
-        Some((object.record, seal.stripe_of(object.index)))
+        let locations = self.records.get(&object.record)?.locations().filter(|_| self.owns(object.record))?;
+        Some((object.record, locations.stripe_of(object.index)))
     }
 
     fn copy_across(&mut self, object: ObjectId) {
         let (id, record) = (object.record, &self.records[&object.record]);
-        let seal = record.seal().cloned().expect("it has a stripe");
-        let stripe = seal.stripe_of(object.index);
-        let holders = seal.holders(stripe);
+        let locations = record.locations().cloned().expect("it has a stripe");
+        let stripe = locations.stripe_of(object.index);
+        let holders = locations.holders(stripe);
         let source = holders.iter().copied().find(|&node| self.health(node) == Health::Healthy);
         if let Some(source) = source.filter(|_| !record.wants_one_copy() && holders.len() < MOST_HOLDERS) {
             self.detours.copies.insert((id, stripe), ExtraCopy { missed_at: self.now });
-            self.tell_node(source, OwnerToNode::Copy { version: seal.version(id), indices: seal.indices_of(stripe) });
+            self.tell_node(
+                source,
+                OwnerToNode::AddReplica { attempt_id: locations.attempt_id(id), indices: locations.indices_of(stripe) },
+            );
         }
     }
 }

@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use super::availability::Availability;
 use super::repair::Reports;
-use crate::failure::Loss;
-use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Span, Version};
-use crate::member::Health;
-use crate::message::OwnerToOwner;
-use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
-use crate::owner::waiting::tickets::Question;
-use crate::time::Time;
+use crate::owner::waiting::operations::Question;
+use crate::protocol::failure::Loss;
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::message::OwnerToOwner;
+use crate::protocol::outcome::Outcome;
+use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -204,8 +204,8 @@ impl Owner {
         if !self.records.get(&id).is_some_and(|record| !record.refs.is_empty() && self.judges_copies_of(id)) {
             return;
         }
-        if let Some(seal) = self.records[&id].seal().filter(|_| !self.owns(id)) {
-            self.repairs.watch_holders_of(seal);
+        if let Some(locations) = self.records[&id].locations().filter(|_| !self.owns(id)) {
+            self.repairs.watch_holders_of(locations);
         }
         let Some(health) = self.health_of_copies(id) else { return };
         let reports = self.replica_reports(id, health);
@@ -267,7 +267,12 @@ impl Owner {
         Some(if is_whole { Declared::Whole(cause) } else { Declared::Pieces(lost) })
     }
 
-    pub(crate) fn on_disk_stalled(&mut self, node: NodeId, stalled_for: Duration, copies: Vec<(Version, Range<u32>)>) {
+    pub(crate) fn on_disk_stalled(
+        &mut self,
+        node: NodeId,
+        stalled_for: Duration,
+        copies: Vec<(AttemptId, Range<u32>)>,
+    ) {
         self.recovery.availability.disk_stalled(node, self.now.earlier_by(stalled_for), copies);
     }
 
@@ -317,7 +322,7 @@ impl Owner {
             .is_some_and(|record| !record.can_remake_pieces() && record.has_let_go(object.index))
     }
 
-    pub(crate) fn on_gone(&mut self, object: ObjectId) {
+    pub(crate) fn on_piece_freed(&mut self, object: ObjectId) {
         if let Some(record) = self.records.get_mut(&object.record).filter(|it| !it.has_trimmed(object.index)) {
             record.rare().trimmed.add(object.index..object.index + 1);
         }
@@ -326,7 +331,7 @@ impl Owner {
     pub(crate) fn on_locate(&mut self, from: OwnerId, object: ObjectId) {
         let id = object.record;
         if self.is_gone(object) {
-            self.tell_owner(from, OwnerToOwner::Gone(object));
+            self.tell_owner(from, OwnerToOwner::PieceFreed(object));
         }
         if self.judges_copies_of(id) {
             self.examine_after_miss(id);
@@ -377,16 +382,16 @@ impl Owner {
 
         // Nothing watches a record that was readable, so after a loss everyone who is still waiting looks again.
         if mem::take(&mut self.recovery.sweep_due) {
-            self.tables.reconsider_all();
+            self.input_lists.reconsider_all();
             self.loose.reconsider_all();
             if mem::take(&mut self.recovery.pieces_changed) {
-                self.tables.all.values().for_each(|table| self.tasks.review_all(&table.tasks));
+                self.input_lists.all.values().for_each(|input_list| self.tasks.review_all(&input_list.tasks));
             }
-            for ticket in self.tickets.those(|question| matches!(question, Question::Wait { .. })) {
-                self.wake(ticket);
+            for operation in self.operations.those(|question| matches!(question, Question::Wait { .. })) {
+                self.wake(operation);
             }
-            for ticket in self.tickets.those(|question| matches!(question, Question::Get(_))) {
-                self.advance_get(ticket);
+            for operation in self.operations.those(|question| matches!(question, Question::Get(_))) {
+                self.advance_get(operation);
             }
         }
     }

@@ -15,14 +15,14 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::ids::{NodeId, RecordId, Version};
-use crate::member::{Health, Standing};
-use crate::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
-use crate::seal::{Holders, Seal};
-use crate::time::Time;
-use crate::timing::FLUSH_REPORTS_WITHIN;
+use crate::protocol::ids::{AttemptId, NodeId, RecordId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
+use crate::protocol::time::Time;
+use crate::protocol::timing::FLUSH_REPORTS_WITHIN;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -33,7 +33,7 @@ pub(crate) struct Repairs {
     /// Every node that has had a copy of ours since we last had none.
     holders: Set<NodeId>,
     /// Reports that overtook the result which they are about. They are applied once that result has arrived.
-    early_reports: Set<(NodeId, Version, Range<u32>)>,
+    early_reports: Set<(NodeId, AttemptId, Range<u32>)>,
     flush: Option<Flush>,
     /// Records with no known holder that were noticed after the running flush began, and so need the next one.
     awaiting_flush: Set<RecordId>,
@@ -64,19 +64,19 @@ struct Flush {
 }
 
 impl Repairs {
-    pub fn count_in(&mut self, seal: &Seal) {
+    pub fn count_in(&mut self, locations: &ReplicaLocations) {
         self.stored_records += 1;
-        self.stored_bytes += 2 * seal.bytes;
-        self.watch_holders_of(seal);
+        self.stored_bytes += 2 * locations.bytes;
+        self.watch_holders_of(locations);
     }
 
-    pub fn watch_holders_of(&mut self, seal: &Seal) {
-        let moved = seal.moved.iter().flat_map(|(_, holders)| holders);
-        self.holders.extend(seal.row.iter().chain(moved).chain([&seal.home]));
+    pub fn watch_holders_of(&mut self, locations: &ReplicaLocations) {
+        let moved = locations.moved.iter().flat_map(|(_, holders)| holders);
+        self.holders.extend(locations.row.iter().chain(moved).chain([&locations.home]));
     }
 
-    pub fn count_out(&mut self, id: RecordId, seal: &Seal) {
-        self.stored_bytes -= 2 * seal.bytes;
+    pub fn count_out(&mut self, id: RecordId, locations: &ReplicaLocations) {
+        self.stored_bytes -= 2 * locations.bytes;
         self.stored_records -= 1;
         self.forget_flush_of(id);
         if self.stored_records == 0 {
@@ -110,74 +110,80 @@ impl Repairs {
 
 impl Owner {
     /// The seal, if this is the attempt that counts.
-    fn seal_of(&self, version: Version) -> Option<&Arc<Seal>> {
-        self.records.get(&version.record)?.seal().filter(|seal| seal.attempt == version.attempt)
+    fn locations_of(&self, attempt_id: AttemptId) -> Option<&Arc<ReplicaLocations>> {
+        self.records.get(&attempt_id.record)?.locations().filter(|locations| locations.attempt == attempt_id.attempt)
     }
 
     fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
         self.repairs.holders.extend(&holders);
-        if let State::Stored(seal) = &mut self.records[&id].state {
-            Arc::make_mut(seal).set_holders(stripe, holders);
+        if let State::Stored(locations) = &mut self.records[&id].state {
+            Arc::make_mut(locations).set_holders(stripe, holders);
         }
         self.recovery.examine_soon(id);
     }
 
     /// Whether this attempt's result has yet to arrive, and may still be accepted.
-    fn is_expected(&self, version: Version) -> bool {
-        let is_ours = version.record.owner == self.id;
-        is_ours && (self.puts.is_storing(version) || self.bequests.is_storing(version) || self.flights.is_out(version))
+    fn is_expected(&self, attempt_id: AttemptId) -> bool {
+        let is_ours = attempt_id.record.owner == self.id;
+        is_ours
+            && (self.puts.is_storing(attempt_id)
+                || self.bequests.is_storing(attempt_id)
+                || self.flights.is_out(attempt_id))
     }
 
-    pub(crate) fn on_replicas(&mut self, node: NodeId, stamp: u64, replicas: Vec<(Version, Range<u32>)>) {
-        let mut versions = Vec::new();
-        for (version, indices) in replicas {
-            let is_on_standby = self.standby.add_holder(node, version, indices.clone());
-            let is_wanted = if self.seal_of(version).is_some() {
-                self.list_holder(node, version, indices);
+    pub(crate) fn on_replica_report(&mut self, node: NodeId, stamp: u64, replicas: Vec<(AttemptId, Range<u32>)>) {
+        let mut attempt_ids = Vec::new();
+        for (attempt_id, indices) in replicas {
+            let is_on_standby = self.standby.add_holder(node, attempt_id, indices.clone());
+            let is_wanted = if self.locations_of(attempt_id).is_some() {
+                self.list_holder(node, attempt_id, indices);
                 // The driver may know where a dead worker's copies are only because it once read them as a borrower.
-                self.owns(version.record) || !self.transport.is_dead(version.record.owner.into())
-            } else if self.is_expected(version) {
-                self.repairs.early_reports.insert((node, version, indices));
+                self.owns(attempt_id.record) || !self.transport.is_dead(attempt_id.record.owner.into())
+            } else if self.is_expected(attempt_id) {
+                self.repairs.early_reports.insert((node, attempt_id, indices));
                 true
             } else {
                 false
             };
-            if !is_wanted && !is_on_standby && !self.defer_unclaimed_copy(node, stamp, version) {
-                versions.push(version);
+            if !is_wanted && !is_on_standby && !self.defer_unclaimed_copy(node, stamp, attempt_id) {
+                attempt_ids.push(attempt_id);
             }
         }
-        if !versions.is_empty() {
-            self.tell_node(node, OwnerToNode::Unwanted { stamp, versions });
+        if !attempt_ids.is_empty() {
+            self.tell_node(node, OwnerToNode::DeleteOrphans { stamp, attempt_ids });
         }
     }
 
-    fn list_holder(&mut self, node: NodeId, version: Version, indices: Range<u32>) {
-        let Some(seal) = self.seal_of(version).filter(|seal| node != seal.home || !seal.moved.is_empty()) else {
+    fn list_holder(&mut self, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
+        let Some(locations) =
+            self.locations_of(attempt_id).filter(|locations| node != locations.home || !locations.moved.is_empty())
+        else {
             return;
         };
-        let unlisted = |stripe| Some((stripe, seal.holders(stripe))).filter(|(_, holders)| !holders.contains(&node));
-        for (stripe, mut holders) in seal.stripes_with(indices).filter_map(unlisted).collect::<Vec<_>>() {
+        let unlisted =
+            |stripe| Some((stripe, locations.holders(stripe))).filter(|(_, holders)| !holders.contains(&node));
+        for (stripe, mut holders) in locations.stripes_with(indices).filter_map(unlisted).collect::<Vec<_>>() {
             holders.retain(|&mut holder| self.health(holder) != Health::Dead);
             holders.push(node);
-            self.set_holders(version.record, stripe, holders);
+            self.set_holders(attempt_id.record, stripe, holders);
             // The new holder was not among those who were told to drop the pieces that have been freed.
-            if self.records[&version.record].rare.as_ref().is_some_and(|rare| !rare.trimmed.is_empty()) {
-                self.lifetimes.thinned.insert(version.record);
+            if self.records[&attempt_id.record].rare.as_ref().is_some_and(|rare| !rare.trimmed.is_empty()) {
+                self.lifetimes.thinned.insert(attempt_id.record);
             }
         }
     }
 
-    pub(crate) fn on_copy_lost(&mut self, node: NodeId, version: Version, indices: Range<u32>) {
-        let Some(seal) = self.seal_of(version).cloned() else {
-            return self.repairs.early_reports.retain(|report| (report.0, report.1) != (node, version));
+    pub(crate) fn on_copy_lost(&mut self, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) {
+        let Some(locations) = self.locations_of(attempt_id).cloned() else {
+            return self.repairs.early_reports.retain(|report| (report.0, report.1) != (node, attempt_id));
         };
-        if self.records[&version.record].rare.as_ref().is_some_and(|rare| rare.trimmed.covers(indices.clone())) {
+        if self.records[&attempt_id.record].rare.as_ref().is_some_and(|rare| rare.trimmed.covers(indices.clone())) {
             return;
         }
-        for stripe in seal.stripes_with(indices) {
-            let holders = seal.holders(stripe);
+        for stripe in locations.stripes_with(indices) {
+            let holders = locations.holders(stripe);
             if holders.contains(&node) {
-                self.set_holders(version.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
+                self.set_holders(attempt_id.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
             }
         }
     }
@@ -185,7 +191,7 @@ impl Owner {
     /// Whether a record may have holders that are not listed. `health` is that of the holders which are. If none of
     /// those is within reach, the nodes are asked, and the record is examined again whenever this answer changes.
     pub(super) fn replica_reports(&mut self, id: RecordId, health: Health) -> Reports {
-        if health < Health::GivenUp || self.records[&id].seal().is_none() {
+        if health < Health::GivenUp || self.records[&id].locations().is_none() {
             self.repairs.forget_flush_of(id);
             return Reports::Complete;
         }
@@ -209,11 +215,11 @@ impl Owner {
     }
 
     pub(crate) fn tend_repairs(&mut self) {
-        for (node, version, indices) in mem::take(&mut self.repairs.early_reports) {
-            if self.seal_of(version).is_some() {
-                self.list_holder(node, version, indices);
-            } else if self.is_expected(version) {
-                self.repairs.early_reports.insert((node, version, indices));
+        for (node, attempt_id, indices) in mem::take(&mut self.repairs.early_reports) {
+            if self.locations_of(attempt_id).is_some() {
+                self.list_holder(node, attempt_id, indices);
+            } else if self.is_expected(attempt_id) {
+                self.repairs.early_reports.insert((node, attempt_id, indices));
             }
         }
         let has_news = |&node: &NodeId| self.may_answer(node) || !self.may_be_holder(node);
@@ -223,7 +229,7 @@ impl Owner {
             unanswered.clear();
         }
         if self.repairs.flush.is_none() && !self.repairs.awaiting_flush.is_empty() {
-            self.follow_roster();
+            self.subscribe_to_membership();
             let (id, records) = (self.new_request(), mem::take(&mut self.repairs.awaiting_flush));
             let (asked, answered, ends_at) = (Set::default(), Set::default(), self.now + FLUSH_REPORTS_WITHIN);
             self.repairs.flush = Some(Flush { id, records, asked, answered, ends_at });
@@ -232,12 +238,12 @@ impl Owner {
     }
 
     fn possible_holders(&self) -> impl Iterator<Item = NodeId> {
-        self.view.listings.keys().copied().filter(|&node| self.may_be_holder(node))
+        self.view.member_states.keys().copied().filter(|&node| self.may_be_holder(node))
     }
 
     /// Whether a node is not known to be dead, and has not been silent for so long that it has left the cluster.
     fn may_be_holder(&self, node: NodeId) -> bool {
-        self.view.listings.get(&node).is_some_and(|it| it.standing < Standing::Expired)
+        self.view.member_states.get(&node).is_some_and(|it| it.status < MemberStatus::Expired)
             && self.health(node) != Health::Dead
     }
 
@@ -247,7 +253,7 @@ impl Owner {
     }
 
     fn may_answer(&self, node: NodeId) -> bool {
-        self.view.standing(node).is_some_and(Standing::is_running) && self.health(node) == Health::Healthy
+        self.view.status(node).is_some_and(MemberStatus::is_running) && self.health(node) == Health::Healthy
     }
 
     /// A node that is learnt of during the flush is asked too: after a pause, the roster itself may be out of date.
@@ -259,7 +265,8 @@ impl Owner {
             let reports = if unanswered.is_empty() { Reports::Complete } else { Reports::Incomplete };
             self.repairs.unanswered.extend(unanswered);
             for id in flush.records {
-                if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.seal().is_some()) {
+                if self.judges_copies_of(id) && self.records.get(&id).is_some_and(|record| record.locations().is_some())
+                {
                     self.repairs.flushed.insert(id, reports);
                     self.recovery.examine_soon(id);
                 } else {
@@ -268,12 +275,12 @@ impl Owner {
             }
             return;
         }
-        let own_version = |id: RecordId| Some(self.records.get(&id)?.seal()?.version(id));
-        let sought: Vec<Version> =
-            flush.records.iter().filter_map(|&id| self.version_as_heir(id).or_else(|| own_version(id))).collect();
+        let own_attempt_id = |id: RecordId| Some(self.records.get(&id)?.locations()?.attempt_id(id));
+        let sought: Vec<AttemptId> =
+            flush.records.iter().filter_map(|&id| self.attempt_id_as_heir(id).or_else(|| own_attempt_id(id))).collect();
         for node in awaited.into_iter().filter(|&node| flush.asked.insert(node)) {
-            for versions in sought.chunks(LIST_LIMIT) {
-                self.tell_node(node, OwnerToNode::FindReplicas(versions.to_vec()));
+            for attempt_ids in sought.chunks(LIST_LIMIT) {
+                self.tell_node(node, OwnerToNode::FindReplicas(attempt_ids.to_vec()));
             }
             self.tell_node(node, OwnerToNode::FlushReports(flush.id));
         }

@@ -12,14 +12,16 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 
-use crate::failure::Failure;
-use crate::ids::{Attempt, OwnerId, RecordId, Version};
-use crate::message::{Body, Fate, Inheritance, LIST_LIMIT, OwnerToNode, OwnerToOwner, Product, Runs, SavedRecord};
-use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State, Watcher};
-use crate::seal::Seal;
-use crate::segment::{Contents, Segment};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
+use crate::protocol::message::{
+    AttemptResult, IdRuns, Inheritance, LIST_LIMIT, OutputBody, OwnerToNode, OwnerToOwner, SavedRecord, TaskOutput,
+};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::segment::{Contents, Segment};
 use crate::{Map, Set};
 
 /// The values that travel in one bequest add up to no more than this, except for tiny ones. The rest are stored.
@@ -33,7 +35,7 @@ const FIRST_STORE_ATTEMPT: u32 = 1 << 31;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Recipient {
     /// The caller of the task that made this result. Our node holds the result back until the bequest is complete.
-    Result(Version),
+    Result(AttemptId),
     /// An heir that has asked.
     Heir(OwnerId),
     /// The driver, because this worker is about to exit.
@@ -78,8 +80,9 @@ struct Unsent {
 }
 
 impl Bequests {
-    pub fn is_storing(&self, version: Version) -> bool {
-        !self.storing.is_empty() && self.storing.get(&version.record).is_some_and(|(it, _)| *it == version.attempt)
+    pub fn is_storing(&self, attempt_id: AttemptId) -> bool {
+        !self.storing.is_empty()
+            && self.storing.get(&attempt_id.record).is_some_and(|(it, _)| *it == attempt_id.attempt)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -96,7 +99,7 @@ impl Bequests {
 
     /// Keeps a bequest until all of these records are stored. Returns the versions that the caller must start to store,
     /// which leaves out those that an earlier bequest has started.
-    fn wait_for(&mut self, bequest: Bequest, records: &[RecordId]) -> Vec<Version> {
+    fn wait_for(&mut self, bequest: Bequest, records: &[RecordId]) -> Vec<AttemptId> {
         self.last_bequest += 1;
         self.incomplete.insert(self.last_bequest, (bequest, records.len()));
         let mut to_store = Vec::new();
@@ -104,7 +107,7 @@ impl Bequests {
             let (_, waiting) = self.storing.entry(record).or_insert_with(|| {
                 self.stores_begun = self.stores_begun.wrapping_add(1);
                 let attempt = Attempt(FIRST_STORE_ATTEMPT | self.stores_begun);
-                to_store.push(Version { record, attempt });
+                to_store.push(AttemptId { record, attempt });
                 (attempt, SmallVec::new())
             });
             waiting.push(self.last_bequest);
@@ -155,11 +158,12 @@ impl Owner {
     /// The records that go with a result, or `None` if some must be stored first. Our node is then sent them later.
     pub(crate) fn bequeath_with_result(
         &mut self,
-        version: Version,
+        attempt_id: AttemptId,
         records: Vec<RecordId>,
         inline_bytes: u32,
     ) -> Option<Vec<SavedRecord>> {
-        let bequest = self.start_bequest(Recipient::Result(version), version.record.owner, records, inline_bytes)?;
+        let bequest =
+            self.start_bequest(Recipient::Result(attempt_id), attempt_id.record.owner, records, inline_bytes)?;
         Some(bequest.saved)
     }
 
@@ -207,9 +211,9 @@ impl Owner {
         if to_store.is_empty() {
             return Some(bequest);
         }
-        for version in self.bequests.wait_for(bequest, &to_store) {
-            let segment = pack(&self.records[&version.record]);
-            self.tell_own_node(OwnerToNode::Put { version, segment, second_copy: true });
+        for attempt_id in self.bequests.wait_for(bequest, &to_store) {
+            let segment = pack(&self.records[&attempt_id.record]);
+            self.tell_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: true });
         }
         None
     }
@@ -236,23 +240,25 @@ impl Owner {
     }
 
     /// Our node has finished storing a value that was only in our memory.
-    pub(crate) fn on_stored_for_heirs(&mut self, version: Version, fate: Fate) {
-        let id = version.record;
-        let result = match fate {
-            Fate::Made(Product { body: Body::Stored(seal), .. }) if self.inheritable(id).is_some() => {
-                self.replace_value_with_copies(id, seal);
+    pub(crate) fn on_stored_for_heirs(&mut self, attempt_id: AttemptId, result: AttemptResult) {
+        let id = attempt_id.record;
+        let result = match result {
+            AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. })
+                if self.inheritable(id).is_some() =>
+            {
+                self.replace_value_with_copies(id, locations);
                 self.saved_record(id).ok_or(None)
             }
-            Fate::Failed { failure, .. } => Err(Some(failure)),
-            fate => {
-                self.discard(version, fate);
+            AttemptResult::Failed { failure, .. } => Err(Some(failure)),
+            result => {
+                self.discard(attempt_id, result);
                 Err(None)
             }
         };
         self.bequests.on_stored(id, &result).into_iter().for_each(|bequest| self.send_bequest(bequest));
     }
 
-    fn replace_value_with_copies(&mut self, id: RecordId, seal: Arc<Seal>) {
+    fn replace_value_with_copies(&mut self, id: RecordId, locations: Arc<ReplicaLocations>) {
         let record = &mut self.records[&id];
         let pieces = if let State::Pieces(pieces) = &record.state { pieces.len() as u32 } else { 1 };
         for index in (0..pieces).filter(|&index| record.piece(index).is_none()).collect::<Vec<_>>() {
@@ -260,7 +266,7 @@ impl Owner {
         }
         // `copies=1` applies to large values. A small one was never exposed to the loss of another node, and stays so.
         record.rare.iter_mut().for_each(|rare| rare.one_copy = false);
-        self.set_state(id, State::Stored(seal));
+        self.set_state(id, State::Stored(locations));
         self.recovery.examine_soon(id);
         // Borrowers would otherwise go on asking us for the bytes, and miss.
         for borrower in self.borrowers.of(id).collect::<Vec<_>>() {
@@ -270,8 +276,8 @@ impl Owner {
 
     pub(super) fn send_bequest(&mut self, Bequest { recipient, saved, declined, failure }: Bequest) {
         match recipient {
-            Recipient::Result(version) => {
-                self.tell_own_node(OwnerToNode::Bequest { version, records: failure.map_or(Ok(saved), Err) });
+            Recipient::Result(attempt_id) => {
+                self.tell_own_node(OwnerToNode::StandbyRecords { attempt_id, records: failure.map_or(Ok(saved), Err) });
             }
             Recipient::Heir(_) if saved.is_empty() && declined.is_empty() => {}
             Recipient::Heir(heir) => {
@@ -283,7 +289,7 @@ impl Owner {
         }
     }
 
-    pub(super) fn on_bequest_requested(&mut self, heir: OwnerId, records: Vec<RecordId>, inline_bytes: u32) {
+    pub(super) fn on_standby_requested(&mut self, heir: OwnerId, records: Vec<RecordId>, inline_bytes: u32) {
         let is_pending = |id: &RecordId| self.inheritable(*id).is_some_and(Record::is_pending);
         let (pending, ready): (Vec<_>, Vec<_>) = records.into_iter().partition(is_pending);
         for id in pending {
@@ -301,18 +307,18 @@ impl Owner {
     /// A pending record that heirs have asked for has been saved, has failed or has been freed.
     pub(crate) fn on_requested_record_changed(&mut self, id: RecordId) {
         for (heir, inline_bytes) in self.bequests.requests.remove(&id).unwrap_or_default() {
-            self.on_bequest_requested(heir, vec![id], inline_bytes);
+            self.on_standby_requested(heir, vec![id], inline_bytes);
         }
     }
 
-    pub(super) fn on_bequest_accepted(&mut self, heir: OwnerId, records: Vec<RecordId>) {
+    pub(super) fn on_standby_accepted(&mut self, heir: OwnerId, records: Vec<RecordId>) {
         for id in records {
             self.bequests.add_heir(id, heir);
             match self.inheritable(id) {
                 None => self.bequests.on_freed(id),
                 // The heir's copy may have come by way of another heir, and be from before that change.
                 Some(record) if record.rare.as_ref().is_some_and(|rare| rare.changed_since_saved) => {
-                    self.on_bequest_requested(heir, vec![id], 0);
+                    self.on_standby_requested(heir, vec![id], 0);
                 }
                 Some(_) => {}
             }
@@ -323,7 +329,7 @@ impl Owner {
     pub(crate) fn update_heirs(&mut self, id: RecordId) {
         self.records[&id].rare().changed_since_saved = true;
         for heir in self.bequests.heirs.get(&id).cloned().unwrap_or_default() {
-            self.on_bequest_requested(heir, vec![id], 0);
+            self.on_standby_requested(heir, vec![id], 0);
         }
     }
 
@@ -333,10 +339,10 @@ impl Owner {
         }
         for (heir, Unsent { saved, declined, freed }) in mem::take(&mut self.bequests.unsent) {
             if !saved.is_empty() || !declined.is_empty() {
-                self.tell_about_inheritance(heir, Inheritance::Bequest { saved, declined });
+                self.tell_about_inheritance(heir, Inheritance::StandbyRecords { saved, declined });
             }
             for records in freed.chunks(LIST_LIMIT) {
-                self.tell_about_inheritance(heir, Inheritance::Freed(Runs::of(records)));
+                self.tell_about_inheritance(heir, Inheritance::Freed(IdRuns::of(records)));
             }
         }
     }
@@ -364,7 +370,7 @@ fn pack(record: &Record) -> Segment {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::NodeId;
+    use crate::protocol::ids::NodeId;
 
     fn worker(nth: u32) -> OwnerId {
         OwnerId::worker(NodeId::from_bits(1), nth)
@@ -382,7 +388,7 @@ mod tests {
     fn a_value_is_stored_once_and_a_bequest_is_complete_only_with_its_last_value() {
         let mut bequests = Bequests::default();
         let first = bequests.wait_for(for_heir(1), &[record(1), record(2)]);
-        assert!(first.len() == 2 && first.iter().all(|&version| bequests.is_storing(version)));
+        assert!(first.len() == 2 && first.iter().all(|&attempt_id| bequests.is_storing(attempt_id)));
         assert_eq!(bequests.wait_for(for_heir(2), &[record(1)]), []);
 
         let (one, two) = (SavedRecord::sample(record(1), b"one"), SavedRecord::sample(record(2), b"two"));

@@ -2,11 +2,11 @@
 //! every standby copy that it has. It exits once the driver has them, and the driver then inherits as after any death.
 
 use super::bequests::Recipient;
-use crate::ids::OwnerId;
-use crate::member::Health;
-use crate::message::{Inheritance, RequestId, SavedRecord};
 use crate::owner::Owner;
 use crate::owner::attempts::launch::inline_limit;
+use crate::protocol::ids::OwnerId;
+use crate::protocol::member::Health;
+use crate::protocol::message::{Inheritance, RequestId, SavedRecord};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Handover {

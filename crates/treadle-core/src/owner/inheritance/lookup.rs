@@ -11,15 +11,15 @@
 use std::mem;
 
 use crate::Map;
-use crate::failure::{Loss, lost};
-use crate::ids::{OwnerId, RecordId, Span};
-use crate::member::Health;
-use crate::message::{Inheritance, LIST_LIMIT, Runs};
-use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State};
-use crate::time::Time;
-use crate::timing::KEEP_LOCATIONS_FOR;
+use crate::protocol::failure::{Loss, lost};
+use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::message::{IdRuns, Inheritance, LIST_LIMIT};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::time::Time;
+use crate::protocol::timing::KEEP_LOCATIONS_FOR;
 
 const MOST_CACHED_LOCATIONS: usize = 1 << 16;
 
@@ -267,7 +267,7 @@ impl Owner {
         }
         let (of_living, of_dead) = (mem::take(&mut self.lookups.of_living), mem::take(&mut self.lookups.of_dead));
         for (creator_died, records) in [(false, of_living), (true, of_dead)] {
-            for records in records.chunks(LIST_LIMIT).map(Runs::of) {
+            for records in records.chunks(LIST_LIMIT).map(IdRuns::of) {
                 self.tell_about_inheritance(self.driver_id(), Inheritance::Lookup { creator_died, records });
             }
         }
@@ -309,11 +309,11 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::Verdict;
-    use crate::ids::{Attempt, NodeId};
     use crate::owner::Status;
-    use crate::seal::Seal;
-    use crate::timing::GIVE_UP_AFTER;
+    use crate::protocol::frame::PeerHealth;
+    use crate::protocol::ids::{Attempt, NodeId};
+    use crate::protocol::replica_locations::ReplicaLocations;
+    use crate::protocol::timing::GIVE_UP_AFTER;
 
     #[test]
     fn an_answer_from_before_the_death_does_not_fail_waiters_since_heirs_report_after_it() {
@@ -327,18 +327,25 @@ mod tests {
     fn a_loss_that_the_driver_declared_in_a_silent_creators_place_ends_when_the_creator_is_back() {
         let (mut reader, home) = (Owner::sample_worker(), NodeId::from_bits(2));
         let id = RecordId { owner: OwnerId::worker(home, 1), serial: 1, item: 0 };
-        let seal = Seal { attempt: Attempt(0), pieces: 1, bytes: 1, home, row: Default::default(), moved: Vec::new() };
+        let locations = ReplicaLocations {
+            attempt: Attempt(0),
+            pieces: 1,
+            bytes: 1,
+            home,
+            row: Default::default(),
+            moved: Vec::new(),
+        };
         reader.hold(&[id.span(0..1)]);
-        reader.learn_from_heir(id, Outcome::Stored(seal.into()));
-        reader.on_verdicts(vec![Verdict {
-            party: id.owner.into(),
+        reader.learn_from_heir(id, Outcome::Stored(locations.into()));
+        reader.on_health_report(vec![PeerHealth {
+            endpoint: id.owner.into(),
             health: Health::GivenUp,
             silent_for: GIVE_UP_AFTER,
         }]);
         reader.on_lost(id, Loss::OwnerSilent);
         reader.poll(Time(0), &mut Vec::new());
         assert!(matches!(reader.status(id), Status::Failed(_)));
-        reader.on_verdicts(Vec::new());
+        reader.on_health_report(Vec::new());
         reader.poll(Time(0), &mut Vec::new());
         assert_eq!(reader.status(id), Status::Saved);
     }

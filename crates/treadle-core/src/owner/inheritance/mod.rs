@@ -25,17 +25,17 @@ pub(super) mod lookup;
 pub(super) mod standby;
 pub(super) mod succession;
 
-use crate::ids::{OwnerId, Party};
-use crate::message::Inheritance;
 use crate::owner::Owner;
+use crate::protocol::ids::{Endpoint, OwnerId};
+use crate::protocol::message::Inheritance;
 
 impl Owner {
     pub(crate) fn on_inheritance_message(&mut self, from: OwnerId, message: Inheritance) {
         use Inheritance::*;
         match message {
-            Request { records, inline_bytes } => self.on_bequest_requested(from, records.unfold(), inline_bytes),
-            Bequest { saved, declined } => self.on_bequest(from, saved, &declined),
-            Accepted(records) => self.on_bequest_accepted(from, records.unfold()),
+            RequestStandby { records, inline_bytes } => self.on_standby_requested(from, records.unfold(), inline_bytes),
+            StandbyRecords { saved, declined } => self.on_standby_records(from, saved, &declined),
+            StandbyAccepted(records) => self.on_standby_accepted(from, records.unfold()),
             Freed(records) => self.on_creator_freed(&records.unfold()),
             HandOver { id, saved, no_other_borrowers } => self.on_hand_over(from, id, saved, no_other_borrowers),
             HandedOver(id) => self.on_handed_over(id),
@@ -77,13 +77,13 @@ impl Owner {
     }
 
     /// The processes whose silence or death this one must hear of, beyond those that it borrows from.
-    pub(crate) fn inheritance_watch_list(&self) -> impl Iterator<Item = Party> {
+    pub(crate) fn inheritance_watch_list(&self) -> impl Iterator<Item = Endpoint> {
         let needs_driver = self.lookups.relies_on_driver() || self.handover.has_begun();
         let driver = self.job.as_ref().filter(|_| needs_driver).map(|job| job.id.driver);
-        self.standby.creators().chain(self.succession.awaited()).chain(driver).map(Party::Owner)
+        self.standby.creators().chain(self.succession.awaited()).chain(driver).map(Endpoint::Owner)
     }
 
     fn tell_about_inheritance(&mut self, to: OwnerId, message: Inheritance) {
-        self.tell_owner(to, crate::message::OwnerToOwner::Inheritance(message));
+        self.tell_owner(to, crate::protocol::message::OwnerToOwner::Inheritance(message));
     }
 }

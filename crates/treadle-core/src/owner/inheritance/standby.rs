@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{iter, mem};
 
-use crate::ids::{NodeId, OwnerId, RecordId, Span, Version};
-use crate::member::Health;
-use crate::message::{Inheritance, LIST_LIMIT, Runs, SavedRecord};
-use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::attempts::launch::inline_limit;
 use crate::owner::objects::record::State;
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::message::{IdRuns, Inheritance, LIST_LIMIT, SavedRecord};
+use crate::protocol::outcome::Outcome;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -86,16 +86,17 @@ impl Standby {
     }
 
     /// Notes that a node has these pieces. Returns whether they are of the attempt that a standby copy names.
-    pub fn add_holder(&mut self, node: NodeId, version: Version, indices: Range<u32>) -> bool {
-        let saved = self.by_creator.get_mut(&version.record.owner).and_then(|of| of.records.get_mut(&version.record));
-        let Some(SavedRecord { outcome: Outcome::Stored(seal), .. }) = saved else { return false };
-        if seal.attempt != version.attempt {
+    pub fn add_holder(&mut self, node: NodeId, attempt_id: AttemptId, indices: Range<u32>) -> bool {
+        let saved =
+            self.by_creator.get_mut(&attempt_id.record.owner).and_then(|of| of.records.get_mut(&attempt_id.record));
+        let Some(SavedRecord { outcome: Outcome::Stored(locations), .. }) = saved else { return false };
+        if locations.attempt != attempt_id.attempt {
             return false;
         }
-        for stripe in seal.stripes_with(indices) {
-            let holders = seal.holders(stripe);
+        for stripe in locations.stripes_with(indices) {
+            let holders = locations.holders(stripe);
             if !holders.contains(&node) {
-                Arc::make_mut(seal).set_holders(stripe, iter::once(node).chain(holders).collect());
+                Arc::make_mut(locations).set_holders(stripe, iter::once(node).chain(holders).collect());
             }
         }
         true
@@ -174,7 +175,7 @@ impl Owner {
         }
     }
 
-    pub(super) fn on_bequest(&mut self, creator: OwnerId, saved: Vec<SavedRecord>, declined: &[RecordId]) {
+    pub(super) fn on_standby_records(&mut self, creator: OwnerId, saved: Vec<SavedRecord>, declined: &[RecordId]) {
         self.accept_bequest(creator, saved);
         for &id in declined {
             debug_assert_eq!(id.owner, creator, "a process declines only its own records");
@@ -232,11 +233,11 @@ impl Owner {
             if !accepted.is_empty() && !self.id.is_driver() && self.standby.announced.insert(creator) {
                 self.tell_about_inheritance(self.driver_id(), Inheritance::IsHeir { creator, is_heir: true });
             }
-            for records in requested.chunks(LIST_LIMIT).map(Runs::of) {
-                self.tell_about_inheritance(creator, Inheritance::Request { records, inline_bytes });
+            for records in requested.chunks(LIST_LIMIT).map(IdRuns::of) {
+                self.tell_about_inheritance(creator, Inheritance::RequestStandby { records, inline_bytes });
             }
-            for records in accepted.chunks(LIST_LIMIT).map(Runs::of) {
-                self.tell_about_inheritance(creator, Inheritance::Accepted(records));
+            for records in accepted.chunks(LIST_LIMIT).map(IdRuns::of) {
+                self.tell_about_inheritance(creator, Inheritance::StandbyAccepted(records));
             }
         }
     }
@@ -245,9 +246,9 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::Attempt;
-    use crate::seal::Seal;
-    use crate::time::Time;
+    use crate::protocol::ids::Attempt;
+    use crate::protocol::replica_locations::ReplicaLocations;
+    use crate::protocol::time::Time;
 
     fn record(serial: u64) -> RecordId {
         RecordId { owner: OwnerId::worker(NodeId::from_bits(1), 1), serial, item: 0 }
@@ -255,8 +256,9 @@ mod tests {
 
     fn stored(attempt: u32) -> SavedRecord {
         let (attempt, home) = (Attempt(attempt), NodeId::from_bits(1));
-        let seal = Seal { attempt, pieces: 1, bytes: 1, home, row: Default::default(), moved: Vec::new() };
-        SavedRecord { outcome: Outcome::Stored(Arc::new(seal)), ..SavedRecord::sample(record(1), b"") }
+        let locations =
+            ReplicaLocations { attempt, pieces: 1, bytes: 1, home, row: Default::default(), moved: Vec::new() };
+        SavedRecord { outcome: Outcome::Stored(Arc::new(locations)), ..SavedRecord::sample(record(1), b"") }
     }
 
     #[test]
@@ -279,11 +281,11 @@ mod tests {
     fn only_holders_of_the_attempt_that_a_standby_copy_names_are_added_to_it() {
         let (mut standby, node) = (Standby::default(), NodeId::from_bits(2));
         standby.insert(stored(2));
-        let version = |attempt| Version { record: record(1), attempt: Attempt(attempt) };
-        assert!(!standby.add_holder(node, version(1), 0..1));
+        let attempt_id = |attempt| AttemptId { record: record(1), attempt: Attempt(attempt) };
+        assert!(!standby.add_holder(node, attempt_id(1), 0..1));
         assert_eq!(standby.get(record(1)), Some(&stored(2)));
-        assert!(standby.add_holder(node, version(2), 0..1));
-        let holders = standby.get(record(1)).map(|saved| saved.outcome.keepers(record(1).object(0)));
+        assert!(standby.add_holder(node, attempt_id(2), 0..1));
+        let holders = standby.get(record(1)).map(|saved| saved.outcome.sources(record(1).object(0)));
         assert!(holders.is_some_and(|holders| holders.contains(&node.into())));
     }
 

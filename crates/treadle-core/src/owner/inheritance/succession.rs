@@ -7,15 +7,17 @@
 use std::mem;
 
 use super::lookup::Lender;
-use crate::failure::Loss;
-use crate::ids::{NodeId, ObjectId, OwnerId, RecordId, Version};
-use crate::member::Health;
-use crate::message::{Inheritance, LIST_LIMIT, OwnerToNode, OwnerToOwner, RequestId, Runs, SavedRecord, Sources};
-use crate::outcome::Outcome;
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State};
-use crate::time::Time;
-use crate::timing::{HEIRS_REPORT_WITHIN, SILENT_HEIR_LIMIT};
+use crate::protocol::failure::Loss;
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{
+    IdRuns, Inheritance, LIST_LIMIT, OwnerToNode, OwnerToOwner, RequestId, SavedRecord, Sources,
+};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{HEIRS_REPORT_WITHIN, SILENT_HEIR_LIMIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -43,7 +45,7 @@ struct Estate {
     reports: Reports,
     inherited: Vec<RecordId>,
     /// The copies that nodes have reported and that no heir has claimed so far, each with its report's stamp.
-    unclaimed: Map<(NodeId, Version), u64>,
+    unclaimed: Map<(NodeId, AttemptId), u64>,
 }
 
 /// Whether heirs may still send standby copies, which decides the answer for a record that is not here.
@@ -184,7 +186,7 @@ impl Owner {
         };
         // As a borrower we may have been told of holders that are missing from the standby copy.
         let state = match mem::take(&mut record.state) {
-            State::Stored(seal) if attempt == Some(seal.attempt) => State::Stored(seal),
+            State::Stored(locations) if attempt == Some(locations.attempt) => State::Stored(locations),
             _ => saved.outcome.into(),
         };
         record.lender = Lender::Nobody;
@@ -231,25 +233,25 @@ impl Owner {
     fn close(&mut self, Estate { inherited, unclaimed, .. }: Estate) {
         inherited.iter().for_each(|&id| self.lifetimes.unsettle(id));
         self.pins.unpin_later(inherited);
-        let mut unwanted = Map::<(NodeId, u64), Vec<Version>>::default();
-        for ((node, version), stamp) in unclaimed {
-            if self.version_as_heir(version.record) != Some(version) {
-                unwanted.entry((node, stamp)).or_default().push(version);
+        let mut unwanted = Map::<(NodeId, u64), Vec<AttemptId>>::default();
+        for ((node, attempt_id), stamp) in unclaimed {
+            if self.attempt_id_as_heir(attempt_id.record) != Some(attempt_id) {
+                unwanted.entry((node, stamp)).or_default().push(attempt_id);
             }
         }
-        for ((node, stamp), versions) in unwanted {
-            for versions in versions.chunks(LIST_LIMIT) {
-                self.tell_node(node, OwnerToNode::Unwanted { stamp, versions: versions.to_vec() });
+        for ((node, stamp), attempt_ids) in unwanted {
+            for attempt_ids in attempt_ids.chunks(LIST_LIMIT) {
+                self.tell_node(node, OwnerToNode::DeleteOrphans { stamp, attempt_ids: attempt_ids.to_vec() });
             }
         }
     }
 
     /// A node has reported a copy that we know nothing of. If its creator is a dead worker whose estate is not settled,
     /// an heir may yet claim it. The answer is then put off until the estate is settled, and this returns true.
-    pub(crate) fn defer_unclaimed_copy(&mut self, node: NodeId, stamp: u64, version: Version) -> bool {
-        let creator = version.record.owner;
+    pub(crate) fn defer_unclaimed_copy(&mut self, node: NodeId, stamp: u64, attempt_id: AttemptId) -> bool {
+        let creator = attempt_id.record.owner;
         let estate = if creator == self.id { None } else { self.succession.open(self.now, creator) };
-        estate.map(|estate| estate.unclaimed.insert((node, version), stamp)).is_some()
+        estate.map(|estate| estate.unclaimed.insert((node, attempt_id), stamp)).is_some()
     }
 
     pub(super) fn on_hand_over(&mut self, from: OwnerId, id: RequestId, saved: Vec<SavedRecord>, is_alone: bool) {
@@ -264,14 +266,15 @@ impl Owner {
     /// Whether this process decides that a record's copies are out of reach, and tells its waiters. The owner does, and
     /// so does the driver while it stands in for a creator that has been given up on.
     pub(crate) fn judges_copies_of(&self, id: RecordId) -> bool {
-        let is_heir = || self.records.get(&id).is_some_and(|it| it.seal().is_some() && self.driver_stands_in_for(it));
+        let is_heir =
+            || self.records.get(&id).is_some_and(|it| it.locations().is_some() && self.driver_stands_in_for(it));
         self.owns(id) || (self.id.is_driver() && self.health(id.owner) == Health::GivenUp && is_heir())
     }
 
     /// Where the bytes of a record are, if we have inherited it or have a standby copy.
     fn outcome_as_heir(&self, id: RecordId) -> Option<Outcome> {
         match self.records.get(&id) {
-            Some(record) if self.owns(id) || (self.standby.get(id).is_some() && record.seal().is_some()) => {
+            Some(record) if self.owns(id) || (self.standby.get(id).is_some() && record.locations().is_some()) => {
                 record.outcome()
             }
             _ => self.standby.get(id).map(|saved| saved.outcome.clone()),
@@ -279,9 +282,9 @@ impl Owner {
     }
 
     /// The attempt that counts, if another process created the record and its bytes are on nodes.
-    pub(crate) fn version_as_heir(&self, id: RecordId) -> Option<Version> {
+    pub(crate) fn attempt_id_as_heir(&self, id: RecordId) -> Option<AttemptId> {
         match self.outcome_as_heir(id) {
-            Some(Outcome::Stored(seal)) if id.owner != self.id => Some(seal.version(id)),
+            Some(Outcome::Stored(locations)) if id.owner != self.id => Some(locations.attempt_id(id)),
             _ => None,
         }
     }
@@ -306,7 +309,7 @@ impl Owner {
         if !found.is_empty() {
             self.tell_about_inheritance(from, Inheritance::Found(Sources(found)));
         }
-        for records in missing.chunks(LIST_LIMIT).map(Runs::of) {
+        for records in missing.chunks(LIST_LIMIT).map(IdRuns::of) {
             self.tell_about_inheritance(from, Inheritance::NotFound { creator_died, records });
         }
     }
@@ -336,7 +339,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::ids::NodeId;
+    use crate::protocol::ids::NodeId;
 
     fn worker(nth: u32) -> OwnerId {
         OwnerId::worker(NodeId::from_bits(1), nth)

@@ -4,9 +4,9 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::message::{OwnerToOwner, Printed};
 use crate::owner::{Effect, Owner};
-use crate::time::Time;
+use crate::protocol::message::{OwnerToOwner, PrintedLines};
+use crate::protocol::time::Time;
 
 const WORKER: Allowance = Allowance { burst: 1000, a_second: 50 };
 const DRIVER: Allowance = Allowance { burst: 10_000, a_second: 500 };
@@ -27,8 +27,8 @@ pub(crate) struct Printing {
     refilled_at: Time,
     reported_early: bool,
     /// Has no lines: only the count of those left out since the last that were passed on.
-    gap: Option<Printed>,
-    unshown: Vec<Printed>,
+    gap: Option<PrintedLines>,
+    unshown: Vec<PrintedLines>,
     unshown_bytes: usize,
 }
 
@@ -47,14 +47,14 @@ impl Printing {
     }
 
     fn widen_gap(&mut self, label: &str, omitted: u64) {
-        let empty = || Printed { label: label.to_owned(), is_stderr: true, lines: Vec::new(), omitted: 0 };
+        let empty = || PrintedLines { label: label.to_owned(), is_stderr: true, lines: Vec::new(), omitted: 0 };
         self.gap.get_or_insert_with(empty).omitted += omitted;
     }
 }
 
 impl Owner {
     /// In a worker, sends lines to the driver. In the driver, keeps them for `take_printed`.
-    pub fn print(&mut self, now: Time, printed: Printed) {
+    pub fn print(&mut self, now: Time, printed: PrintedLines) {
         self.now = self.clock.advance(now);
         self.thin(printed);
     }
@@ -63,7 +63,7 @@ impl Owner {
         !self.printing.unshown.is_empty()
     }
 
-    pub fn take_printed(&mut self) -> Vec<Printed> {
+    pub fn take_printed(&mut self) -> Vec<PrintedLines> {
         self.printing.unshown_bytes = 0;
         mem::take(&mut self.printing.unshown)
     }
@@ -88,7 +88,7 @@ impl Owner {
         if self.id.is_driver() {
             return self.effects.push(Effect::Warn(warning));
         }
-        self.thin(Printed { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 });
+        self.thin(PrintedLines { label: "treadle".to_owned(), is_stderr: true, lines: vec![warning], omitted: 0 });
     }
 
     pub(crate) fn tend_printing(&mut self) {
@@ -99,7 +99,7 @@ impl Owner {
         }
     }
 
-    pub(crate) fn thin(&mut self, mut printed: Printed) {
+    pub(crate) fn thin(&mut self, mut printed: PrintedLines) {
         self.tend_printing();
         let room = if self.can_pass_on() { self.allowance().burst.saturating_sub(self.printing.spent) } else { 0 };
         let (given, kept) = (printed.lines.len() as u64, room.min(printed.lines.len() as u64));
@@ -125,7 +125,7 @@ impl Owner {
         self.job.as_ref().is_some_and(|job| self.transport.has_credit(job.id.driver.into()))
     }
 
-    fn pass_on(&mut self, printed: Printed) {
+    fn pass_on(&mut self, printed: PrintedLines) {
         if self.id.is_driver() {
             self.printing.unshown_bytes += printed.bytes();
             self.printing.unshown.push(printed);

@@ -3,17 +3,17 @@
 
 use std::sync::Arc;
 
-use crate::ids::{RecordId, Version};
-use crate::message::OwnerToNode;
 use crate::owner::Owner;
-use crate::seal::Seal;
+use crate::protocol::ids::{AttemptId, RecordId};
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::replica_locations::ReplicaLocations;
 
 const WAIT_FROM_STRIPES: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Drops {
-    waiting: Vec<(Version, Arc<Seal>)>,
-    due: Vec<(Version, Arc<Seal>)>,
+    waiting: Vec<(AttemptId, Arc<ReplicaLocations>)>,
+    due: Vec<(AttemptId, Arc<ReplicaLocations>)>,
 }
 
 impl Drops {
@@ -28,19 +28,22 @@ impl Drops {
 
 impl Owner {
     /// No later attempt has the same version, so it does not matter what overtakes this.
-    pub(crate) fn drop_copies(&mut self, id: RecordId, seal: Arc<Seal>) {
-        if seal.stripes() < WAIT_FROM_STRIPES {
-            self.send_drops(seal.version(id), &seal);
+    pub(crate) fn drop_copies(&mut self, id: RecordId, locations: Arc<ReplicaLocations>) {
+        if locations.stripes() < WAIT_FROM_STRIPES {
+            self.send_drops(locations.attempt_id(id), &locations);
         } else {
-            self.drops.waiting.push((seal.version(id), seal));
+            self.drops.waiting.push((locations.attempt_id(id), locations));
         }
     }
 
     pub(crate) fn drop_one_records_copies(&mut self) -> bool {
-        self.drops.due.pop().map(|(version, seal)| self.send_drops(version, &seal)).is_some()
+        self.drops.due.pop().map(|(attempt_id, locations)| self.send_drops(attempt_id, &locations)).is_some()
     }
 
-    fn send_drops(&mut self, version: Version, seal: &Seal) {
-        seal.all_holders().into_iter().for_each(|node| self.tell_node(node, OwnerToNode::Drop(version)));
+    fn send_drops(&mut self, attempt_id: AttemptId, locations: &ReplicaLocations) {
+        locations
+            .all_holders()
+            .into_iter()
+            .for_each(|node| self.tell_node(node, OwnerToNode::DeleteReplicas(attempt_id)));
     }
 }

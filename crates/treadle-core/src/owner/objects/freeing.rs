@@ -8,10 +8,10 @@ use std::mem;
 use bytes::Bytes;
 
 use super::record::{Record, State};
-use crate::ids::{RecordId, Span};
-use crate::message::OwnerToNode;
 use crate::owner::Owner;
-use crate::tally::Tally;
+use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::message::OwnerToNode;
+use crate::ref_counts::RefCounts;
 
 impl Owner {
     pub(crate) fn settle_one(&mut self) -> bool {
@@ -33,7 +33,7 @@ impl Owner {
     fn free(&mut self, id: RecordId) {
         let record = self.records.get_mut(&id).expect("it was just looked at");
         let nested = record.rare.as_mut().map(|rare| mem::take(&mut rare.nested)).unwrap_or_default();
-        let (mentioned, is_plain_value) = (record.mentions > 0, record.seal().is_none() && nested.is_empty());
+        let (mentioned, is_plain_value) = (record.mentions > 0, record.locations().is_none() && nested.is_empty());
         self.release_nested(nested);
         self.recovery.forget(id);
         self.bequests.on_freed(id);
@@ -62,14 +62,14 @@ impl Owner {
     /// The one place where our own records take on and let go of values and copies.
     pub(crate) fn set_state(&mut self, id: RecordId, state: State) {
         self.lifetimes.held_bytes += state.bytes();
-        if let State::Stored(seal) = &state {
-            self.repairs.count_in(seal);
+        if let State::Stored(locations) = &state {
+            self.repairs.count_in(locations);
         }
         let old = mem::replace(&mut self.records[&id].state, state);
         self.lifetimes.held_bytes -= old.bytes();
-        if let State::Stored(seal) = old {
-            self.repairs.count_out(id, &seal);
-            self.drop_copies(id, seal);
+        if let State::Stored(locations) = old {
+            self.repairs.count_out(id, &locations);
+            self.drop_copies(id, locations);
         }
     }
 
@@ -84,14 +84,17 @@ impl Owner {
                 State::Pieces(pieces) if *mentions == 0 || !nested.is_empty() => {
                     self.lifetimes.held_bytes -= trim(pieces, refs)
                 }
-                State::Stored(seal) if seal.pieces > 1 => {
-                    let (seal, live) = (seal.clone(), refs.support());
+                State::Stored(locations) if locations.pieces > 1 => {
+                    let (locations, live) = (locations.clone(), refs.support());
                     let trimmed = &mut rare.get_or_insert_default().trimmed;
-                    trimmed.add(0..seal.pieces);
+                    trimmed.add(0..locations.pieces);
                     live.iter().for_each(|indices| trimmed.subtract(indices.clone(), 1));
-                    let (version, must_delete) = (seal.version(id), !nested.is_empty());
-                    for node in seal.all_holders() {
-                        self.tell_node(node, OwnerToNode::Keep { version, live: live.clone(), must_delete });
+                    let (attempt_id, must_delete) = (locations.attempt_id(id), !nested.is_empty());
+                    for node in locations.all_holders() {
+                        self.tell_node(
+                            node,
+                            OwnerToNode::CompactReplicas { attempt_id, live: live.clone(), must_delete },
+                        );
                     }
                 }
                 _ => {}
@@ -108,7 +111,7 @@ impl Owner {
 }
 
 /// Returns the bytes let go. The pieces may be slices of one buffer, so when most go, the rest are copied out of it.
-fn trim(pieces: &mut [Bytes], held: &Tally) -> usize {
+fn trim(pieces: &mut [Bytes], held: &RefCounts) -> usize {
     let unheld = pieces.iter_mut().zip(0..).filter(|(_, index)| !held.contains(*index));
     let freed: usize = unheld.map(|(piece, _)| mem::take(piece).len()).sum();
     if freed > pieces.iter().map(Bytes::len).sum::<usize>() / 4 {

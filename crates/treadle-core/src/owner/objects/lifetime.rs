@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use super::record::{Record, State};
 use super::take_next;
-use crate::failure::{Loss, lost};
-use crate::ids::{RecordId, Span};
-use crate::outcome::Outcome;
 use crate::owner::inheritance::lookup::Lender;
 use crate::owner::{Hints, Owner};
+use crate::protocol::failure::{Loss, lost};
+use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::outcome::Outcome;
 use crate::{BUDGET, Set};
 
 /// A hint that carried a larger value would cost more than the question that it saves.

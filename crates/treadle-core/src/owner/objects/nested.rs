@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 
 use crate::BUDGET;
-use crate::ids::{OwnerId, RecordId, Span, Version};
-use crate::message::{self, OwnerToOwner};
 use crate::owner::Owner;
+use crate::protocol::ids::{AttemptId, OwnerId, RecordId, Span};
+use crate::protocol::message::{self, OwnerToOwner};
 
 #[derive(Debug, Default)]
 pub(crate) struct Nested {
@@ -15,7 +15,7 @@ pub(crate) struct Nested {
 
 #[derive(Debug)]
 struct Unheld {
-    version: Version,
+    attempt_id: AttemptId,
     worker: OwnerId,
     by_piece: Vec<(u32, Vec<Span>)>,
     /// How many of the last piece's are held already.
@@ -29,7 +29,7 @@ impl Nested {
 
     /// The refs inside this record's pieces that have yet to be held, and so are not yet listed in the record.
     pub fn unheld_in(&self, id: RecordId) -> impl Iterator<Item = (u32, Vec<Span>)> {
-        self.unheld.iter().filter(move |unheld| unheld.version.record == id).flat_map(|unheld| {
+        self.unheld.iter().filter(move |unheld| unheld.attempt_id.record == id).flat_map(|unheld| {
             let mut by_piece = unheld.by_piece.clone();
             by_piece.last_mut().into_iter().for_each(|(_, spans)| drop(spans.drain(..unheld.held)));
             by_piece
@@ -39,22 +39,22 @@ impl Nested {
 
 impl Owner {
     /// The first part is held at once, so that the record is known to have refs inside.
-    pub(crate) fn take_nested(&mut self, version: Version, nested: message::Nested) {
-        let message::Nested { worker, by_piece, records } = nested;
+    pub(crate) fn take_nested(&mut self, attempt_id: AttemptId, nested: message::NestedRefs) {
+        let message::NestedRefs { worker, by_piece, records } = nested;
         self.accept_bequest(worker, records.expect("a node reports a result only once it has its records"));
-        self.hold_part_of(Unheld { version, worker, by_piece, held: 0 });
+        self.hold_part_of(Unheld { attempt_id, worker, by_piece, held: 0 });
     }
 
     pub(crate) fn hold_more_nested(&mut self) {
         if let Some(unheld) = self.nested.unheld.pop_front() {
             // Some or all of the record may have been let go since the last part.
-            self.lifetimes.unsettle(unheld.version.record);
+            self.lifetimes.unsettle(unheld.attempt_id.record);
             self.hold_part_of(unheld);
         }
     }
 
     fn hold_part_of(&mut self, mut unheld: Unheld) {
-        let (id, mut budget) = (unheld.version.record, BUDGET);
+        let (id, mut budget) = (unheld.attempt_id.record, BUDGET);
         while let Some((index, spans)) = unheld.by_piece.last().filter(|_| self.records.contains_key(&id)) {
             if budget == 0 {
                 return self.nested.unheld.push_back(unheld);
@@ -70,6 +70,6 @@ impl Owner {
                 unheld.held = 0;
             }
         }
-        self.holds.once_registered(unheld.worker, OwnerToOwner::Unpin(unheld.version));
+        self.holds.once_registered(unheld.worker, OwnerToOwner::UnpinResultRefs(unheld.attempt_id));
     }
 }

@@ -6,8 +6,8 @@ use std::{iter, mem};
 
 use super::take_next;
 use crate::BUDGET;
-use crate::ids::{RecordId, Span};
 use crate::owner::Owner;
+use crate::protocol::ids::{RecordId, Span};
 
 /// A list this long is most likely a column of an exchange, whose neighbours are wanted just as long.
 const LONG_LIST: usize = 16;
@@ -104,7 +104,7 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{NodeId, OwnerId};
+    use crate::protocol::ids::{NodeId, OwnerId};
 
     #[test]
     fn a_lists_records_are_pinned_for_exactly_as_long_as_any_equal_list_is_counted() {

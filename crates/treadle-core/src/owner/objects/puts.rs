@@ -5,11 +5,11 @@ use bytes::{Bytes, BytesMut};
 
 use super::record::{Record, State};
 use crate::Map;
-use crate::ids::{Attempt, NodeId, ObjectId, RecordId, Span, Version};
-use crate::message::{Fate, OwnerToNode, RequestId};
 use crate::owner::Owner;
-use crate::segment::Segment;
-use crate::wire::Blobs;
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, RecordId, Span};
+use crate::protocol::message::{AttemptResult, OwnerToNode, RequestId};
+use crate::protocol::segment::Segment;
+use crate::protocol::wire::Blobs;
 
 const SMALL_BYTES: usize = 64 << 10;
 /// Beyond this much in the owner's memory, small values go to the store too, where they can spill.
@@ -62,8 +62,8 @@ impl Puts {
         self.run.take_if(|(open, _)| *open == record);
     }
 
-    pub fn is_storing(&self, version: Version) -> bool {
-        self.storing.get(&version.record).is_some_and(|storing| storing.attempt == version.attempt)
+    pub fn is_storing(&self, attempt_id: AttemptId) -> bool {
+        self.storing.get(&attempt_id.record).is_some_and(|storing| storing.attempt == attempt_id.attempt)
     }
 }
 
@@ -111,7 +111,7 @@ impl Owner {
                 self.set_state(id, State::Value(piece));
             } else {
                 self.records[&id].rare().one_copy = !second_copy;
-                self.follow_roster();
+                self.subscribe_to_membership();
                 self.store(id, Storing { attempt: Attempt::default(), piece, second_copy });
             }
         }
@@ -135,8 +135,9 @@ impl Owner {
     }
 
     fn store(&mut self, record: RecordId, storing: Storing) {
-        let (version, segment) = (Version { record, attempt: storing.attempt }, Segment::single(storing.piece.clone()));
-        self.tell_own_node(OwnerToNode::Put { version, segment, second_copy: storing.second_copy });
+        let (attempt_id, segment) =
+            (AttemptId { record, attempt: storing.attempt }, Segment::single(storing.piece.clone()));
+        self.tell_own_node(OwnerToNode::Put { attempt_id, segment, second_copy: storing.second_copy });
         self.puts.storing.insert(record, storing);
         if self.has_no_node() {
             self.keep_unstored_puts();
@@ -159,9 +160,9 @@ impl Owner {
         }
     }
 
-    pub(crate) fn on_put_ended(&mut self, version: Version, fate: Fate) {
-        self.puts.storing.remove(&version.record);
-        self.take_fate(version, fate);
+    pub(crate) fn on_put_ended(&mut self, attempt_id: AttemptId, result: AttemptResult) {
+        self.puts.storing.remove(&attempt_id.record);
+        self.take_result(attempt_id, result);
     }
 
     pub(crate) fn on_fetch(&mut self, node: NodeId, id: RequestId, objects: &[ObjectId]) {
@@ -174,7 +175,7 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::OwnerId;
+    use crate::protocol::ids::OwnerId;
 
     #[test]
     fn a_run_holds_little_more_memory_than_its_pieces_need() {

@@ -6,18 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::failure::Failure;
-use crate::ids::{NodeId, Span, TableId, Ticket};
-use crate::outcome::Outcome;
 use crate::owner::inheritance::lookup::{Heir, Lender};
 use crate::owner::tasks::task::Task;
-use crate::seal::Seal;
-use crate::tally::Tally;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{InputListId, NodeId, OperationId, Span};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::ref_counts::RefCounts;
 
 #[derive(Debug, Default)]
 pub(crate) struct Record {
     /// Refs in this process and, if it is ours, in its borrowers.
-    pub refs: Tally,
+    pub refs: RefCounts,
     /// One for each table in use, loose input and long list of refs that names it. While there are any, no ref is
     /// taken off.
     pub pins: u32,
@@ -37,16 +37,16 @@ pub(crate) struct Record {
 #[derive(Debug, Default)]
 pub(crate) struct Rare {
     /// Refs that were dropped while it was pinned.
-    pub dropped: Tally,
+    pub dropped: RefCounts,
     /// The refs inside each piece, which are held for as long as that piece is.
     pub nested: Vec<(u32, Vec<Span>)>,
     /// The pieces that the holders of its copies were told to drop. If it is borrowed, those that we know are gone.
-    pub trimmed: Tally,
+    pub trimmed: RefCounts,
     pub one_copy: bool,
     /// It has been recomputed, or has let go of some of the refs inside it, so an heir's copy may be out of date.
     pub changed_since_saved: bool,
     /// If it is borrowed, what its owner has been told that we hold.
-    pub registered: Tally,
+    pub registered: RefCounts,
 }
 
 #[derive(Debug, Default)]
@@ -59,7 +59,7 @@ pub(crate) enum State {
     /// Ours, in our own memory. A piece that nobody holds is empty.
     Pieces(Vec<Bytes>),
     WithOwner,
-    Stored(Arc<Seal>),
+    Stored(Arc<ReplicaLocations>),
     Failed(Arc<Failure>),
     /// Its copies are gone. Only a rerun of something made from it could want it again.
     Freed,
@@ -67,11 +67,11 @@ pub(crate) enum State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Watcher {
-    Table(TableId),
+    InputList(InputListId),
     /// One whose inputs are loose, by its serial.
     Task(u64),
     /// A wait or a get, and how many of its objects are in this record.
-    Ticket(Ticket, u32),
+    OperationId(OperationId, u32),
     Feed {
         feed: u32,
         token: u64,
@@ -90,8 +90,8 @@ impl Record {
         matches!(self.state, State::Pending | State::Watched)
     }
 
-    pub fn seal(&self) -> Option<&Arc<Seal>> {
-        if let State::Stored(seal) = &self.state { Some(seal) } else { None }
+    pub fn locations(&self) -> Option<&Arc<ReplicaLocations>> {
+        if let State::Stored(locations) = &self.state { Some(locations) } else { None }
     }
 
     /// Whether its lender has been told that we hold any of it.
@@ -149,7 +149,7 @@ impl Record {
             State::Pending | State::Watched | State::Freed => None,
             State::Value(piece) => Some(Outcome::Value(piece.clone().into())),
             State::Pieces(_) | State::WithOwner => Some(Outcome::WithOwner),
-            State::Stored(seal) => Some(Outcome::Stored(seal.clone())),
+            State::Stored(locations) => Some(Outcome::Stored(locations.clone())),
             State::Failed(failure) => Some(Outcome::Failed(failure.clone())),
         }
     }
@@ -180,7 +180,7 @@ impl From<Outcome> for State {
         match outcome {
             Outcome::Value(piece) => Self::Value(piece.0),
             Outcome::WithOwner => Self::WithOwner,
-            Outcome::Stored(seal) => Self::Stored(seal),
+            Outcome::Stored(locations) => Self::Stored(locations),
             Outcome::Failed(failure) => Self::Failed(failure),
         }
     }

@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::record::Record;
-use crate::ids::RecordId;
+use crate::protocol::ids::RecordId;
 
 const LEAST_CAPACITY: usize = 1024;
 

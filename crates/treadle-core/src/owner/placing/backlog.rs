@@ -11,11 +11,11 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::columns::Column;
-use crate::failure::Failure;
-use crate::ids::{FunctionId, NodeId};
-use crate::resources::Resources;
-use crate::task::{Kind, Strategy, Template};
-use crate::time::Time;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{FunctionId, NodeId};
+use crate::protocol::resources::Resources;
+use crate::protocol::task::{Kind, Strategy, Template};
+use crate::protocol::time::Time;
 
 /// The work that may be on its way to, or waiting for, one slot.
 pub(crate) const WINDOW: Duration = Duration::from_millis(8);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use super::backlog::{Seat, Shape};
 use super::locality::KEEP_TRICKLE_FOR;
 use crate::Set;
-use crate::ids::NodeId;
-use crate::time::Time;
+use crate::protocol::ids::NodeId;
+use crate::protocol::time::Time;
 
 /// A seat is left alone while it is expected to be through its readers within this long.
 const KEEP_FOR: Duration = Duration::from_secs(2);

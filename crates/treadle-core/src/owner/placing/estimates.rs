@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Map;
-use crate::ids::FunctionId;
+use crate::protocol::ids::FunctionId;
 
 /// A task that is shorter than this takes less time than starting a worker for it.
 const SHORT: Duration = Duration::from_millis(5);

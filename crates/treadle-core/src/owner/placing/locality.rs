@@ -6,11 +6,11 @@ use smallvec::SmallVec;
 
 use super::backlog::{Seat, Shape};
 use super::columns::Column;
-use crate::ids::{NodeId, RecordId};
-use crate::member::{Health, Standing};
 use crate::owner::Owner;
-use crate::seal::Seal;
-use crate::time::Time;
+use crate::protocol::ids::{NodeId, RecordId};
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::time::Time;
 
 /// Less input than this is not worth going to.
 const NEARBY_FROM_BYTES: u64 = 64 << 10;
@@ -33,7 +33,7 @@ pub(crate) enum Preference {
 
 /// One of a task's inputs.
 struct Sample<'a> {
-    seal: &'a Seal,
+    locations: &'a ReplicaLocations,
     stripe: u32,
     /// Where siblings' stripes gather, if the task has enough inputs for that to matter.
     gathering: Option<NodeId>,
@@ -58,7 +58,7 @@ impl Owner {
                 let holders = samples.iter().filter_map(|it| {
                     // A task with few inputs goes to them wherever they are. One with many would find most elsewhere.
                     let is_allowed = |node| it.gathering.is_none() || self.sharing.may_read_on(node);
-                    let mut holders = it.gathering.into_iter().chain(it.seal.holders(it.stripe));
+                    let mut holders = it.gathering.into_iter().chain(it.locations.holders(it.stripe));
                     holders.find(|&node| self.is_usable(node) && is_allowed(node))
                 });
                 in_column
@@ -70,7 +70,7 @@ impl Owner {
 
     /// Whether it is well, or no worse than suspect.
     pub(super) fn may_return(&self, node: NodeId) -> bool {
-        self.view.standing(node) == Some(Standing::Alive) && self.health(node) <= Health::Suspect
+        self.view.status(node) == Some(MemberStatus::Alive) && self.health(node) <= Health::Suspect
     }
 
     /// The largest of a few of its stored inputs. Siblings sample from different places, and so share out a column.
@@ -85,13 +85,17 @@ impl Owner {
         let sample = |nth: usize| {
             let position = (offset + nth * inputs / count) % inputs;
             let input = listed.map_or_else(|| self.input(task, position), |listed| listed[position].first());
-            let seal = self.records.get(&input.record)?.seal()?;
-            let stripe =
-                (seal.mean_piece_bytes() * inputs as u64 >= NEARBY_FROM_BYTES).then(|| seal.stripe_of(input.index))?;
-            Some(Sample { seal, stripe, gathering: seal.row.get(stripe as usize).copied().filter(|_| inputs > count) })
+            let locations = self.records.get(&input.record)?.locations()?;
+            let stripe = (locations.mean_piece_bytes() * inputs as u64 >= NEARBY_FROM_BYTES)
+                .then(|| locations.stripe_of(input.index))?;
+            Some(Sample {
+                locations,
+                stripe,
+                gathering: locations.row.get(stripe as usize).copied().filter(|_| inputs > count),
+            })
         };
         let mut samples: SmallVec<[Sample; INPUTS_SAMPLED]> = (0..count).filter_map(sample).collect();
-        let size = |sample: &Sample| sample.seal.mean_piece_bytes().checked_ilog(4);
+        let size = |sample: &Sample| sample.locations.mean_piece_bytes().checked_ilog(4);
         let largest = samples.iter().map(size).max();
         samples.retain(|sample| Some(size(sample)) == largest);
         Some(samples)
@@ -109,7 +113,7 @@ impl Owner {
 
 /// In a cluster of one row there is none: a stripe is all on one node, and every node has a link to that already.
 fn column_of(samples: &[Sample]) -> Option<Column> {
-    let first = samples.iter().find(|sample| sample.gathering.is_some() && sample.seal.stripes() > 1)?;
+    let first = samples.iter().find(|sample| sample.gathering.is_some() && sample.locations.stripes() > 1)?;
     let is_mate = |other: &Sample| {
         other.stripe == first.stripe && other.gathering.is_some() && other.gathering != first.gathering
     };

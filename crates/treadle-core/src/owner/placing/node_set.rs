@@ -11,14 +11,14 @@ use std::mem;
 
 use super::backlog::Key;
 use crate::Set;
-use crate::ids::NodeId;
-use crate::message::{Demand, NodeSet, OwnerToNode};
 use crate::node::ONE_ROW_UP_TO;
 use crate::owner::Owner;
-use crate::seal::Row;
-use crate::task::Strategy;
-use crate::time::Time;
-use crate::timing::RENEW_DEMAND_EVERY;
+use crate::protocol::ids::NodeId;
+use crate::protocol::message::{Demand, NodeSet, OwnerToNode};
+use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::task::Strategy;
+use crate::protocol::time::Time;
+use crate::protocol::timing::RENEW_DEMAND_EVERY;
 
 /// An owner with fewer ready tasks than this takes too little of a cluster to be worth the gossip.
 const DECLARE_FROM_TASKS: u64 = 16;
@@ -38,7 +38,7 @@ pub(crate) struct Sharing {
     launches: [usize; 3],
     set: NodeSet,
     /// Empty if results are striped over the cluster's own grid.
-    row: Row,
+    row: StripeRow,
     /// The nodes that know the present row.
     knows_row: Set<NodeId>,
     has_ever_had_a_row: bool,
@@ -78,7 +78,7 @@ impl Sharing {
     }
 
     /// The row, if this node has yet to be told it.
-    fn row_to_tell(&mut self, node: NodeId) -> Option<Row> {
+    fn row_to_tell(&mut self, node: NodeId) -> Option<StripeRow> {
         (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
     }
 
@@ -86,7 +86,7 @@ impl Sharing {
         let row = match &set {
             NodeSet::Undecided => self.row.clone(),
             NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => nodes.clone(),
-            NodeSet::Only(_) | NodeSet::All => Row::default(),
+            NodeSet::Only(_) | NodeSet::All => StripeRow::default(),
         };
         if row != self.row {
             (self.row, self.has_ever_had_a_row) = (row, true);
@@ -122,7 +122,7 @@ impl Owner {
 
     /// Call this before tasks are placed. The first declaration holds them back until the node has answered it.
     pub(super) fn raise_demand(&mut self) {
-        if self.view.listings.len() < DIVIDE_FROM_NODES || (self.tasks.active as u64) < DECLARE_FROM_TASKS {
+        if self.view.member_states.len() < DIVIDE_FROM_NODES || (self.tasks.active as u64) < DECLARE_FROM_TASKS {
             return;
         }
         let (cpu, declared) = (self.cpu_demand(), self.sharing.declared.map_or(0, |(demand, _)| demand.cpu));
@@ -133,13 +133,13 @@ impl Owner {
 
     pub(crate) fn tend_demand(&mut self) {
         let Some((declared, at)) = self.sharing.declared else { return };
-        if self.sharing.age_launches() && self.view.listings.len() > ONE_ROW_UP_TO {
+        if self.sharing.age_launches() && self.view.member_states.len() > ONE_ROW_UP_TO {
             self.reseat();
         }
         let now = self.cpu_demand();
         let cpu = now.max(mem::replace(&mut self.sharing.cpu_at_last_tick, now));
         // A demand beyond the whole cluster's CPUs means the same whatever its size.
-        let all_cpu: u64 = self.view.listings.values().map(|listing| listing.member.resources.cpu).sum();
+        let all_cpu: u64 = self.view.member_states.values().map(|member_state| member_state.member.resources.cpu).sum();
         if 2 * cpu < declared.cpu.min(all_cpu) {
             self.declare_demand(cpu + cpu / 4);
         } else if self.now - at >= RENEW_DEMAND_EVERY || self.repairs.stored_bytes() > 2 * declared.stored_bytes {
@@ -183,7 +183,7 @@ impl Owner {
     /// Call this before a task is sent to the node.
     pub(crate) fn tell_row(&mut self, node: NodeId) {
         if let Some(row) = self.sharing.row_to_tell(node) {
-            self.tell_node(node, OwnerToNode::StripeOver(row));
+            self.tell_node(node, OwnerToNode::SetStripeRow(row));
         }
     }
 }
@@ -192,7 +192,7 @@ impl Owner {
 mod tests {
     use super::*;
 
-    fn nodes(numbers: std::ops::Range<u64>) -> Row {
+    fn nodes(numbers: std::ops::Range<u64>) -> StripeRow {
         numbers.map(NodeId::from_bits).collect()
     }
 

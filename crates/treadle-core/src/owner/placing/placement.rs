@@ -6,11 +6,11 @@ use std::mem;
 
 use super::backlog::{HANDFUL, Key, Seat, Shape, WINDOW};
 use crate::BUDGET;
-use crate::ids::RecordId;
-use crate::message::OwnerToNode;
 use crate::owner::tasks::task::Stage;
 use crate::owner::{Owner, Target};
-use crate::task::Strategy;
+use crate::protocol::ids::RecordId;
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::task::Strategy;
 
 /// Which seats are filled, idle or merely not overfull, and from which queue: their own, or the one for anywhere.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,7 +169,7 @@ impl Owner {
         let demand = key.demand.clone();
         for (node, most) in recalls {
             self.send_runs();
-            self.tell_node(node, OwnerToNode::Recall { demand: demand.clone(), most });
+            self.tell_node(node, OwnerToNode::RecallQueuedTasks { demand: demand.clone(), most });
         }
     }
 }

@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use super::backlog::{Seat, Shape};
-use crate::ids::FunctionId;
 use crate::owner::Owner;
-use crate::time::Time;
-use crate::timing::TICK;
+use crate::protocol::ids::FunctionId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
 
 /// Less than any owner spends on a task, so that one is never short of slots.
 const OWNERS_TIME_A_TASK: Duration = Duration::from_micros(2);

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use super::backlog::{Key, Seat, Shape};
 use crate::Set;
-use crate::failure::Failure;
-use crate::ids::NodeId;
-use crate::member::{Health, Listing, Standing};
 use crate::owner::Owner;
 use crate::owner::tasks::task::Stage;
-use crate::resources::Resources;
-use crate::task::Strategy;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::{Health, MemberState, MemberStatus};
+use crate::protocol::resources::Resources;
+use crate::protocol::task::Strategy;
 
 /// Even tasks that need nothing need a process each.
 const MOST_SLOTS: u64 = 1024;
@@ -35,7 +35,7 @@ impl Owner {
     fn candidates(&self, Key { demand, strategy }: &Key) -> Vec<(NodeId, u32)> {
         // A worker's children must reach its node before it blocks, or the node will start something shallower.
         let may_guess = !self.id.is_driver() && *strategy == Strategy::Default;
-        if !self.view.has_roster && !may_guess {
+        if !self.view.has_membership && !may_guess {
             return Vec::new();
         }
         let mut able = self.view.members();
@@ -57,7 +57,7 @@ impl Owner {
 
     /// A degraded node that this process can reach still gets the tasks that no other node can take.
     fn is_last_resort(&self, node: NodeId) -> bool {
-        self.view.standing(node) == Some(Standing::Degraded) && self.health(node) == Health::Healthy
+        self.view.status(node) == Some(MemberStatus::Degraded) && self.health(node) == Health::Healthy
     }
 
     fn reseat_shape(&mut self, index: usize) {
@@ -127,9 +127,9 @@ impl Owner {
             |node, why: &str| Failure::Unschedulable { actor: None, reason: format!("node {node} {why}") };
         let failure = match *strategy {
             _ if self.has_no_node() => return,
-            Strategy::OnNode { node, soft: false } => match self.view.standing(node) {
-                Some(Standing::Dead) => unschedulable(node, "is dead"),
-                Some(Standing::Draining) => unschedulable(node, "is leaving the cluster"),
+            Strategy::OnNode { node, soft: false } => match self.view.status(node) {
+                Some(MemberStatus::Dead) => unschedulable(node, "is dead"),
+                Some(MemberStatus::Draining) => unschedulable(node, "is leaving the cluster"),
                 Some(_) if self.health(node) == Health::Dead => unschedulable(node, "is dead"),
                 // Silence may end, so it fails no task.
                 Some(_) if self.is_given_up(node) => {
@@ -139,7 +139,7 @@ impl Owner {
                     );
                     return self.warn_once(index, warning);
                 }
-                Some(_) if !shape.is_feasible() && self.view.has_roster => {
+                Some(_) if !shape.is_feasible() && self.view.has_membership => {
                     unschedulable(node, &format!("lacks {demand}"))
                 }
                 None if waited >= NEWS_TAKES => unschedulable(node, "is not in this cluster"),
@@ -165,11 +165,11 @@ impl Owner {
 
     /// Whether our node or the roster has given up on this node, though it has not been proved dead.
     pub(crate) fn is_given_up(&self, node: NodeId) -> bool {
-        let is_listed_silent = |it: &Listing| {
-            matches!(self.view.standing_of(it), Standing::Silent | Standing::Expired) && !self.view.may_refute(it)
+        let is_listed_silent = |it: &MemberState| {
+            matches!(self.view.status_of(it), MemberStatus::Silent | MemberStatus::Expired) && !self.view.may_refute(it)
         };
         match self.health(node) {
-            Health::Healthy | Health::Suspect => self.view.listings.get(&node).is_some_and(is_listed_silent),
+            Health::Healthy | Health::Suspect => self.view.member_states.get(&node).is_some_and(is_listed_silent),
             health => health == Health::GivenUp,
         }
     }

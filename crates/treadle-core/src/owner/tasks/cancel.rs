@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use crate::failure::Failure;
-use crate::ids::RecordId;
-use crate::message::{Children, OwnerToNode, OwnerToOwner};
 use crate::owner::{CannotForce, Owner};
-use crate::task::Kind;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::RecordId;
+use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::task::Kind;
 
 impl Owner {
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
-        self.stop(record, force, if recursive { Children::Cancelled } else { Children::Spared })
+        self.stop(record, force, if recursive { ChildPolicy::Cancelled } else { ChildPolicy::Spared })
     }
 
-    pub(crate) fn stop(&mut self, record: RecordId, force: bool, children: Children) -> Result<(), CannotForce> {
+    pub(crate) fn stop(&mut self, record: RecordId, force: bool, children: ChildPolicy) -> Result<(), CannotForce> {
         let id = record.task();
         if !self.owns(id) {
             self.tell_owner(id.owner, OwnerToOwner::Cancel { record: id, force, children });
@@ -29,7 +29,7 @@ impl Owner {
             return Ok(());
         }
         for flight in self.flights.of(id.serial).to_vec() {
-            self.tell_node(flight.node, OwnerToNode::Cancel { version: flight.version(id), force, children });
+            self.tell_node(flight.node, OwnerToNode::Cancel { attempt_id: flight.attempt_id(id), force, children });
         }
         self.review(id);
         Ok(())

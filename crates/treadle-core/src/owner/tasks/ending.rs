@@ -4,11 +4,11 @@ use std::mem;
 use std::sync::Arc;
 
 use super::task::Stage;
-use crate::failure::Failure;
-use crate::ids::RecordId;
 use crate::owner::Owner;
 use crate::owner::objects::record::State;
-use crate::task::{Kind, Returns};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::RecordId;
+use crate::protocol::task::{Kind, Returns};
 
 /// Beyond this, finished tasks are forgotten, and their results rely on their copies alone.
 const LINEAGE_BYTES: usize = 256 << 20;
@@ -39,7 +39,7 @@ impl Owner {
         let allowed = template.kind == Kind::Function && template.returns != Returns::Stream && template.retries > 0;
         let is_stream = template.returns == Returns::Stream;
         task.cancelled = false;
-        if !(repeatable && stored && allowed && self.tasks.lineage_bytes + self.tables.bytes < LINEAGE_BYTES) {
+        if !(repeatable && stored && allowed && self.tasks.lineage_bytes + self.input_lists.bytes < LINEAGE_BYTES) {
             self.forget_task(id);
         }
         if is_stream {
@@ -72,7 +72,7 @@ impl Owner {
         if let Some(needs) = self.task_mut(id).needs.clone() {
             self.tasks.put_bytes -= needs.put_bytes;
             self.let_go(&needs.nested);
-            needs.table().into_iter().for_each(|table| self.stop_using_table(table));
+            needs.input_list().into_iter().for_each(|input_list| self.stop_using_input_list(input_list));
         }
     }
 
@@ -80,18 +80,18 @@ impl Owner {
     pub(crate) fn shed_arguments(&mut self, id: RecordId) {
         self.release_needs(id);
         let task = self.task_mut(id);
-        let (before, table) = (task.weight(), task.table());
+        let (before, input_list) = (task.weight(), task.input_list());
         (task.arguments, task.needs) = Default::default();
         let after = task.weight();
         self.tasks.backlog_bytes -= before - after;
-        table.into_iter().for_each(|table| self.forget_table(table));
+        input_list.into_iter().for_each(|input_list| self.forget_input_list(input_list));
     }
 
     pub(crate) fn forget_task(&mut self, id: RecordId) {
         if let Some(task) = self.records[&id].task.take() {
             debug_assert!(!task.is_active());
             self.tasks.lineage_bytes -= task.weight();
-            task.table().into_iter().for_each(|table| self.forget_table(table));
+            task.input_list().into_iter().for_each(|input_list| self.forget_input_list(input_list));
         }
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use super::tables::Tables;
-use crate::failure::Failure;
-use crate::ids::{RecordId, TableId};
+use super::input_lists::InputLists;
 use crate::owner::Owner;
 use crate::owner::objects::record::Watcher;
 use crate::owner::waiting::readiness::Readability;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{InputListId, RecordId};
 
 /// Whether tasks may go on.
 pub(crate) enum Gate<'a> {
@@ -41,10 +41,10 @@ pub(crate) struct Unreadable {
     transient_losses: IndexMap<RecordId, Arc<Failure>, FxBuildHasher>,
 }
 
-impl Tables {
-    pub fn gate(&self, id: TableId) -> Gate<'_> {
-        let table = &self.all[&id];
-        match (&table.progress, table.unreadable.transient_losses.first()) {
+impl InputLists {
+    pub fn gate(&self, id: InputListId) -> Gate<'_> {
+        let input_list = &self.all[&id];
+        match (&input_list.progress, input_list.unreadable.transient_losses.first()) {
             (Progress { failure: Some((record, failure)), .. }, _) => Gate::Failed(*record, failure),
             (_, Some((record, loss))) => Gate::Blocked(*record, loss),
             (Progress { released: true, .. }, None) => Gate::Open,
@@ -52,47 +52,47 @@ impl Tables {
         }
     }
 
-    pub fn first_unreadable(&self, id: TableId) -> Option<RecordId> {
+    pub fn first_unreadable(&self, id: InputListId) -> Option<RecordId> {
         self.all[&id].records.get(self.all[&id].progress.readable).copied()
     }
 
-    pub fn examine_soon(&mut self, id: TableId) {
-        if !mem::replace(&mut self.table(id).examination_due, true) {
+    pub fn examine_soon(&mut self, id: InputListId) {
+        if !mem::replace(&mut self.input_list(id).examination_due, true) {
             self.to_examine.push_back(id);
         }
     }
 }
 
 impl Owner {
-    pub(crate) fn on_input_changed(&mut self, id: TableId, record: RecordId) {
-        if !self.tables.is_in_use(id) {
+    pub(crate) fn on_input_changed(&mut self, id: InputListId, record: RecordId) {
+        if !self.input_lists.is_in_use(id) {
             return;
         }
         self.note_input(id, record);
         if self.records[&record].is_pending() {
-            return self.watch(record, Watcher::Table(id));
+            return self.watch(record, Watcher::InputList(id));
         }
-        self.tables.table(id).unreadable.watched.take_if(|watched| *watched == record);
-        if self.tables.first_unreadable(id) == Some(record) {
-            self.tables.examine_soon(id);
+        self.input_lists.input_list(id).unreadable.watched.take_if(|watched| *watched == record);
+        if self.input_lists.first_unreadable(id) == Some(record) {
+            self.input_lists.examine_soon(id);
         }
     }
 
     /// Looks at one of the table's records, and has the table's tasks reviewed if what they would be told has changed.
     /// Returns whether the record is readable.
-    fn note_input(&mut self, id: TableId, record: RecordId) -> bool {
+    fn note_input(&mut self, id: InputListId, record: RecordId) -> bool {
         let readability = self.readability_as_input(record.object(0));
         let is_readable = matches!(readability, Readability::Readable);
-        let table = self.tables.table(id);
-        let losses = &mut table.unreadable.transient_losses;
+        let input_list = self.input_lists.input_list(id);
+        let losses = &mut input_list.unreadable.transient_losses;
         let is_news = match readability {
             Readability::Failed(loss) if loss.is_transient() => {
                 let (position, before) = losses.insert_full(record, loss.clone());
                 position == 0 && before != Some(loss)
             }
             Readability::Failed(failure) => {
-                let is_first = table.progress.failure.is_none();
-                table.progress.failure.get_or_insert((record, failure));
+                let is_first = input_list.progress.failure.is_none();
+                input_list.progress.failure.get_or_insert((record, failure));
                 is_first
             }
             _ => losses.swap_remove_full(&record).is_some_and(|(position, _, loss)| {
@@ -100,23 +100,23 @@ impl Owner {
             }),
         };
         if is_news {
-            self.tasks.review_all(&table.tasks);
+            self.tasks.review_all(&input_list.tasks);
         }
         is_readable
     }
 
-    pub(crate) fn examine_one_table(&mut self) -> bool {
-        self.tables.to_examine.pop_front().map(|id| self.examine_table(id)).is_some()
+    pub(crate) fn examine_one_input_list(&mut self) -> bool {
+        self.input_lists.to_examine.pop_front().map(|id| self.examine_input_list(id)).is_some()
     }
 
-    pub(super) fn examine_table(&mut self, id: TableId) {
-        let Some(table) = self.tables.all.get_mut(&id) else { return };
-        table.examination_due = false;
-        if table.users == 0 || table.progress.released {
+    pub(super) fn examine_input_list(&mut self, id: InputListId) {
+        let Some(input_list) = self.input_lists.all.get_mut(&id) else { return };
+        input_list.examination_due = false;
+        if input_list.users == 0 || input_list.progress.released {
             return;
         }
-        let (records, from) = (table.records.clone(), table.progress.readable);
-        let has_no_losses = table.unreadable.transient_losses.is_empty();
+        let (records, from) = (input_list.records.clone(), input_list.progress.readable);
+        let has_no_losses = input_list.unreadable.transient_losses.is_empty();
         let mut first_unreadable = None;
         for (position, &record) in records.iter().enumerate().skip(from) {
             let is_unremarkable = has_no_losses
@@ -134,18 +134,18 @@ impl Owner {
                 break;
             }
         }
-        let table = self.tables.table(id);
-        table.progress.readable = first_unreadable.unwrap_or(records.len());
+        let input_list = self.input_lists.input_list(id);
+        input_list.progress.readable = first_unreadable.unwrap_or(records.len());
         match first_unreadable.map(|position| records[position]) {
             Some(record) if self.records[&record].is_pending() => {}
             Some(record) => {
-                if table.unreadable.watched.replace(record) != Some(record) {
-                    self.watch(record, Watcher::Table(id));
+                if input_list.unreadable.watched.replace(record) != Some(record) {
+                    self.watch(record, Watcher::InputList(id));
                 }
             }
             None => {
-                (table.progress.released, table.progress.failure) = (true, None);
-                self.tasks.review_all(&self.tables.all[&id].tasks);
+                (input_list.progress.released, input_list.progress.failure) = (true, None);
+                self.tasks.review_all(&self.input_lists.all[&id].tasks);
             }
         }
     }

@@ -6,10 +6,10 @@ use std::mem;
 
 use super::gates::Gate;
 use super::task::Needs;
-use crate::ids::{ObjectId, RecordId};
 use crate::owner::Owner;
 use crate::owner::objects::record::Watcher;
 use crate::owner::waiting::readiness::Readability;
+use crate::protocol::ids::{ObjectId, RecordId};
 
 const MOST_INPUTS: usize = 8;
 
@@ -40,7 +40,7 @@ impl Owner {
             let last = self.task(self.own_record(id.serial - 1));
             last.is_some_and(|last| last.loose.iter().map(|input| input.record).eq(records()))
         };
-        let shared = || self.tables.latest_if_of(records()).is_some() || same_as_the_last();
+        let shared = || self.input_lists.latest_if_of(records()).is_some() || same_as_the_last();
         inputs.is_empty() || (inputs.len() <= MOST_INPUTS && !shared())
     }
 
@@ -88,15 +88,15 @@ impl Owner {
     pub(super) fn tabulate(&mut self, id: RecordId) {
         let task = self.task_mut(id);
         let (before, inputs) = (task.weight(), mem::take(&mut task.loose));
-        let (table, picks) = self.mention_inputs(&inputs);
-        let needs = self.tasks.share(Needs { inputs: Some((table, picks)), ..Needs::default() });
+        let (input_list, input_indices) = self.mention_inputs(&inputs);
+        let needs = self.tasks.share(Needs { inputs: Some((input_list, input_indices)), ..Needs::default() });
         let task = self.task_mut(id);
         task.needs = Some(needs);
         let after = task.weight();
         self.tasks.backlog_bytes = self.tasks.backlog_bytes + after - before;
-        self.join_table(table, id.serial);
+        self.join_input_list(input_list, id.serial);
         self.let_go_of_loose(&inputs);
-        self.examine_table(table);
+        self.examine_input_list(input_list);
     }
 
     pub(crate) fn sweep_one_record(&mut self) -> bool {

@@ -4,9 +4,9 @@
 use std::mem;
 use std::ops::Range;
 
-use crate::ids::{OwnerId, RecordId};
-use crate::owner::waiting::tickets::Question;
+use crate::owner::waiting::operations::Question;
 use crate::owner::{Backpressure, Owner, Submission};
+use crate::protocol::ids::{OwnerId, RecordId};
 
 /// Room for well over a million small tasks.
 const BACKLOG_BYTES: usize = 768 << 20;
@@ -46,9 +46,9 @@ impl Owner {
     /// Makes the permit good for at least one more task, if there is room.
     pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
         if !self.has_room() {
-            let ticket = self.tickets.issue(Question::Room);
-            self.tickets.blocked.push(ticket);
-            return Err(Backpressure(ticket));
+            let operation = self.operations.issue(Question::Room);
+            self.operations.blocked.push(operation);
+            return Err(Backpressure(operation));
         }
         if permit.serials.is_empty() {
             permit.serials = self.last_serial + 1..self.last_serial + 1 + PERMIT_TASKS;
@@ -61,12 +61,12 @@ impl Owner {
     fn has_room(&self) -> bool {
         let all_stores = || self.view.members().iter().map(|member| member.store_bytes).sum();
         let puts_fit = self.tasks.put_bytes < BACKLOG_BYTES as u64 || self.tasks.put_bytes < all_stores();
-        (self.tasks.backlog_bytes + self.tables.bytes < BACKLOG_BYTES && puts_fit) || self.tasks.active == 0
+        (self.tasks.backlog_bytes + self.input_lists.bytes < BACKLOG_BYTES && puts_fit) || self.tasks.active == 0
     }
 
     pub(super) fn wake_submitters_if_room(&mut self) {
-        if !self.tickets.blocked.is_empty() && self.has_room() {
-            mem::take(&mut self.tickets.blocked).into_iter().for_each(|ticket| self.wake(ticket));
+        if !self.operations.blocked.is_empty() && self.has_room() {
+            mem::take(&mut self.operations.blocked).into_iter().for_each(|operation| self.wake(operation));
         }
     }
 }

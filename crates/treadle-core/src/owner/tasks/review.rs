@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use super::gates::Gate;
 use super::task::{Stage, Task};
-use crate::failure::{Failure, lost};
-use crate::ids::{ObjectId, RecordId};
-use crate::message::OwnerToNode;
 use crate::owner::Owner;
 use crate::owner::waiting::readiness::Readability;
-use crate::task::Kind;
+use crate::protocol::failure::{Failure, lost};
+use crate::protocol::ids::{ObjectId, RecordId};
+use crate::protocol::message::OwnerToNode;
+use crate::protocol::task::Kind;
 
 impl Owner {
     pub(crate) fn review_one_task(&mut self) -> bool {
@@ -85,8 +85,8 @@ impl Owner {
                 (_, loss) => self.set_blocked_by(id, loss),
             };
         }
-        let Some(table) = task.table() else { return };
-        let is_hopeless = match self.tables.gate(table) {
+        let Some(input_list) = task.input_list() else { return };
+        let is_hopeless = match self.input_lists.gate(input_list) {
             _ if self.task(id).and_then(|task| self.lost_piece_among_inputs(task)).is_some() => true,
             Gate::Open => self.input_beyond_cuts(id).is_some(),
             Gate::Closed => false,
@@ -95,14 +95,15 @@ impl Owner {
         if is_hopeless {
             self.send_runs();
             for flight in self.flights.of(id.serial).to_vec() {
-                self.tell_node(flight.node, OwnerToNode::Reclaim(flight.version(id)));
+                self.tell_node(flight.node, OwnerToNode::RecallAttempt(flight.attempt_id(id)));
             }
         }
     }
 
     /// `None` if it needs a table to tell.
     fn gate(&self, task: &Task) -> Option<Gate<'_>> {
-        task.table().map_or_else(|| self.gate_of_loose(&task.loose), |table| Some(self.tables.gate(table)))
+        task.input_list()
+            .map_or_else(|| self.gate_of_loose(&task.loose), |input_list| Some(self.input_lists.gate(input_list)))
     }
 
     /// Whether a queued task may be sent now. If not, it goes back to waiting.
@@ -111,7 +112,10 @@ impl Owner {
         if !task.loose.is_empty() {
             self.tabulate(id);
         }
-        let open = self.task_mut(id).table().is_none_or(|table| matches!(self.tables.gate(table), Gate::Open));
+        let open = self
+            .task_mut(id)
+            .input_list()
+            .is_none_or(|input_list| matches!(self.input_lists.gate(input_list), Gate::Open));
         if !open {
             self.task_mut(id).stage = Stage::Waiting;
             self.tasks.to_review.push_back(id.serial);
@@ -120,12 +124,14 @@ impl Owner {
     }
 
     pub(crate) fn input_count(&self, task: &Task) -> usize {
-        task.table().map_or(task.loose.len(), |table| self.tables.records(table).len())
+        task.input_list().map_or(task.loose.len(), |input_list| self.input_lists.records(input_list).len())
     }
 
     pub(crate) fn input(&self, task: &Task, position: usize) -> ObjectId {
         match task.needs.as_ref().and_then(|needs| needs.inputs.as_ref()) {
-            Some((table, picks)) => self.tables.records(*table)[position].object(picks.at(position)),
+            Some((input_list, input_indices)) => {
+                self.input_lists.records(*input_list)[position].object(input_indices.at(position))
+            }
             None => task.loose[position],
         }
     }

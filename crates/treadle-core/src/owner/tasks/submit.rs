@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use super::task::{Needs, Stage, Task};
-use crate::ids::{ObjectId, RecordId, Span};
 use crate::owner::objects::record::State;
 use crate::owner::{Owner, Submission, Target};
-use crate::task::Returns;
+use crate::protocol::ids::{ObjectId, RecordId, Span};
+use crate::protocol::task::Returns;
 
 #[derive(Debug, Default)]
 pub(crate) struct Tasks {
@@ -46,8 +46,8 @@ impl Owner {
 
     pub(crate) fn start(&mut self, id: RecordId, submission: Submission) {
         let Submission { template, target, arguments, inputs, put_bytes, nested, parent } = submission;
-        self.follow_roster();
-        self.scoring.score.submitted += 1;
+        self.subscribe_to_membership();
+        self.task_counter.task_counts.submitted += 1;
         let (needs, loose) = if nested.is_empty() && put_bytes == 0 && self.may_keep_loose(id, &inputs) {
             (None, inputs.into())
         } else {
@@ -87,7 +87,7 @@ impl Owner {
         if let Some(needs) = needs {
             self.tasks.put_bytes += needs.put_bytes;
             self.keep_alive(&needs.nested);
-            needs.table().into_iter().for_each(|table| self.join_table(table, id.serial));
+            needs.input_list().into_iter().for_each(|input_list| self.join_input_list(input_list, id.serial));
         }
         self.review(id);
     }
@@ -111,13 +111,13 @@ impl Owner {
     /// Runs a finished task again. Inputs that were freed since are made again in their turn.
     pub(crate) fn rerun(&mut self, id: RecordId) {
         let task = self.task_mut(id);
-        let (weight, table) = (task.weight(), task.table());
+        let (weight, input_list) = (task.weight(), task.input_list());
         self.tasks.lineage_bytes -= weight;
         let inputs: Vec<Span> = self.inputs(self.task(id).expect("it was just seen")).map(ObjectId::span).collect();
         // Only what is held can be pinned, and the task has held nothing since it ended.
         self.hold(&inputs);
         inputs.iter().for_each(|span| self.doubt_if_freed(span.first()));
-        table.into_iter().for_each(|table| self.tables.reconsider(table));
+        input_list.into_iter().for_each(|input_list| self.input_lists.reconsider(input_list));
         self.activate(id);
         self.release_all(&inputs);
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::ids::{Attempt, ObjectId, Span, TableId};
-use crate::message::{Order, Picks};
 use crate::owner::Target;
-use crate::task::Template;
+use crate::protocol::ids::{Attempt, InputListId, ObjectId, Span};
+use crate::protocol::message::{InputIndices, TaskSpec};
+use crate::protocol::task::Template;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
 const TASK_BYTES: usize = 400;
@@ -34,7 +34,7 @@ pub(crate) struct Task {
 /// Shared by a run of tasks that need the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Needs {
-    pub inputs: Option<(TableId, Picks)>,
+    pub inputs: Option<(InputListId, InputIndices)>,
     pub nested: Vec<Span>,
     pub put_bytes: u64,
 }
@@ -53,8 +53,8 @@ pub(crate) enum Stage {
 }
 
 impl Needs {
-    pub fn table(&self) -> Option<TableId> {
-        self.inputs.as_ref().map(|(table, _)| *table)
+    pub fn input_list(&self) -> Option<InputListId> {
+        self.inputs.as_ref().map(|(input_list, _)| *input_list)
     }
 }
 
@@ -81,8 +81,8 @@ impl Task {
         self.stage != Stage::Lineage
     }
 
-    pub fn table(&self) -> Option<TableId> {
-        self.needs.as_ref()?.table()
+    pub fn input_list(&self) -> Option<InputListId> {
+        self.needs.as_ref()?.input_list()
     }
 
     /// Uses up one retry, if there is one.
@@ -97,18 +97,26 @@ impl Task {
     }
 
     /// Begins a new attempt.
-    pub fn next_order(&mut self, serial: u64, may_bounce: bool) -> Order {
+    pub fn next_order(&mut self, serial: u64, may_spill_back: bool) -> TaskSpec {
         let attempt = Attempt(self.attempts);
         (self.attempts, self.stage) = (self.attempts + 1, Stage::Placed);
         let inputs = self.needs.as_ref().and_then(|needs| needs.inputs.clone());
-        Order { serial, attempt, depth: self.depth, may_bounce, arguments: self.arguments.clone().into(), inputs }
+        TaskSpec {
+            serial,
+            attempt,
+            depth: self.depth,
+            may_spill_back,
+            arguments: self.arguments.clone().into(),
+            inputs,
+        }
     }
 
     /// The bytes that it counts for in the backlog, or in the lineage.
     pub fn weight(&self) -> usize {
         let needs = self.needs.as_ref().map_or(0, |needs| {
-            let picks = if let Some((_, Picks::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
-            size_of::<Needs>() + size_of_val(&needs.nested[..]) + picks
+            let input_indices =
+                if let Some((_, InputIndices::Each(indices))) = &needs.inputs { size_of_val(&indices[..]) } else { 0 };
+            size_of::<Needs>() + size_of_val(&needs.nested[..]) + input_indices
         });
         TASK_BYTES + self.arguments.len() + size_of_val(&self.loose[..]) + needs
     }

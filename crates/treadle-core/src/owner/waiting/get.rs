@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 
+use super::operations::Question;
 use super::readiness::Readability;
-use super::tickets::Question;
-use crate::failure::{Loss, lost};
-use crate::ids::{ObjectId, Span, Ticket};
-use crate::message::{Miss, OwnerToNode, Picks, RequestId, Sources};
 use crate::owner::objects::record::Watcher;
 use crate::owner::{Answer, Outage, Owner, Step};
-use crate::time::Time;
-use crate::wire::Blobs;
+use crate::protocol::failure::{Loss, lost};
+use crate::protocol::ids::{ObjectId, OperationId, Span};
+use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
 
 #[derive(Debug)]
 pub(crate) struct Get {
@@ -64,9 +64,9 @@ impl Owner {
             survey => {
                 let (careful, outage) = (retry.is_some(), retry.unwrap_or_default());
                 let get = Get { spans: spans.to_vec(), careful, missing: 0, stage: Stage::Waiting, outage };
-                let ticket = self.tickets.issue(Question::Get(get.into()));
-                self.act_on_survey(ticket, survey);
-                Step::Pending(ticket)
+                let operation = self.operations.issue(Question::Get(get.into()));
+                self.act_on_survey(operation, survey);
+                Step::Pending(operation)
             }
         }
     }
@@ -92,7 +92,7 @@ impl Owner {
             let record = &self.records[&span.record];
             for object in span.objects() {
                 let piece = record.piece(object.index).cloned();
-                if piece.is_none() && self.owns(span.record) && record.seal().is_none() {
+                if piece.is_none() && self.owns(span.record) && record.locations().is_none() {
                     return Survey::Answer(Answer::Failed(object, lost(object, Loss::Freed)));
                 }
                 elsewhere.extend(piece.is_none().then_some(object));
@@ -106,51 +106,52 @@ impl Owner {
         }
     }
 
-    fn open_get(&mut self, ticket: Ticket) -> Option<&mut Get> {
-        if let Some(Question::Get(get)) = self.tickets.open.get_mut(&ticket) { Some(get) } else { None }
+    fn open_get(&mut self, operation: OperationId) -> Option<&mut Get> {
+        if let Some(Question::Get(get)) = self.operations.open.get_mut(&operation) { Some(get) } else { None }
     }
 
-    pub(crate) fn advance_get(&mut self, ticket: Ticket) {
-        if let Some(Question::Get(get)) = self.tickets.open.get(&ticket) {
+    pub(crate) fn advance_get(&mut self, operation: OperationId) {
+        if let Some(Question::Get(get)) = self.operations.open.get(&operation) {
             match self.survey(&get.spans) {
-                Survey::Answer(answer) => self.answer(ticket, answer),
+                Survey::Answer(answer) => self.answer(operation, answer),
                 _ if matches!(get.stage, Stage::Reading { .. }) => {}
                 _ if get.missing > 0 => {}
-                survey => self.act_on_survey(ticket, survey),
+                survey => self.act_on_survey(operation, survey),
             }
         }
     }
 
-    fn act_on_survey(&mut self, ticket: Ticket, survey: Survey) {
+    fn act_on_survey(&mut self, operation: OperationId, survey: Survey) {
         let (id, since) = (self.new_request(), self.now);
-        let get = self.open_get(ticket).expect("it was just surveyed");
+        let get = self.open_get(operation).expect("it was just surveyed");
         match survey {
-            Survey::Answer(answer) => self.answer(ticket, answer),
+            Survey::Answer(answer) => self.answer(operation, answer),
             Survey::Unready(spans) => {
                 (get.missing, get.stage) = (spans.len(), Stage::Waiting);
-                spans.into_iter().for_each(|span| self.watch(span.record, Watcher::Ticket(ticket, 1)));
+                spans.into_iter().for_each(|span| self.watch(span.record, Watcher::OperationId(operation, 1)));
             }
             Survey::Elsewhere(pieces, objects) => {
                 get.stage = Stage::Reading { id, pieces, since };
-                let (careful, picks) = (get.careful, Picks::of(objects.iter().map(|object| object.index)));
+                let (careful, input_indices) =
+                    (get.careful, InputIndices::of(objects.iter().map(|object| object.index)));
                 let sources = Sources(objects.iter().map(|it| (it.record, self.outcome_of(it.record))).collect());
-                self.tickets.reads.insert(id, ticket);
-                self.tell_own_node(OwnerToNode::Read { id, sources, picks, verify: careful });
+                self.operations.reads.insert(id, operation);
+                self.tell_own_node(OwnerToNode::Read { id, sources, input_indices, verify: careful });
                 if self.has_no_node() {
-                    self.answer(ticket, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
+                    self.answer(operation, Answer::Failed(objects[0], lost(objects[0], Loss::Unreachable)));
                 }
             }
         }
     }
 
-    pub(crate) fn on_gathered(&mut self, id: RequestId, result: Result<Blobs, Miss>) {
-        let Some(ticket) = self.tickets.reads.remove(&id) else { return };
+    pub(crate) fn on_read_result(&mut self, id: RequestId, result: Result<Blobs, ReadMiss>) {
+        let Some(operation) = self.operations.reads.remove(&id) else { return };
         let stalled_for = result.as_ref().err().map(|miss| miss.sought_for).unwrap_or_default();
         let result = result.map_err(|miss| miss.object);
         let is_gone = result.as_ref().is_err_and(|&object| self.is_gone(object));
-        let get = match self.tickets.open.get_mut(&ticket) {
+        let get = match self.operations.open.get_mut(&operation) {
             Some(Question::Get(get)) => get,
-            Some(&mut Question::Reread(task)) => return self.on_reread(ticket, task, result),
+            Some(&mut Question::Reread(task)) => return self.on_reread(operation, task, result),
             _ => return,
         };
         let Stage::Reading { id: asked, mut pieces, .. } = std::mem::replace(&mut get.stage, Stage::Resting) else {
@@ -162,11 +163,11 @@ impl Owner {
             Ok(Blobs(gathered)) => {
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(gathered).for_each(|(gap, piece)| *gap = piece);
                 let outage = get.outage;
-                self.answer(ticket, Answer::Pieces(pieces, outage));
+                self.answer(operation, Answer::Pieces(pieces, outage));
             }
-            Err(object) if is_gone => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Freed))),
+            Err(object) if is_gone => self.answer(operation, Answer::Failed(object, lost(object, Loss::Freed))),
             Err(object) if availability.reader_missed(self.now, &mut get.outage, object.record, stalled_for) => {
-                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+                self.answer(operation, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
             Err(object) => self.doubt(object),
         }
@@ -174,8 +175,8 @@ impl Owner {
 
     pub(crate) fn tend_gets(&mut self) {
         let is_due = |get: &Get| matches!(get.stage, Stage::Resting);
-        for ticket in self.tickets.those(|question| matches!(question, Question::Get(get) if is_due(get))) {
-            self.advance_get(ticket);
+        for operation in self.operations.those(|question| matches!(question, Question::Get(get) if is_due(get))) {
+            self.advance_get(operation);
         }
     }
 
@@ -184,21 +185,21 @@ impl Owner {
     pub(crate) fn read_again(&mut self) {
         self.streamed.drop_reads();
         let now = self.now;
-        for ticket in std::mem::take(&mut self.tickets.reads).into_values() {
-            let Some(get) = self.open_get(ticket) else { continue };
+        for operation in std::mem::take(&mut self.operations.reads).into_values() {
+            let Some(get) = self.open_get(operation) else { continue };
             let abandoned = get.first_being_read().zip(get.reading_since());
             get.stage = Stage::Resting;
             match abandoned.filter(|&(object, since)| get.outage.read_was_abandoned(now, object.record, since)) {
-                Some((object, _)) => self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable))),
-                None => self.advance_get(ticket),
+                Some((object, _)) => self.answer(operation, Answer::Failed(object, lost(object, Loss::Unreachable))),
+                None => self.advance_get(operation),
             }
         }
     }
 
     pub(super) fn fail_reads(&mut self) {
-        for ticket in self.tickets.reads.values().copied().collect::<Vec<_>>() {
-            if let Some(object) = self.open_get(ticket).and_then(|get| get.first_being_read()) {
-                self.answer(ticket, Answer::Failed(object, lost(object, Loss::Unreachable)));
+        for operation in self.operations.reads.values().copied().collect::<Vec<_>>() {
+            if let Some(object) = self.open_get(operation).and_then(|get| get.first_being_read()) {
+                self.answer(operation, Answer::Failed(object, lost(object, Loss::Unreachable)));
             }
         }
     }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{ObjectId, RecordId, Span};
-use crate::member::Health;
-use crate::outcome::Outcome;
 use crate::owner::objects::record::{Record, State, Watcher};
 use crate::owner::{Owner, Status};
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{ObjectId, RecordId, Span};
+use crate::protocol::member::Health;
+use crate::protocol::outcome::Outcome;
 
 #[derive(Debug, Default)]
 pub(crate) struct Readiness {
@@ -109,10 +109,10 @@ impl Owner {
 
     fn is_waiting(&self, watcher: Watcher) -> bool {
         match watcher {
-            Watcher::Table(table) => self.tables.is_in_use(table),
+            Watcher::InputList(input_list) => self.input_lists.is_in_use(input_list),
             Watcher::Task(serial) => self.is_loose(self.own_record(serial)),
-            Watcher::Ticket(ticket, _) => self.tickets.is_open(ticket),
-            Watcher::Feed { feed, .. } => self.tickets.is_open(super::wait::feed_ticket(feed)),
+            Watcher::OperationId(operation, _) => self.operations.is_open(operation),
+            Watcher::Feed { feed, .. } => self.operations.is_open(super::wait::feed_operation(feed)),
             Watcher::Subscriber(_) | Watcher::Heirs => true,
         }
     }
@@ -127,18 +127,18 @@ impl Owner {
         let record = &self.records[&id];
         match (&record.task, &record.state) {
             (None, _) => {}
-            (Some(_), State::Failed(_)) => self.scoring.score.failed += 1,
-            (Some(_), _) => self.scoring.score.succeeded += 1,
+            (Some(_), State::Failed(_)) => self.task_counter.task_counts.failed += 1,
+            (Some(_), _) => self.task_counter.task_counts.succeeded += 1,
         }
         let pieces = match &record.state {
-            State::Stored(seal) => seal.pieces,
+            State::Stored(locations) => locations.pieces,
             State::Pieces(pieces) => pieces.len() as u32,
             _ => 1,
         };
         if !record.refs.covers(0..pieces) {
             self.lifetimes.unsettle(id);
         }
-        if record.seal().is_some() {
+        if record.locations().is_some() {
             self.recovery.examine_soon(id);
         }
     }
@@ -176,9 +176,9 @@ impl Owner {
             self.readiness.fired.pop_front();
         }
         match watcher {
-            Watcher::Table(table) => self.on_input_changed(table, id),
+            Watcher::InputList(input_list) => self.on_input_changed(input_list, id),
             Watcher::Task(serial) => self.on_loose_input_changed(self.own_record(serial), id),
-            Watcher::Ticket(ticket, weight) => self.on_awaited_changed(ticket, id, weight),
+            Watcher::OperationId(operation, weight) => self.on_awaited_changed(operation, id, weight),
             Watcher::Feed { feed, token } => self.feed(feed, token),
             Watcher::Subscriber(node) => self.subscriptions.owe(node, id),
             Watcher::Heirs => self.on_requested_record_changed(id),

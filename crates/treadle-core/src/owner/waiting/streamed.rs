@@ -4,16 +4,16 @@
 use bytes::Bytes;
 
 use crate::Map;
-use crate::ids::Version;
-use crate::message::{Execution, Miss, Pieces, RequestId, StreamId};
 use crate::owner::Owner;
-use crate::wire::Blobs;
+use crate::protocol::ids::AttemptId;
+use crate::protocol::message::{Execution, InputPieces, ReadMiss, RequestId, StreamId};
+use crate::protocol::wire::Blobs;
 
 #[derive(Debug, Default)]
 pub(crate) struct StreamedPieces(Map<StreamId, Vec<(u32, Bytes)>>);
 
 impl StreamedPieces {
-    pub fn complete_read(&mut self, id: RequestId, result: Result<Blobs, Miss>) -> Result<Blobs, Miss> {
+    pub fn complete_read(&mut self, id: RequestId, result: Result<Blobs, ReadMiss>) -> Result<Blobs, ReadMiss> {
         let streamed = self.0.remove(&StreamId::Read(id)).unwrap_or_default();
         result.map(|last| merge(last.0, streamed))
     }
@@ -23,14 +23,15 @@ impl StreamedPieces {
             return;
         }
         for execution in executions {
-            if let Some(streamed) = self.0.remove(&StreamId::Task(execution.version)) {
-                execution.inputs = Pieces::Listed(merge(std::mem::take(&mut execution.inputs).into_list(), streamed));
+            if let Some(streamed) = self.0.remove(&StreamId::Task(execution.attempt_id)) {
+                execution.inputs =
+                    InputPieces::Listed(merge(std::mem::take(&mut execution.inputs).into_list(), streamed));
             }
         }
     }
 
-    pub fn drop_inputs(&mut self, version: Version) {
-        self.0.remove(&StreamId::Task(version));
+    pub fn drop_inputs(&mut self, attempt_id: AttemptId) {
+        self.0.remove(&StreamId::Task(attempt_id));
     }
 
     /// For a driver that has moved, and whose old node may never complete its reads.
@@ -48,7 +49,9 @@ impl Owner {
     pub(crate) fn on_streamed(&mut self, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
         let is_wanted = match stream {
             StreamId::Task(_) => true,
-            StreamId::Read(id) => self.tickets.reads.get(&id).is_some_and(|&ticket| self.tickets.is_open(ticket)),
+            StreamId::Read(id) => {
+                self.operations.reads.get(&id).is_some_and(|&operation| self.operations.is_open(operation))
+            }
         };
         if is_wanted {
             self.streamed.0.entry(stream).or_default().extend(positions.into_iter().zip(pieces.0));

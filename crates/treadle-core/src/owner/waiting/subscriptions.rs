@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use crate::ids::{NodeId, Party, RecordId};
-use crate::message::{LIST_LIMIT, OwnerToNode, Runs, Sources};
 use crate::owner::Owner;
 use crate::owner::objects::record::{Record, State, Watcher};
+use crate::protocol::ids::{Endpoint, NodeId, RecordId};
+use crate::protocol::message::{IdRuns, LIST_LIMIT, OwnerToNode, Sources};
 use crate::transport::Transport;
 use crate::{BUDGET, Map};
 
@@ -36,8 +36,8 @@ impl Subscriptions {
         self.owed.entry(node).or_default().push_back(id);
     }
 
-    pub fn forget_subscriber(&mut self, party: Party) {
-        if let Party::Node(node) = party {
+    pub fn forget_subscriber(&mut self, endpoint: Endpoint) {
+        if let Endpoint::Node(node) = endpoint {
             self.owed.remove(&node);
         }
     }
@@ -72,7 +72,7 @@ impl Owner {
 
     pub(crate) fn send_subscriptions(&mut self) {
         for records in mem::take(&mut self.subscriptions.to_watch).chunks(LIST_LIMIT) {
-            self.tell_own_node(OwnerToNode::Watch(Runs::of(records)));
+            self.tell_own_node(OwnerToNode::WatchRecords(IdRuns::of(records)));
         }
     }
 

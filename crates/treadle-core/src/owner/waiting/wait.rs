@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
+use super::operations::Question;
 use super::readiness::Readability;
-use super::tickets::Question;
-use crate::ids::{RecordId, Span, Ticket};
 use crate::owner::objects::record::Watcher;
 use crate::owner::{Effect, Owner, Waited};
+use crate::protocol::ids::{OperationId, RecordId, Span};
 
-pub(super) fn feed_ticket(feed: u32) -> Ticket {
-    Ticket(feed.into())
+pub(super) fn feed_operation(feed: u32) -> OperationId {
+    OperationId(feed.into())
 }
 
 impl Owner {
@@ -38,27 +38,29 @@ impl Owner {
         if !lost.is_empty() {
             return Waited::Lost(lost);
         }
-        let ticket = self.tickets.issue(Question::Wait { missing: needed - ready });
-        pending.into_iter().for_each(|span| self.watch(span.record, Watcher::Ticket(ticket, span.count() as u32)));
-        Waited::Pending(ticket)
+        let operation = self.operations.issue(Question::Wait { missing: needed - ready });
+        pending
+            .into_iter()
+            .for_each(|span| self.watch(span.record, Watcher::OperationId(operation, span.count() as u32)));
+        Waited::Pending(operation)
     }
 
-    pub(super) fn on_awaited_changed(&mut self, ticket: Ticket, record: RecordId, weight: u32) {
-        if !self.tickets.is_open(ticket) {
+    pub(super) fn on_awaited_changed(&mut self, operation: OperationId, record: RecordId, weight: u32) {
+        if !self.operations.is_open(operation) {
             return;
         }
         let readability = self.readability(record.object(0));
-        match self.tickets.open.get_mut(&ticket) {
+        match self.operations.open.get_mut(&operation) {
             Some(Question::Wait { missing }) => {
                 *missing = missing.saturating_sub(weight as usize);
                 if *missing == 0 || matches!(readability, Readability::Failed(failure) if failure.is_loss()) {
-                    self.wake(ticket);
+                    self.wake(operation);
                 }
             }
             Some(Question::Get(get)) => {
                 get.missing = get.missing.saturating_sub(1);
                 if get.missing == 0 || matches!(readability, Readability::Failed(_)) {
-                    self.advance_get(ticket);
+                    self.advance_get(operation);
                 }
             }
             _ => {}
@@ -67,14 +69,14 @@ impl Owner {
 
     /// A feed reports records as they stop being pending, at a cost that does not grow with their number.
     /// Its ticket is woken whenever it goes from empty to not.
-    pub fn open_feed(&mut self) -> Ticket {
-        self.tickets.feeds_opened = self.tickets.feeds_opened.wrapping_add(1);
-        let ticket = feed_ticket(self.tickets.feeds_opened);
-        self.tickets.open.insert(ticket, Question::Feed(VecDeque::new()));
-        ticket
+    pub fn open_feed(&mut self) -> OperationId {
+        self.operations.feeds_opened = self.operations.feeds_opened.wrapping_add(1);
+        let operation = feed_operation(self.operations.feeds_opened);
+        self.operations.open.insert(operation, Question::Feed(VecDeque::new()));
+        operation
     }
 
-    pub fn follow(&mut self, feed: Ticket, record: RecordId, token: u64) {
+    pub fn follow(&mut self, feed: OperationId, record: RecordId, token: u64) {
         let feed = feed.0 as u32;
         match self.readability(record.object(0)) {
             Readability::Pending => self.watch(record, Watcher::Feed { feed, token }),
@@ -83,14 +85,14 @@ impl Owner {
     }
 
     pub(crate) fn feed(&mut self, feed: u32, token: u64) {
-        if let Some(Question::Feed(tokens)) = self.tickets.open.get_mut(&feed_ticket(feed)) {
-            self.effects.extend(tokens.is_empty().then_some(Effect::Wake(feed_ticket(feed))));
+        if let Some(Question::Feed(tokens)) = self.operations.open.get_mut(&feed_operation(feed)) {
+            self.effects.extend(tokens.is_empty().then_some(Effect::Wake(feed_operation(feed))));
             tokens.push_back(token);
         }
     }
 
-    pub fn take_tokens(&mut self, feed: Ticket, most: usize) -> Vec<u64> {
-        match self.tickets.open.get_mut(&feed) {
+    pub fn take_tokens(&mut self, feed: OperationId, most: usize) -> Vec<u64> {
+        match self.operations.open.get_mut(&feed) {
             Some(Question::Feed(tokens)) => tokens.drain(..most.min(tokens.len())).collect(),
             _ => Vec::new(),
         }

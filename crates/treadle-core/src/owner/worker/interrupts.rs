@@ -1,11 +1,11 @@
 //! A worker's side of cancelling: stopping a task that it has been sent, and the tasks that that one has submitted.
 
 use super::work::Running;
-use crate::failure::Failure;
-use crate::ids::{RecordId, Version};
-use crate::message::{Children, Ended, Fate, OwnerToNode};
 use crate::owner::{Effect, Owner};
-use crate::task::{Kind, Returns};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, RecordId};
+use crate::protocol::message::{AttemptReport, AttemptResult, ChildPolicy, OwnerToNode};
+use crate::protocol::task::{Kind, Returns};
 
 impl Owner {
     /// Notes a child of a running task, and returns its depth.
@@ -19,18 +19,21 @@ impl Owner {
         depth.saturating_add(1)
     }
 
-    pub(crate) fn on_interrupt(&mut self, version: Version, children: Children) {
-        let task = version.record;
-        if let Some(position) = self.work.queue.iter().position(|(.., queued)| queued.version == version) {
+    pub(crate) fn on_interrupt(&mut self, attempt_id: AttemptId, children: ChildPolicy) {
+        let task = attempt_id.record;
+        if let Some(position) = self.work.queue.iter().position(|(.., queued)| queued.attempt_id == attempt_id) {
             self.work.queue.remove(position);
-            self.tell_own_node(OwnerToNode::Ended(Ended::new(version, Fate::failed(Failure::Cancelled { task }))));
-        } else if let Some(running) = self.work.running.get_mut(&task).filter(|it| it.attempt == version.attempt) {
+            self.tell_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(
+                attempt_id,
+                AttemptResult::failed(Failure::Cancelled { task }),
+            )));
+        } else if let Some(running) = self.work.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
             self.effects.push(Effect::Interrupt(task));
             if running.kind == Kind::Function {
                 self.work.interrupted.insert(task, 0);
             }
-            running.abandoned |= children == Children::Unwanted;
-            if children == Children::Cancelled {
+            running.abandoned |= children == ChildPolicy::Unwanted;
+            if children == ChildPolicy::Cancelled {
                 running.children.clone().into_iter().for_each(|child| _ = self.stop(child, false, children));
             }
         }
@@ -49,7 +52,7 @@ impl Owner {
         for &id in tasks.iter().rev() {
             let unheld = self.records.get(&id).is_some_and(|record| record.refs.is_empty());
             if unheld && self.task(id).is_some_and(|task| task.template.returns != Returns::Stream) {
-                _ = self.stop(id, false, Children::Unwanted);
+                _ = self.stop(id, false, ChildPolicy::Unwanted);
             }
         }
     }

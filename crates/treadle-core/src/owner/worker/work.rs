@@ -4,14 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::failure::{Failure, Loss, lost};
-use crate::ids::{Attempt, FunctionId, ObjectId, OwnerId, RecordId, Ticket, Version};
-use crate::message::{Batch, Body, Ended, Execution, Fate, Miss, Nested, OwnerToNode, Product, Retire};
-use crate::owner::waiting::tickets::Question;
+use crate::owner::waiting::operations::Question;
 use crate::owner::{Answer, Assignment, Effect, Ending, Outage, Output, Owner, Step, Target};
-use crate::task::{Function, Kind};
-use crate::time::Time;
-use crate::wire::Blobs;
+use crate::protocol::failure::{Failure, Loss, lost};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, ObjectId, OperationId, OwnerId, RecordId};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, Batch, Execution, NestedRefs, OutputBody, OwnerToNode, ReadMiss, RetirePolicy,
+    TaskOutput,
+};
+use crate::protocol::task::{Function, Kind};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
 use crate::{Map, Set};
 
 /// Waiting tasks are handed back when the one before them has run this much longer than twice what was expected.
@@ -77,20 +80,20 @@ impl Running {
 impl Work {
     /// The task was not run, because an input failed its checksum and no better copy came. If it is a call, its
     /// caller's later calls are dropped, so that they cannot overtake it. The node takes those back.
-    fn give_up_on_inputs(&mut self, task: RecordId, running: &Running, took: Duration) -> Fate {
+    fn give_up_on_inputs(&mut self, task: RecordId, running: &Running, took: Duration) -> AttemptResult {
         let Some(object) = running.unreadable else {
             let reason = "an input kept failing its checksum".to_owned();
-            return Fate::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
+            return AttemptResult::Failed { failure: Failure::WorkerCrashed { reason }, retryable: true };
         };
-        let miss = Miss { object, sought_for: took, isolated: false, cut_off: false };
+        let miss = ReadMiss { object, sought_for: took, isolated: false, cut_off: false };
         if running.kind == Kind::Method {
             if self.latest_concurrent_calls.get(&task.owner).is_some_and(|&latest| latest > running.position) {
-                return Fate::Overtaken(miss);
+                return AttemptResult::InputMissingOutOfOrder(miss);
             }
             self.suspended_callers.insert(task.owner);
-            self.queue.retain(|(.., queued)| queued.version.record.owner != task.owner);
+            self.queue.retain(|(.., queued)| queued.attempt_id.record.owner != task.owner);
         }
-        Fate::InputMissing(miss)
+        AttemptResult::InputMissing(miss)
     }
 
     pub fn resume_calls(&mut self, caller: OwnerId) {
@@ -131,8 +134,8 @@ impl Work {
         self.running.is_empty() && self.queue.is_empty()
     }
 
-    pub fn is_queued(&self, version: Version) -> bool {
-        self.queue.iter().any(|(.., queued)| queued.version == version)
+    pub fn is_queued(&self, attempt_id: AttemptId) -> bool {
+        self.queue.iter().any(|(.., queued)| queued.attempt_id == attempt_id)
     }
 
     fn has_queued_functions(&self) -> bool {
@@ -143,7 +146,7 @@ impl Work {
 impl Owner {
     pub(crate) fn on_execute(&mut self, batch: Arc<Batch>, mut executions: Vec<Execution>) {
         if !self.work.suspended_callers.is_empty() {
-            executions.retain(|execution| !self.work.suspended_callers.contains(&execution.version.record.owner));
+            executions.retain(|execution| !self.work.suspended_callers.contains(&execution.attempt_id.record.owner));
         }
         let target = match batch.call {
             Some(call) => Target::Actor(call.actor),
@@ -152,7 +155,7 @@ impl Owner {
         self.work.queue.extend(executions.into_iter().map(|execution| (batch.clone(), target.clone(), execution)));
         self.effects.push(Effect::TaskArrived);
         if self.retirement.refuses_tasks() {
-            self.return_queue(Fate::ActorGone { may_have_run: false });
+            self.return_queue(AttemptResult::ActorGone { may_have_run: false });
         }
     }
 
@@ -165,9 +168,9 @@ impl Owner {
         self.now = self.clock.advance(now);
         let Work { queue, running, lease_until, .. } = &mut self.work;
         let (batch, target, execution) = queue.pop_front_if(|(batch, _, execution)| {
-            (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.version.record)
+            (batch.call.is_none() || now < *lease_until) && !running.contains_key(&execution.attempt_id.record)
         })?;
-        let Execution { version: Version { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
+        let Execution { attempt_id: AttemptId { record: task, attempt }, depth, arguments, inputs, input_ids, gpus } =
             execution;
         self.work.start(task, &batch, attempt, now, depth);
         self.work.last_started_at = self.now;
@@ -195,69 +198,75 @@ impl Owner {
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
         let running = self.work.running.get_mut(&task).expect("only a running task yields");
         running.items += 1;
-        let version = Version { record: RecordId { item: running.items, ..task }, attempt: running.attempt };
+        let attempt_id = AttemptId { record: RecordId { item: running.items, ..task }, attempt: running.attempt };
         let inline_bytes = running.inline_bytes;
-        let fate = Fate::Made(self.product(version, output, inline_bytes));
-        self.tell_own_node(OwnerToNode::Ended(Ended::new(version, fate)));
+        let result = AttemptResult::Succeeded(self.output(attempt_id, output, inline_bytes));
+        self.tell_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(attempt_id, result)));
     }
 
-    fn product(&mut self, version: Version, Output { segment, nested }: Output, inline_bytes: u32) -> Product {
+    fn output(&mut self, attempt_id: AttemptId, Output { segment, nested }: Output, inline_bytes: u32) -> TaskOutput {
         let nested = (!nested.is_empty()).then(|| {
             let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
             let returned = spans.iter().map(|span| span.record).collect();
-            self.lend_result(version, spans);
-            let records = self.bequeath_with_result(version, returned, inline_bytes);
-            Box::new(Nested { worker: self.id, by_piece: nested, records })
+            self.lend_result(attempt_id, spans);
+            let records = self.bequeath_with_result(attempt_id, returned, inline_bytes);
+            Box::new(NestedRefs { worker: self.id, by_piece: nested, records })
         });
-        Product { digest: segment.digest(), body: Body::Inline(segment), nested }
+        TaskOutput { digest: segment.digest(), body: OutputBody::Inline(segment), nested }
     }
 
     /// Release the task's arguments first, so that refs it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
         let running = self.work.running.remove(&task).expect("only a running task finishes");
         self.work.interrupted.remove(&task);
-        let version = Version { record: task, attempt: running.attempt };
+        let attempt_id = AttemptId { record: task, attempt: running.attempt };
         let exited = matches!(ending, Ending::ActorExited);
-        let fate = match ending {
-            Ending::Returned(output) => Fate::Made(self.product(version, output, running.inline_bytes)),
+        let result = match ending {
+            Ending::Returned(output) => AttemptResult::Succeeded(self.output(attempt_id, output, running.inline_bytes)),
             Ending::Blocked { error, retryable, by } if running.may_be_retried => {
-                Fate::Interrupted { error, retryable, by: Box::new(by) }
+                AttemptResult::Interrupted { error, retryable, by: Box::new(by) }
             }
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
-                Fate::Failed { failure: Failure::Raised(error), retryable }
+                AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
-            Ending::Cancelled => Fate::failed(Failure::Cancelled { task }),
-            Ending::ActorExited => Fate::ActorGone { may_have_run: true },
+            Ending::Cancelled => AttemptResult::failed(Failure::Cancelled { task }),
+            Ending::ActorExited => AttemptResult::ActorGone { may_have_run: true },
             Ending::Unreadable => self.work.give_up_on_inputs(task, &running, took),
         };
         // The next attempt will submit its own children.
-        if running.abandoned || matches!(fate, Fate::Interrupted { .. }) {
+        if running.abandoned || matches!(result, AttemptResult::Interrupted { .. }) {
             self.stop_if_unwanted(&running.children);
         }
         let borrower = self.has_unconfirmed_holds().then_some(self.id);
-        self.tell_own_node(OwnerToNode::Ended(Ended { version, fate, took: Some(took), at: Some(now), borrower }));
+        self.tell_own_node(OwnerToNode::AttemptEnded(AttemptReport {
+            attempt_id,
+            result,
+            took: Some(took),
+            at: Some(now),
+            borrower,
+        }));
         if exited {
-            self.on_retire(Retire::WhenIdle);
-        } else if self.work.queue.front().is_some_and(|(.., next)| next.version.record == task) {
+            self.on_retire(RetirePolicy::WhenIdle);
+        } else if self.work.queue.front().is_some_and(|(.., next)| next.attempt_id.record == task) {
             self.effects.push(Effect::TaskArrived);
         }
     }
 
     /// An input failed its checksum. `Pieces` to check again, or `Failed`: then finish with `Ending::Unreadable`.
     pub fn reread_inputs(&mut self, task: RecordId) -> Step {
-        let (id, ticket) = (self.new_request(), self.tickets.issue(Question::Reread(task)));
-        self.tickets.reads.insert(id, ticket);
-        let version = Version { record: task, attempt: self.work.running[&task].attempt };
-        self.tell_own_node(OwnerToNode::Reread { id, version });
-        Step::Pending(ticket)
+        let (id, operation) = (self.new_request(), self.operations.issue(Question::Reread(task)));
+        self.operations.reads.insert(id, operation);
+        let attempt_id = AttemptId { record: task, attempt: self.work.running[&task].attempt };
+        self.tell_own_node(OwnerToNode::Reread { id, attempt_id });
+        Step::Pending(operation)
     }
 
-    pub(crate) fn on_reread(&mut self, ticket: Ticket, task: RecordId, result: Result<Blobs, ObjectId>) {
+    pub(crate) fn on_reread(&mut self, operation: OperationId, task: RecordId, result: Result<Blobs, ObjectId>) {
         if let Some(running) = self.work.running.get_mut(&task) {
             running.unreadable = result.as_ref().err().copied();
         }
         let failed = |object| Answer::Failed(object, lost(object, Loss::NoCopy));
-        self.answer(ticket, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Outage::default())));
+        self.answer(operation, result.map_or_else(failed, |pieces| Answer::Pieces(pieces.0, Outage::default())));
     }
 
     /// A function's main thread is blocked in get or wait, or no longer is. Not for actors.
@@ -267,14 +276,14 @@ impl Owner {
             (0..crate::BUDGET).take_while(|_| self.step()).count();
             self.place_tasks();
             self.send_runs();
-            self.return_queue(Fate::Unstarted);
+            self.return_queue(AttemptResult::NotStarted);
         }
-        self.tell_own_node(OwnerToNode::Blocked(blocked));
+        self.tell_own_node(OwnerToNode::WorkerBlocked(blocked));
     }
 
-    pub(super) fn return_queue(&mut self, fate: Fate) {
+    pub(super) fn return_queue(&mut self, result: AttemptResult) {
         while let Some((.., execution)) = self.work.queue.pop_front() {
-            self.tell_own_node(OwnerToNode::Ended(Ended::new(execution.version, fate.clone())));
+            self.tell_own_node(OwnerToNode::AttemptEnded(AttemptReport::new(execution.attempt_id, result.clone())));
         }
     }
 
@@ -289,7 +298,7 @@ impl Owner {
         if self.now < overdue_at {
             return Some(overdue_at);
         }
-        self.return_queue(Fate::Unstarted);
+        self.return_queue(AttemptResult::NotStarted);
         None
     }
 }

@@ -9,9 +9,9 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use treadle_core::member::Standing;
-use treadle_core::node::{Counters, Report};
-use treadle_core::resources::UNIT;
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::report::{Counters, NodeReport};
+use treadle_core::protocol::resources::UNIT;
 use treadle_net::heartbeat;
 
 use super::{Context, Denial};
@@ -23,7 +23,7 @@ pub async fn scrape(State(context): State<Arc<Context>>) -> Result<impl IntoResp
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(context.heartbeats.clone(), &account.report)))
 }
 
-fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
+fn render(heartbeats: heartbeat::Metrics, report: &NodeReport) -> String {
     let mut registry = Registry::with_prefix("treadle");
     registry.register(
         "heartbeat_rtt_seconds",
@@ -41,7 +41,7 @@ fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
         "Datagrams that a full heartbeat socket dropped, and heartbeats that a stuck node did not answer",
         heartbeats.dropped,
     );
-    let cpus = report.listing.member.resources.cpu;
+    let cpus = report.member_state.member.resources.cpu;
     for (name, help, cpu) in
         [("cpus", "CPUs on offer", cpus), ("cpus_busy", "CPUs in use", cpus - report.available.cpu)]
     {
@@ -60,13 +60,13 @@ fn render(heartbeats: heartbeat::Metrics, report: &Report) -> String {
 
 type Sample = (&'static str, &'static str, u64);
 
-fn gauges(report: &Report) -> Vec<Sample> {
+fn gauges(report: &NodeReport) -> Vec<Sample> {
     vec![
-        ("draining", "1 while the node drains", u64::from(report.listing.standing == Standing::Draining)),
+        ("draining", "1 while the node drains", u64::from(report.member_state.status == MemberStatus::Draining)),
         (
             "degraded",
             "1 while its transfers with most other nodes fail, or its machine is far slower than theirs",
-            u64::from(report.listing.standing == Standing::Degraded),
+            u64::from(report.member_state.status == MemberStatus::Degraded),
         ),
         ("catching_up", "1 until the copies that a lost predecessor held are replaced", report.is_catching_up.into()),
         ("workers", "Worker processes", report.workers as u64),
@@ -74,7 +74,7 @@ fn gauges(report: &Report) -> Vec<Sample> {
         ("tasks_queued", "Tasks waiting for inputs or a slot", report.tasks_queued as u64),
         ("tasks_running", "Tasks that workers have", report.tasks_running as u64),
         ("stored_parts", "Segments and stripes in the store", report.stored_parts as u64),
-        ("store_capacity_bytes", "Memory that the store may use", report.listing.member.store_bytes),
+        ("store_capacity_bytes", "Memory that the store may use", report.member_state.member.store_bytes),
         ("store_memory_bytes", "Copies and cached pieces in memory", report.memory_bytes),
         ("store_spilled_bytes", "Copies on disk", report.spilled_bytes),
         ("under_replicated_bytes", "Bytes held here that are short of a second copy", report.under_replicated_bytes),

@@ -9,8 +9,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use treadle_core::Map;
-use treadle_core::ids::NodeId;
-use treadle_core::member::{Listing, Member};
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Hello;
 
 use super::Context;
@@ -85,21 +85,21 @@ impl Survey {
     }
 
     async fn overview(&mut self) -> Option<Bytes> {
-        let roster = self.context.inbox.roster().await?;
+        let membership = self.context.inbox.membership().await?;
         // A node that is new to the survey is waited for, or it would be shown as one that does not answer.
-        let mut newcomers = self.follow(&roster);
+        let mut newcomers = self.follow(&membership);
         while !newcomers.is_empty() {
             let answer = self.answers.1.recv().await?;
             newcomers.retain(|&node| node != answer.0);
             self.take(answer);
         }
-        Some(serde_json::to_vec(&Overview::new(roster, &self.accounts)).expect("it is plain data").into())
+        Some(serde_json::to_vec(&Overview::new(membership, &self.accounts)).expect("it is plain data").into())
     }
 
     /// Asks exactly the nodes that should answer, and returns those that it was not asking before.
-    fn follow(&mut self, roster: &[Listing]) -> Vec<NodeId> {
-        let living = roster.iter().filter(|listing| listing.standing.is_running());
-        let living: Map<_, _> = living.map(|listing| (listing.member.id, &listing.member)).collect();
+    fn follow(&mut self, membership: &[MemberState]) -> Vec<NodeId> {
+        let living = membership.iter().filter(|member_state| member_state.status.is_running());
+        let living: Map<_, _> = living.map(|member_state| (member_state.member.id, &member_state.member)).collect();
         self.askers.extract_if(|node, _| !living.contains_key(node)).for_each(|(_, asker)| asker.abort());
         self.accounts.retain(|node, _| living.contains_key(node));
         while self.tasks.try_join_next().is_some() {}
@@ -147,7 +147,7 @@ impl Asker {
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
-                let dialled = Box::pin(self.context.endpoint.dial(&self.member.address(), &Hello::Admin)).await;
+                let dialled = Box::pin(self.context.connector.dial(&self.member.address(), &Hello::Admin)).await;
                 dialled.ok().filter(|(_, welcome)| welcome.member.id == self.member.id)?.0
             }
         };

@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Uri};
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use treadle_core::member::{Listing, Standing};
+use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_net::token::Scope;
 
 use super::{Context, Denial, admit};
@@ -18,12 +18,12 @@ pub async fn list(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Denial> {
     admit(&context, Scope::Targets, &uri, &headers)?;
-    let roster = context.inbox.roster().await.ok_or(Denial::Leaving)?;
+    let membership = context.inbox.membership().await.ok_or(Denial::Leaving)?;
     // A silent node stays, so that Prometheus finds it down and raises the alarm.
-    let staying = roster.iter().filter(|listing| listing.standing != Standing::Dead);
+    let staying = membership.iter().filter(|member_state| member_state.status != MemberStatus::Dead);
     Ok(([(CONTENT_TYPE, "application/json")], staying.map(group).collect::<Value>().to_string()))
 }
 
-fn group(Listing { member, .. }: &Listing) -> Value {
+fn group(MemberState { member, .. }: &MemberState) -> Value {
     json!({ "targets": [member.http_address()], "labels": { "instance": member.address() } })
 }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{self, EventfdFlags};
-use treadle_core::frame::Frame;
+use treadle_core::protocol::frame::Frame;
 use treadle_net::{Receiver, Sender, Spin};
 
 use super::turnstile::Turnstile;

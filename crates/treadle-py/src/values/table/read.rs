@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pyo3::prelude::*;
 use smallvec::{SmallVec, smallvec};
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::ffi::{ArrowArray, Dependents};
 use super::schema::{Field, Layout, Schema};

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use treadle_core::wire;
+use treadle_core::protocol::wire;
 
 use super::Class;
 use super::ffi::{ArrowSchema, Dependents, items};

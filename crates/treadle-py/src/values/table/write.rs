@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{iter, mem};
 
 use bytes::Bytes;
-use treadle_core::piece::ALIGNMENT;
+use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::ffi::{ArrowArray, items};
 use super::schema::{Field, Layout, Schema};

@@ -13,7 +13,7 @@ use std::{io, mem, ptr, thread};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustix::event::{self, PollFd, PollFlags};
-use treadle_core::message::Printed;
+use treadle_core::protocol::message::PrintedLines;
 
 use self::lines::Unfinished;
 use self::peephole::Peephole;
@@ -144,7 +144,7 @@ impl Relay {
         let _a_full_disk_must_not_stop_the_task = lines::write_labelled(&mut outlet.log, &outlet.label, &lines);
         if self.to_driver && !lines.is_empty() {
             outlet.has_printed = true;
-            let printed = Printed { label: outlet.label.clone(), is_stderr: stream == STDERR, lines, omitted: 0 };
+            let printed = PrintedLines { label: outlet.label.clone(), is_stderr: stream == STDERR, lines, omitted: 0 };
             if self.session.with(|owner| owner.print(clock::now(), printed)).is_ok() {
                 self.session.flush();
             }

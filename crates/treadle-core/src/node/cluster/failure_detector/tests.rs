@@ -1,5 +1,5 @@
 use super::*;
-use crate::timing::{FORGET_AFTER, TICK};
+use crate::protocol::timing::{FORGET_AFTER, TICK};
 
 fn node(number: u32) -> NodeId {
     NodeId::new(number, 0)
@@ -9,7 +9,7 @@ fn node(number: u32) -> NodeId {
 struct Scene {
     detector: FailureDetector,
     now: Time,
-    wanted: Vec<Party>,
+    wanted: Vec<Endpoint>,
     beating: Vec<NodeId>,
     replying: Vec<NodeId>,
     /// A process, and since when its node has not heard from it.
@@ -20,7 +20,7 @@ struct Scene {
 
 impl Scene {
     /// Nodes 1 and 2 are healthy, and `wanted` has been watched for a while.
-    fn watching(wanted: impl IntoIterator<Item = Party>) -> Self {
+    fn watching(wanted: impl IntoIterator<Item = Endpoint>) -> Self {
         let (detector, wanted, peers) = (FailureDetector::new(node(0)), Vec::from_iter(wanted), vec![node(1), node(2)]);
         let (now, frozen, moved, probes) = Default::default();
         let mut scene = Self { detector, now, wanted, beating: peers.clone(), replying: peers, frozen, moved, probes };
@@ -31,7 +31,7 @@ impl Scene {
     fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
-            self.wanted.iter().for_each(|&party| self.detector.watch(self.now, party));
+            self.wanted.iter().for_each(|&endpoint| self.detector.watch(self.now, endpoint));
             self.now = self.now + TICK;
             let (now, detector) = (self.now, &mut self.detector);
             let node_of = |owner: OwnerId| self.moved.filter(|it| it.0 == owner).map_or(owner.home, |it| it.1);
@@ -50,10 +50,10 @@ impl Scene {
         }
     }
 
-    fn time_until(&mut self, party: impl Into<Party>, health: Health) -> Duration {
-        let (party, began) = (party.into(), self.now);
-        while self.detector.health(party) != health {
-            assert!(self.now - began < 4 * GIVE_UP_AFTER, "{party:?} never became {health:?}");
+    fn time_until(&mut self, endpoint: impl Into<Endpoint>, health: Health) -> Duration {
+        let (endpoint, began) = (endpoint.into(), self.now);
+        while self.detector.health(endpoint) != health {
+            assert!(self.now - began < 4 * GIVE_UP_AFTER, "{endpoint:?} never became {health:?}");
             self.run_for(TICK);
         }
         self.now - began
@@ -72,7 +72,7 @@ fn a_silent_node_is_suspected_then_given_up_on_and_is_never_dead() {
     assert_eq!(scene.detector.health(peer), Health::GivenUp);
     assert_eq!(scene.now - scene.detector.last_known_good(scene.now, peer), GIVE_UP_AFTER + 2 * FORGET_AFTER);
     scene.replying.push(node(1));
-    assert!(scene.time_until(peer, Health::Healthy) <= BEAT);
+    assert!(scene.time_until(peer, Health::Healthy) <= HEARTBEAT_INTERVAL);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_frozen_process_is_timed_from_when_its_node_last_heard_it() {
     assert_eq!(scene.time_until(frozen, Health::GivenUp), GIVE_UP_AFTER);
     assert_eq!(scene.detector.unhealthy().collect::<Vec<_>>(), [(frozen.into(), Health::GivenUp)]);
     scene.frozen = None;
-    assert!(scene.time_until(frozen, Health::Healthy) <= BEAT);
+    assert!(scene.time_until(frozen, Health::Healthy) <= HEARTBEAT_INTERVAL);
 }
 
 #[test]
@@ -132,14 +132,14 @@ fn a_driver_outlives_a_node_that_refuses_connections_and_is_followed_when_it_mov
     assert_eq!(scene.detector.health(node(1).into()), Health::Suspect);
     assert_eq!(scene.detector.health(driver.into()), Health::Suspect);
     scene.moved = Some((driver, node(2)));
-    assert!(scene.time_until(driver, Health::Healthy) <= BEAT + TICK);
+    assert!(scene.time_until(driver, Health::Healthy) <= HEARTBEAT_INTERVAL + TICK);
 }
 
 #[test]
 fn many_late_nodes_are_suspected_later_and_given_up_on_no_later() {
     for (nodes, suspect_after) in [(3, SUSPECT_AFTER), (8, 2 * SUSPECT_AFTER)] {
         let mut scene = Scene::watching([]);
-        scene.wanted.extend((3..3 + nodes).map(|number| Party::Node(node(number))));
+        scene.wanted.extend((3..3 + nodes).map(|number| Endpoint::Node(node(number))));
         assert_eq!(scene.time_until(node(3), Health::Suspect), suspect_after);
         assert_eq!(scene.time_until(node(3), Health::GivenUp), GIVE_UP_AFTER - suspect_after);
     }
@@ -162,7 +162,7 @@ fn nodes_that_were_given_up_on_earlier_do_not_stretch_suspicion() {
 }
 
 #[test]
-fn a_healthy_party_is_dropped_when_nobody_needs_it_and_a_silent_one_when_it_is_forgotten() {
+fn a_healthy_endpoint_is_dropped_when_nobody_needs_it_and_a_silent_one_when_it_is_forgotten() {
     let mut scene = Scene::watching([OwnerId::worker(node(1), 1).into(), node(3).into()]);
     scene.wanted.clear();
     scene.run_for(GIVE_UP_AFTER);
@@ -177,12 +177,12 @@ fn a_process_that_froze_with_its_node_is_not_counted_afresh_when_only_the_node_w
     let driver = OwnerId::driver(node(1), 0);
     let mut scene = Scene::watching([driver.into()]);
     (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    scene.run_for(GIVE_UP_AFTER - PROBE_EVERY - BEAT);
+    scene.run_for(GIVE_UP_AFTER - PROBE_EVERY - HEARTBEAT_INTERVAL);
 
     (scene.beating, scene.replying) = (vec![node(1)], vec![node(1)]);
     scene.time_until(driver, Health::Healthy);
     let woke_at = scene.now;
-    scene.run_for(SUSPECT_AFTER + BEAT);
+    scene.run_for(SUSPECT_AFTER + HEARTBEAT_INTERVAL);
     scene.frozen = Some((driver, woke_at));
     assert!(scene.time_until(driver, Health::GivenUp) <= PROBE_EVERY);
 }

@@ -53,7 +53,7 @@ impl Holder {
     }
 
     fn start(&mut self) -> Vec<(StripeId, Goal)> {
-        self.replicator.start(self.now, &self.table, |stripe| stripe.version.record.serial < self.spilled_below)
+        self.replicator.start(self.now, &self.table, |stripe| stripe.attempt_id.record.serial < self.spilled_below)
     }
 
     fn succeed(&mut self, stripe: &StripeId, target: NodeId) {
@@ -109,7 +109,7 @@ fn a_stripe_that_is_larger_than_the_budget_goes_alone() {
 fn a_stalled_disk_holds_up_neither_the_stripes_in_memory_nor_a_node_that_is_catching_up() {
     let mut holder = Holder::with_dead_sibling(200, MIB);
     holder.spilled_below = 100;
-    let in_memory = holder.tick().into_iter().filter(|(stripe, _)| stripe.version.record.serial >= 100).collect();
+    let in_memory = holder.tick().into_iter().filter(|(stripe, _)| stripe.attempt_id.record.serial >= 100).collect();
     assert_eq!(holder.copy_all(in_memory), 100);
     assert!(holder.tick().is_empty() && !holder.is_settled());
     assert!(holder.tick_after(REPAIR_STALLED_AFTER).is_empty() && holder.is_settled());

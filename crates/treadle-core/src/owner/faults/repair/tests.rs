@@ -1,12 +1,12 @@
 use bytes::Bytes;
 
 use super::*;
-use crate::frame::Frame;
-use crate::ids::{Attempt, OwnerId};
-use crate::member::{Listing, Member, Standing};
-use crate::message::{Body, Ended, Fate, Message, Product};
 use crate::owner::{Effect, Status};
-use crate::timing::TICK;
+use crate::protocol::frame::Frame;
+use crate::protocol::ids::{Attempt, OwnerId};
+use crate::protocol::member::{Member, MemberState, MemberStatus};
+use crate::protocol::message::{AttemptReport, AttemptResult, Message, OutputBody, TaskOutput};
+use crate::protocol::timing::TICK;
 
 const HERE: u32 = 1;
 const HOME: u32 = 2;
@@ -17,23 +17,23 @@ fn node(machine: u32) -> NodeId {
     NodeId::new(machine, 0)
 }
 
-fn listing(machine: u32, standing: Standing) -> Listing {
-    Listing { member: Member::sample(node(machine)), edition: 0, standing }
+fn member_state(machine: u32, status: MemberStatus) -> MemberState {
+    MemberState { member: Member::sample(node(machine)), incarnation: 0, status }
 }
 
 /// An owner with one large put, whose result has yet to arrive.
 struct Scene {
     owner: Owner,
-    version: Version,
+    attempt_id: AttemptId,
     now: Time,
 }
 
 impl Scene {
     fn new() -> Self {
         let mut owner = Owner::worker(OwnerId::worker(node(HERE), 1), Member::sample(node(HERE)), 0, Time(0));
-        owner.on_roster([HERE, HOME, SECOND, NEW].map(|machine| listing(machine, Standing::Alive)).into());
+        owner.on_membership([HERE, HOME, SECOND, NEW].map(|machine| member_state(machine, MemberStatus::Alive)).into());
         let record = owner.put(Bytes::from(vec![0; 1 << 20]), Vec::new(), true).record;
-        Self { owner, version: Version { record, attempt: Attempt(0) }, now: Time(0) }
+        Self { owner, attempt_id: AttemptId { record, attempt: Attempt(0) }, now: Time(0) }
     }
 
     fn saved() -> Self {
@@ -44,17 +44,18 @@ impl Scene {
 
     fn receive_result(&mut self) {
         let (home, row) = (node(HOME), [node(SECOND)].into());
-        let seal = Seal { attempt: Attempt(0), pieces: 1, bytes: 1 << 20, home, row, moved: Vec::new() };
-        let product = Product { body: Body::Stored(seal.into()), digest: 0, nested: None };
-        self.owner.on_ended(node(HERE), Ended::new(self.version, Fate::Made(product)));
+        let locations =
+            ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1 << 20, home, row, moved: Vec::new() };
+        let output = TaskOutput { body: OutputBody::Stored(locations.into()), digest: 0, nested: None };
+        self.owner.on_attempt_ended(node(HERE), AttemptReport::new(self.attempt_id, AttemptResult::Succeeded(output)));
     }
 
     fn receive_report(&mut self) {
-        self.owner.on_replicas(node(NEW), 7, vec![(self.version, 0..1)]);
+        self.owner.on_replica_report(node(NEW), 7, vec![(self.attempt_id, 0..1)]);
     }
 
     fn lose_both_holders(&mut self) {
-        self.owner.on_roster([HOME, SECOND].map(|machine| listing(machine, Standing::Dead)).into());
+        self.owner.on_membership([HOME, SECOND].map(|machine| member_state(machine, MemberStatus::Dead)).into());
     }
 
     /// Returns what the owner sends to the nodes meanwhile.
@@ -62,7 +63,7 @@ impl Scene {
         let mut effects = Vec::new();
         for _ in 0..ticks {
             self.now = self.now + TICK;
-            self.owner.handle(self.now, Frame::Verdicts(Default::default()));
+            self.owner.handle(self.now, Frame::HealthReport(Default::default()));
             self.owner.poll(self.now, &mut effects);
         }
         let packets = effects.into_iter().filter_map(|effect| match effect {
@@ -79,15 +80,15 @@ impl Scene {
     }
 
     fn holders(&self) -> Vec<NodeId> {
-        self.owner.seal_of(self.version).expect("it is saved").all_holders()
+        self.owner.locations_of(self.attempt_id).expect("it is saved").all_holders()
     }
 
     fn is_lost_for_good(&self) -> bool {
-        matches!(self.owner.status(self.version.record), Status::Failed(failure) if !failure.is_transient())
+        matches!(self.owner.status(self.attempt_id.record), Status::Failed(failure) if !failure.is_transient())
     }
 
     fn is_lost(&self) -> bool {
-        matches!(self.owner.status(self.version.record), Status::Failed(_))
+        matches!(self.owner.status(self.attempt_id.record), Status::Failed(_))
     }
 }
 
@@ -99,16 +100,16 @@ fn a_report_that_overtakes_its_result_is_applied_afterwards() {
     scene.receive_result();
     let sent = scene.run_for(2);
     assert_eq!(scene.holders(), [HOME, SECOND, NEW].map(node));
-    assert!(!sent.iter().any(|request| matches!(request, OwnerToNode::Unwanted { .. })));
+    assert!(!sent.iter().any(|request| matches!(request, OwnerToNode::DeleteOrphans { .. })));
 }
 
 #[test]
 fn a_replica_that_was_made_while_its_object_was_being_freed_is_dropped() {
     let mut scene = Scene::saved();
-    scene.owner.release(scene.version.record.span(0..1));
+    scene.owner.release(scene.attempt_id.record.span(0..1));
     scene.run_for(2);
     scene.receive_report();
-    assert!(scene.run_for(1).iter().any(|request| matches!(request, OwnerToNode::Unwanted { stamp: 7, .. })));
+    assert!(scene.run_for(1).iter().any(|request| matches!(request, OwnerToNode::DeleteOrphans { stamp: 7, .. })));
 }
 
 #[test]
@@ -141,14 +142,14 @@ fn the_loss_is_declared_once_every_node_has_answered_or_the_time_is_up() {
 #[test]
 fn the_loss_is_final_only_once_a_silent_node_has_said_that_it_has_no_replica_either() {
     let mut scene = Scene::saved();
-    scene.owner.on_roster(vec![listing(NEW, Standing::Silent)]);
+    scene.owner.on_membership(vec![member_state(NEW, MemberStatus::Silent)]);
     scene.lose_both_holders();
     scene.run_for(3);
     scene.answer_flush(HERE);
     scene.run_for(100);
     assert!(scene.is_lost() && !scene.is_lost_for_good());
 
-    scene.owner.on_roster(vec![Listing { edition: 1, ..listing(NEW, Standing::Alive) }]);
+    scene.owner.on_membership(vec![MemberState { incarnation: 1, ..member_state(NEW, MemberStatus::Alive) }]);
     scene.run_for(3);
     [HERE, NEW].into_iter().for_each(|machine| scene.answer_flush(machine));
     scene.run_for(2);

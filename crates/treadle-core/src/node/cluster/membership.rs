@@ -1,0 +1,193 @@
+//! The list of nodes, of drivers that have moved or are silent, and of what busy owners ask for.
+//! Merging is order-free, so every node ends with the same list.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::Map;
+use crate::protocol::ids::{NodeId, OwnerId};
+use crate::protocol::member::{Member, MemberState, MemberStatus};
+use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DEMAND_LASTS, FORGET_AFTER};
+
+#[derive(Debug)]
+pub(crate) struct Membership {
+    me: NodeId,
+    entries: Map<Subject, Entry>,
+    /// Each entry once, in the order of its last change. A follower's place in this is all that is kept for it.
+    changes: BTreeMap<u64, Subject>,
+    last_change: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Node(NodeId),
+    Driver(OwnerId),
+    Demand(OwnerId),
+    ReplicasExist,
+}
+
+#[derive(Debug)]
+struct Entry {
+    update: GossipUpdate,
+    change: u64,
+    heard_from: Option<NodeId>,
+    heard_at: Time,
+}
+
+impl Membership {
+    pub fn new(me: Arc<Member>) -> Self {
+        let mut membership = Self { me: me.id, entries: Map::default(), changes: BTreeMap::new(), last_change: 0 };
+        membership.merge(
+            Time(0),
+            GossipUpdate::Node(MemberState { member: me, incarnation: 0, status: MemberStatus::Alive }),
+            None,
+        );
+        membership
+    }
+
+    /// Returns whether this was news.
+    pub fn merge(&mut self, now: Time, update: GossipUpdate, heard_from: Option<NodeId>) -> bool {
+        let subject = match &update {
+            GossipUpdate::Node(member_state) => Subject::Node(member_state.member.id),
+            GossipUpdate::Driver(state) => Subject::Driver(state.owner),
+            GossipUpdate::Demand(demand) => Subject::Demand(demand.owner),
+            GossipUpdate::ReplicasExist => Subject::ReplicasExist,
+        };
+        if let Some(known) = self.entries.get(&subject) {
+            match (&update, &known.update) {
+                (GossipUpdate::Node(new), GossipUpdate::Node(old)) if new.supersedes(old) => {}
+                (GossipUpdate::Driver(new), GossipUpdate::Driver(old)) if new.supersedes(old) => {}
+                (GossipUpdate::Demand(new), GossipUpdate::Demand(old)) if new.sequence > old.sequence => {}
+                _ => return false,
+            }
+            self.changes.remove(&known.change);
+        }
+        self.last_change += 1;
+        self.changes.insert(self.last_change, subject);
+        self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
+        true
+    }
+
+    pub fn last_change(&self) -> u64 {
+        self.last_change
+    }
+
+    /// What changed after `cursor`, less what `listener` told us itself.
+    pub fn since(&self, cursor: u64, listener: Option<NodeId>) -> impl Iterator<Item = &GossipUpdate> {
+        let entries = self.changes.range(cursor + 1..).map(|(_, subject)| &self.entries[subject]);
+        entries.filter(move |entry| listener.is_none() || entry.heard_from != listener).map(|entry| &entry.update)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Up to `count` nodes that are alive, found without a walk over all.
+    pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<GossipUpdate> {
+        let is_alive = |update: &&GossipUpdate| {
+            update.member_state().is_some_and(|member_state| member_state.status == MemberStatus::Alive)
+        };
+        (0..count).filter_map(|_| self.since(rng.u64(..self.last_change), None).find(is_alive)).cloned().collect()
+    }
+
+    pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
+        self.entries.get(&Subject::Node(node)).and_then(|entry| entry.update.member_state())
+    }
+
+    pub fn own(&self) -> &MemberState {
+        self.member_state(self.me).expect("a node lists itself")
+    }
+
+    pub fn member_states(&self) -> impl Iterator<Item = &MemberState> {
+        self.entries.values().filter_map(|entry| entry.update.member_state())
+    }
+
+    pub fn status(&self, node: NodeId) -> MemberStatus {
+        self.member_state(node).map_or(MemberStatus::Silent, |member_state| member_state.status)
+    }
+
+    /// Every other node that has not died, expired or begun to leave.
+    pub fn others(&self) -> impl Iterator<Item = NodeId> {
+        let staying = self.member_states().filter(|member_state| {
+            !matches!(member_state.status, MemberStatus::Draining | MemberStatus::Expired | MemberStatus::Dead)
+        });
+        staying.map(|member_state| member_state.member.id).filter(|&node| node != self.me)
+    }
+
+    pub fn driver_state(&self, driver: OwnerId) -> Option<&DriverState> {
+        match &self.entries.get(&Subject::Driver(driver))?.update {
+            GossipUpdate::Driver(state) => Some(state),
+            _ => None,
+        }
+    }
+
+    pub fn demand_of(&self, owner: OwnerId) -> Option<&Demand> {
+        self.entries.get(&Subject::Demand(owner))?.update.demand()
+    }
+
+    /// The demands that were last declared or repeated no earlier than `time`.
+    pub fn demands_since(&self, time: Time) -> impl Iterator<Item = &Demand> {
+        self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
+    }
+
+    pub fn replicas_exist(&self) -> bool {
+        self.entries.contains_key(&Subject::ReplicasExist)
+    }
+
+    pub fn has_moved_since(&self, owner: OwnerId, moves: u32) -> bool {
+        self.driver_state(owner).is_some_and(|state| state.moves > moves)
+    }
+
+    /// Where a driver that is listed is now.
+    pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
+        self.driver_state(owner)?.node()
+    }
+
+    /// The node through which a process is reached.
+    pub fn node_of(&self, owner: OwnerId) -> NodeId {
+        self.driver(owner).unwrap_or(owner.home)
+    }
+
+    pub fn was_stopped(&self, driver: OwnerId) -> bool {
+        self.driver_state(driver).is_some_and(|state| state.status == DriverStatus::Stopped)
+    }
+
+    /// Removes what has been listed as over for long enough for every node to have heard. Returns the expired nodes
+    /// among those.
+    pub fn prune(&mut self, now: Time) -> Vec<NodeId> {
+        let is_prunable = |subject: &Subject, entry: &mut Entry| {
+            let is_over = match &entry.update {
+                GossipUpdate::Node(member_state) => {
+                    member_state.status >= MemberStatus::Expired && *subject != Subject::Node(self.me)
+                }
+                GossipUpdate::Driver(state) => state.node().is_none(),
+                GossipUpdate::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
+                GossipUpdate::ReplicasExist => false,
+            };
+            is_over && now - entry.heard_at > FORGET_AFTER
+        };
+        let mut expired = Vec::new();
+        for (_, entry) in self.entries.extract_if(is_prunable) {
+            self.changes.remove(&entry.change);
+            expired.extend(
+                entry.update.member_state().filter(|it| it.status == MemberStatus::Expired).map(|it| it.member.id),
+            );
+        }
+        expired
+    }
+}
+
+impl GossipUpdate {
+    pub(crate) fn member_state(&self) -> Option<&MemberState> {
+        match self {
+            GossipUpdate::Node(member_state) => Some(member_state),
+            _ => None,
+        }
+    }
+
+    fn demand(&self) -> Option<&Demand> {
+        if let GossipUpdate::Demand(demand) = self { Some(demand) } else { None }
+    }
+}

@@ -1,0 +1,132 @@
+//! What is measured about a link between two nodes, and what the two ends tell each other about it.
+//!
+//! The sender's kernel knows whether the bytes that it was given are being acknowledged, for transfers of any size, and
+//! it knows this even when the receiving process is paused or starved. The daemon turns its counters into
+//! [`LinkSample`]s. This module judges one sample; `node::cluster::transfer_monitor` judges a peer from many.
+
+use std::time::Duration;
+
+/// A link is lossy only if it retransmits at least one segment in this many.
+const LOSSY_FROM_ONE_IN: u32 = 6;
+/// With fewer segments than this in a round trip, TCP cannot repair a loss without waiting for a timer.
+const COLLAPSED_WINDOW_SEGMENTS: u32 = 4;
+/// Packets that wait this long in a queue show that the link is full, and that this is why others are dropped.
+const CONGESTED_FROM_QUEUEING: Duration = Duration::from_millis(25);
+/// It takes this many samples of a link that may be congested to say as much as one sample of another link.
+const CONGESTED_SAMPLES_PER_SAMPLE: u32 = 4;
+
+/// What became of the bytes that this node sent over one link during one period.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkSample {
+    pub period: Duration,
+    /// For how much of the period bytes were waiting to be acknowledged, though the receiver had room for them.
+    pub busy: Duration,
+    pub delivered_bytes: u64,
+    /// This includes the retransmitted ones.
+    pub sent_segments: u32,
+    pub retransmitted_segments: u32,
+    pub round_trip: Duration,
+    /// How much longer that is than the shortest round trip on this link.
+    pub queueing: Duration,
+    /// The retransmission timer has expired, and nothing has been acknowledged since.
+    pub is_timing_out: bool,
+    /// Bytes are still waiting at the end of the period.
+    pub has_backlog: bool,
+}
+
+impl LinkSample {
+    /// A period in which nothing got through, such as a dial that timed out.
+    pub fn stalled(period: Duration) -> Self {
+        Self { period, busy: period, is_timing_out: true, has_backlog: true, ..Self::default() }
+    }
+
+    /// A period in which everything that was sent got through.
+    pub fn clean(period: Duration, delivered_bytes: u64) -> Self {
+        Self { period, delivered_bytes, ..Self::default() }
+    }
+
+    /// Whether packet loss kept the link from making progress. A link that is merely slow or full is not bad. If it
+    /// retransmits much, it either has a long queue or still delivers several segments in each round trip.
+    pub fn is_bad(&self) -> bool {
+        let is_stalled = self.is_timing_out && self.delivered_bytes == 0;
+        let delivered_segments = self.sent_segments.saturating_sub(self.retransmitted_segments);
+        let has_collapsed = self.round_trip * delivered_segments < self.busy * COLLAPSED_WINDOW_SEGMENTS;
+        self.busy >= self.period / 2 && (is_stalled || (self.is_lossy() && has_collapsed))
+    }
+
+    /// Whether the link is shown to work. A sample may be neither good nor bad: one in which nothing was due, or in
+    /// which many packets were lost but happened to be repaired quickly.
+    pub fn is_good(&self) -> bool {
+        self.delivered_bytes > 0 && !self.is_lossy()
+    }
+
+    /// For how much time this sample counts as evidence. A full queue can starve one connection for seconds. That
+    /// connection measures no round trips meanwhile, but the heartbeats to the same peer wait in the same queue.
+    pub fn weight(&self, heartbeat_round_trip: Duration) -> Duration {
+        let has_lost_packets = self.retransmitted_segments > 0 || self.is_timing_out;
+        let may_be_congested = has_lost_packets && heartbeat_round_trip >= CONGESTED_FROM_QUEUEING;
+        if may_be_congested { self.period / CONGESTED_SAMPLES_PER_SAMPLE } else { self.period }
+    }
+
+    /// Whether many packets were lost, and a full queue does not explain it.
+    fn is_lossy(&self) -> bool {
+        let retransmitted = self.retransmitted_segments;
+        let are_many = retransmitted > 0 && retransmitted.saturating_mul(LOSSY_FROM_ONE_IN) >= self.sent_segments;
+        are_many && self.queueing < CONGESTED_FROM_QUEUEING
+    }
+}
+
+/// Carried by the heartbeats to a peer while transfers with it are failing, and for a little longer. Only the sender
+/// can see that a link fails, and it cannot say so over that link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StallNotice {
+    /// Whether the sender's own transfers to the addressee are failing.
+    pub is_sending_stalled: bool,
+    /// The edition of the sender's listing, if it has listed itself as degraded. Its gossip may be stalled too.
+    pub degraded_incarnation: Option<u32>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A link that was busy for half a second. The figures below were measured on real connections.
+    fn measured(kib: u64, retransmitted_segments: u32, sent_segments: u32, round_trip_micros: u64) -> LinkSample {
+        let (period, round_trip) = (Duration::from_millis(500), Duration::from_micros(round_trip_micros));
+        let clean = LinkSample { queueing: round_trip, ..LinkSample::clean(period, kib << 10) };
+        LinkSample { busy: period, sent_segments, retransmitted_segments, round_trip, has_backlog: true, ..clean }
+    }
+
+    #[test]
+    fn stalled_and_lossy_links_are_bad() {
+        assert!(LinkSample::stalled(Duration::from_millis(250)).is_bad());
+        assert!(measured(59, 15, 55, 400).is_bad(), "30% of packets are lost");
+        assert!(measured(1004, 50, 174, 400).is_bad(), "30% of jumbo frames are lost");
+        assert!(measured(1356, 424, 1383, 600).is_bad(), "only single segments get through");
+    }
+
+    #[test]
+    fn slow_and_congested_links_are_not_bad() {
+        assert!(!measured(470, 0, 324, 17_000).is_bad(), "an 8 Mbit link");
+        assert!(!measured(5, 0, 4, 220_000).is_bad(), "an 8 Mbit link that is shared 32 ways");
+        assert!(!measured(52, 6, 10, 188_000).is_bad(), "a full queue drops packets, but the link is kept full");
+    }
+
+    #[test]
+    fn a_connection_that_is_starved_by_a_full_queue_is_weak_evidence() {
+        let starved = LinkSample { is_timing_out: true, ..measured(0, 1, 1, 15_000) };
+        assert!(starved.weight(Duration::from_millis(200)) < starved.weight(Duration::from_millis(1)) / 2);
+    }
+
+    #[test]
+    fn losses_that_were_repaired_quickly_prove_nothing() {
+        let lucky = LinkSample { busy: Duration::from_millis(1), ..measured(128, 6, 21, 400) };
+        assert!(!lucky.is_bad() && !lucky.is_good());
+    }
+
+    #[test]
+    fn a_receiver_that_does_not_read_is_not_the_links_fault() {
+        let period = Duration::from_millis(250);
+        assert!(!LinkSample { busy: Duration::ZERO, ..LinkSample::stalled(period) }.is_bad());
+    }
+}

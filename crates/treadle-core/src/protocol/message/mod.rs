@@ -1,0 +1,108 @@
+//! What parties say to each other, over channels that deliver it once and in order.
+
+mod inheritance;
+mod insight;
+mod nodes;
+mod notices;
+mod owners;
+mod pieces;
+mod requests;
+mod runs;
+mod sharing;
+mod sources;
+mod work;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::inheritance::{Inheritance, SavedRecord};
+pub use self::insight::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
+pub use self::nodes::{
+    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult, Redirect,
+    RepairOrigin,
+};
+pub use self::notices::{NodeToOwner, RetirePolicy};
+pub use self::owners::{NamedActor, OwnerToOwner};
+pub use self::pieces::{InputPieces, StreamId};
+pub use self::requests::OwnerToNode;
+pub use self::runs::IdRuns;
+pub use self::sharing::{Demand, NodeSet};
+pub use self::sources::{InputIndices, Sources};
+pub use self::work::{
+    ActorCall, ActorState, AttemptReport, AttemptResult, Batch, ChildPolicy, Execution, NestedRefs, OutputBody,
+    ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
+};
+
+/// The most entries in one message's list, so that no message takes long to handle.
+pub const LIST_LIMIT: usize = 4096;
+/// A subscription this short is somebody's get, not part of a flood, and may overtake longer ones.
+pub(crate) const SHORT_LIST: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    OwnerToNode(OwnerToNode),
+    NodeToOwner(NodeToOwner),
+    NodeToNode(NodeToNode),
+    OwnerToOwner(OwnerToOwner),
+}
+
+/// Matches an answer to its request. Each party numbers its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+impl Message {
+    /// Roughly the bytes that it keeps in memory, for credits.
+    pub(crate) fn weight(&self) -> usize {
+        const ENTRY: usize = 64;
+        let payload = match self {
+            Self::OwnerToNode(
+                OwnerToNode::DefineFunction(_, payload) | OwnerToNode::DefineInputList { sources: payload, .. },
+            ) => payload.0.len(),
+            Self::NodeToOwner(NodeToOwner::DefineFunction(function)) => function.code.len(),
+            Self::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) => {
+                specs.iter().map(|spec| ENTRY + spec.arguments.len()).sum()
+            }
+            Self::NodeToOwner(NodeToOwner::Execute { executions, .. }) => {
+                executions.iter().map(|task| ENTRY + task.arguments.len() + task.inputs.expected_bytes()).sum()
+            }
+            Self::OwnerToNode(OwnerToNode::Outcomes(outcomes)) | Self::NodeToOwner(NodeToOwner::Outcomes(outcomes)) => {
+                outcomes.0.len() * ENTRY + outcomes.carried_bytes()
+            }
+            Self::OwnerToNode(OwnerToNode::WatchRecords(records))
+            | Self::NodeToOwner(NodeToOwner::Subscribe(records)) => records.count() * ENTRY,
+            Self::OwnerToNode(OwnerToNode::AttemptEnded(report))
+            | Self::NodeToOwner(NodeToOwner::AttemptEnded(report)) => report.inline_bytes(),
+            Self::OwnerToNode(OwnerToNode::Fetched { pieces, .. })
+            | Self::NodeToNode(NodeToNode::Fetched { pieces, .. })
+            | Self::NodeToOwner(
+                NodeToOwner::ReadResult { result: Ok(pieces), .. } | NodeToOwner::Streamed { pieces, .. },
+            ) => pieces.bytes(),
+            Self::OwnerToNode(OwnerToNode::Put { segment, .. })
+            | Self::NodeToNode(NodeToNode::Push { segment, .. }) => segment.data.len(),
+            Self::OwnerToOwner(OwnerToOwner::AddBorrows { spans, .. } | OwnerToOwner::RemoveBorrows(spans)) => {
+                spans.count() * ENTRY
+            }
+            Self::OwnerToNode(OwnerToNode::StandbyRecords { records: Ok(saved), .. })
+            | Self::OwnerToOwner(OwnerToOwner::Inheritance(
+                Inheritance::StandbyRecords { saved, .. } | Inheritance::HandOver { saved, .. },
+            )) => SavedRecord::weight_of(saved),
+            Self::OwnerToOwner(OwnerToOwner::Inheritance(Inheritance::Found(outcomes))) => {
+                outcomes.0.len() * ENTRY + outcomes.carried_bytes()
+            }
+            Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
+            Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
+            _ => 0,
+        };
+        4 * ENTRY + payload
+    }
+
+    /// Whether two far nodes may exchange it through a relay. Any other message between nodes earns them a direct link.
+    pub(crate) fn may_be_relayed(&self) -> bool {
+        use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairsDone};
+        matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs(_) | RepairsDone))
+    }
+
+    /// Whether it may be overtaken by later messages, and so may take the bulk lane.
+    pub(crate) fn may_be_overtaken(&self) -> bool {
+        matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))
+    }
+}

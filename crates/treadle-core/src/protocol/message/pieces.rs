@@ -1,0 +1,71 @@
+//! A task's input pieces on their way to a worker.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::RequestId;
+use crate::protocol::ids::AttemptId;
+use crate::protocol::segment::Segment;
+use crate::protocol::wire::Blobs;
+
+/// Which bulk read some streamed pieces belong to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StreamId {
+    /// The inputs of this attempt, whose `Execute` completes them.
+    Task(AttemptId),
+    /// The request whose `Gathered` completes them.
+    Read(RequestId),
+}
+
+#[derive(Clone, Debug)]
+pub enum InputPieces {
+    Listed(Blobs),
+    /// This piece of each segment, every one of which has it. They are picked out when the message is encoded, which
+    /// many threads can do at once, so the node's one core loop does nothing for each piece.
+    Column {
+        segments: Arc<[Segment]>,
+        index: u32,
+        expected_bytes: usize,
+    },
+}
+
+impl Default for InputPieces {
+    fn default() -> Self {
+        Self::Listed(Blobs::default())
+    }
+}
+
+impl InputPieces {
+    pub fn into_list(self) -> Vec<Bytes> {
+        match self {
+            Self::Listed(pieces) => pieces.0,
+            Self::Column { segments, index, .. } => {
+                segments.iter().map(|segment| segment.piece(index).expect("every segment has it")).collect()
+            }
+        }
+    }
+
+    pub(crate) fn expected_bytes(&self) -> usize {
+        match self {
+            Self::Listed(pieces) => pieces.bytes(),
+            Self::Column { expected_bytes, .. } => *expected_bytes,
+        }
+    }
+}
+
+impl Serialize for InputPieces {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Listed(pieces) => pieces.serialize(serializer),
+            column => Blobs(column.clone().into_list()).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for InputPieces {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Blobs::deserialize(deserializer).map(Self::Listed)
+    }
+}

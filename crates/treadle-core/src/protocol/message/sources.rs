@@ -1,0 +1,148 @@
+//! A list of ready records, and which piece of each is wanted.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use indexmap::{IndexMap, IndexSet};
+use rustc_hash::FxBuildHasher;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Map;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
+
+/// One index for each entry of a [`Sources`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputIndices {
+    Same(u32),
+    Each(Box<[u32]>),
+}
+
+impl InputIndices {
+    pub fn of(indices: impl Iterator<Item = u32> + Clone) -> Self {
+        let first = indices.clone().next().unwrap_or(0);
+        if indices.clone().all(|index| index == first) { Self::Same(first) } else { Self::Each(indices.collect()) }
+    }
+
+    pub fn at(&self, position: usize) -> u32 {
+        match self {
+            Self::Same(index) => *index,
+            Self::Each(indices) => indices[position],
+        }
+    }
+}
+
+/// On the wire, each owner, row and failure is spelled out once, which leaves about 20 bytes a record.
+#[derive(Clone, Debug, Default)]
+pub struct Sources(pub Vec<(RecordId, Outcome)>);
+
+impl Sources {
+    /// About how much a reader of one piece from each will be given.
+    pub fn expected_bytes(&self) -> u64 {
+        let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
+            Outcome::Stored(locations) => locations.mean_piece_bytes(),
+            _ => 0,
+        };
+        self.0.iter().map(bytes).sum()
+    }
+
+    /// The values and exceptions that it carries itself. Neighbours that share an exception count it once.
+    pub(super) fn carried_bytes(&self) -> usize {
+        let mut last_failure = None;
+        let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
+            Outcome::Value(piece) => piece.len(),
+            Outcome::Failed(failure) if last_failure.replace(Arc::as_ptr(failure)) != Some(Arc::as_ptr(failure)) => {
+                if let Failure::Raised(error) = &**failure {
+                    error.len()
+                } else {
+                    0
+                }
+            }
+            _ => 0,
+        };
+        self.0.iter().map(bytes).sum()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Compact<'a> {
+    owners: Vec<OwnerId>,
+    rows: Vec<StripeRow>,
+    failures: Vec<Arc<Failure>>,
+    entries: Vec<Entry<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry<'a> {
+    owner: usize,
+    serial: u64,
+    item: u32,
+    place: Place<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Place<'a> {
+    Stored { attempt: Attempt, pieces: u32, bytes: u64, home: NodeId, row: usize, moved: Cow<'a, [(u32, Holders)]> },
+    Failed(usize),
+    Other(Cow<'a, Outcome>),
+}
+
+impl Serialize for Sources {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
+        let mut rows = IndexSet::<&StripeRow, FxBuildHasher>::default();
+        // Records that came in one list share their rows, and an address is far quicker to hash than a row.
+        let mut rows_by_address = Map::<*const NodeId, usize>::default();
+        // One exception, of any size, can be the outcome of a million dependents.
+        let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
+        let mut entries = Vec::with_capacity(self.0.len());
+        for (record, outcome) in &self.0 {
+            let place = match outcome {
+                Outcome::Stored(locations) => {
+                    let ReplicaLocations { attempt, pieces, bytes, home, .. } = **locations;
+                    let row = *rows_by_address
+                        .entry(locations.row.as_ptr())
+                        .or_insert_with(|| rows.insert_full(&locations.row).0);
+                    Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&locations.moved) }
+                }
+                Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
+                other => Place::Other(Cow::Borrowed(other)),
+            };
+            let owner = owners.insert_full(record.owner).0;
+            entries.push(Entry { owner, serial: record.serial, item: record.item, place });
+        }
+        let (owners, rows) = (owners.into_iter().collect(), rows.into_iter().cloned().collect());
+        Compact { owners, rows, failures: failures.into_values().cloned().collect(), entries }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sources {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Compact { owners, rows, failures, entries } = Compact::deserialize(deserializer)?;
+        let expand = |Entry { owner, serial, item, place }| {
+            let outcome = match place {
+                Place::Stored { attempt, pieces, bytes, home, row, moved } => {
+                    let row = rows.get(row)?.clone();
+                    Outcome::Stored(Arc::new(ReplicaLocations {
+                        attempt,
+                        pieces,
+                        bytes,
+                        home,
+                        row,
+                        moved: moved.into_owned(),
+                    }))
+                }
+                Place::Failed(failure) => Outcome::Failed(failures.get(failure)?.clone()),
+                Place::Other(outcome) => outcome.into_owned(),
+            };
+            Some((RecordId { owner: *owners.get(owner)?, serial, item }, outcome))
+        };
+        let sources: Option<_> = entries.into_iter().map(expand).collect();
+        sources
+            .map(Sources)
+            .ok_or_else(|| D::Error::custom("an entry names an owner, row or failure that is not listed"))
+    }
+}

@@ -1,0 +1,21 @@
+//! The vocabulary that owners and nodes share: ids, messages, their encoding, and the durations that both rely on.
+//! Nothing here depends on either state machine.
+
+pub mod failure;
+pub mod frame;
+pub mod ids;
+pub mod job;
+pub mod link_quality;
+pub mod member;
+pub mod message;
+pub mod outcome;
+pub mod piece;
+pub mod replica_locations;
+pub mod report;
+pub mod resources;
+pub mod segment;
+pub mod speed;
+pub mod task;
+pub mod time;
+pub mod timing;
+pub mod wire;

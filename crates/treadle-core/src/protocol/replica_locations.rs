@@ -1,0 +1,95 @@
+//! Where a stored record's copies are.
+//!
+//! The first copy stays whole on the node that made it. The second is cut by index into stripes, one for each node of
+//! a row. Sibling tasks use the same rows, so a reader of one index from each finds them gathered on a few nodes.
+//! If the maker had no room, every stripe is listed as moved, and the maker holds none.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+
+/// The nodes that take second copies, one for each stripe. Empty if there is to be only one copy.
+pub type StripeRow = Arc<[NodeId]>;
+pub type Holders = SmallVec<[NodeId; 2]>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaLocations {
+    pub attempt: Attempt,
+    pub pieces: u32,
+    pub bytes: u64,
+    pub home: NodeId,
+    pub row: StripeRow,
+    /// The stripes whose holders are not the ones that `home` and `row` imply.
+    pub moved: Vec<(u32, Holders)>,
+}
+
+impl ReplicaLocations {
+    pub fn attempt_id(&self, record: RecordId) -> AttemptId {
+        AttemptId { record, attempt: self.attempt }
+    }
+
+    pub fn stripes(&self) -> u32 {
+        (self.row.len() as u32).min(self.pieces).max(1)
+    }
+
+    pub fn stripe_of(&self, index: u32) -> u32 {
+        (u64::from(index) * u64::from(self.stripes()) / u64::from(self.pieces.max(1))) as u32
+    }
+
+    pub fn indices_of(&self, stripe: u32) -> Range<u32> {
+        let start = |stripe: u32| (u64::from(stripe) * u64::from(self.pieces)).div_ceil(self.stripes().into()) as u32;
+        start(stripe)..start(stripe + 1)
+    }
+
+    /// The stripes that have any of these pieces.
+    pub fn stripes_with(&self, indices: Range<u32>) -> Range<u32> {
+        let end = indices.end.min(self.pieces);
+        if indices.start < end { self.stripe_of(indices.start)..self.stripe_of(end - 1) + 1 } else { 0..0 }
+    }
+
+    /// Who was given this stripe, the best to read from first. Some may have died since.
+    pub fn holders(&self, stripe: u32) -> Holders {
+        if let Some((_, holders)) = self.moved.iter().find(|(moved, _)| *moved == stripe) {
+            return holders.clone();
+        }
+        match self.second_holder(stripe) {
+            Some(second) if Some(&second) == self.row.get(stripe as usize) => smallvec![second, self.home],
+            Some(second) => smallvec![self.home, second],
+            None => smallvec![self.home],
+        }
+    }
+
+    /// The stripe's node in the row, unless that would fail together with the first copy and another would not.
+    pub fn second_holder(&self, stripe: u32) -> Option<NodeId> {
+        let (before, from) = self.row.split_at_checked(stripe as usize)?;
+        let candidates = || from.iter().chain(before).copied();
+        let on_another_machine = candidates().find(|node| node.machine() != self.home.machine());
+        on_another_machine.or_else(|| candidates().find(|&node| node != self.home))
+    }
+
+    pub fn set_holders(&mut self, stripe: u32, holders: Holders) {
+        self.moved.retain(|(moved, _)| *moved != stripe);
+        self.moved.push((stripe, holders));
+    }
+
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        (0..self.stripes()).any(|stripe| self.holders(stripe).contains(&node))
+    }
+
+    /// Everyone who may hold any part, each once.
+    pub fn all_holders(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<NodeId> = (0..self.stripes()).flat_map(|stripe| self.holders(stripe)).collect();
+        nodes.push(self.home);
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    pub fn mean_piece_bytes(&self) -> u64 {
+        self.bytes / u64::from(self.pieces.max(1))
+    }
+}

@@ -1,0 +1,195 @@
+//! Pieces of one record, packed into one buffer: all of a task's returns, a stripe of them, or what is left of either.
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::protocol::ids::RecordId;
+use crate::protocol::piece::{self, Header};
+use crate::protocol::wire::Blob;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Indices {
+    From(u32),
+    /// Ascending. What compaction leaves.
+    Listed(Box<[u32]>),
+}
+
+/// Where each piece ends, ascending. Most segments have one piece; those that have thousands are cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Ends {
+    One(u64),
+    Several(Arc<[u64]>),
+}
+
+impl From<&[u64]> for Ends {
+    fn from(ends: &[u64]) -> Self {
+        match *ends {
+            [only] => Self::One(only),
+            _ => Self::Several(ends.into()),
+        }
+    }
+}
+
+impl Deref for Ends {
+    type Target = [u64];
+
+    fn deref(&self) -> &[u64] {
+        match self {
+            Self::One(end) => std::slice::from_ref(end),
+            Self::Several(ends) => ends,
+        }
+    }
+}
+
+/// Which pieces a buffer holds, and where.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    indices: Indices,
+    ends: Ends,
+}
+
+impl Contents {
+    /// Pieces of these indices and lengths, back to back.
+    pub fn packed(pieces: impl IntoIterator<Item = (u32, u64)>) -> Self {
+        let mut end = 0;
+        let add = |(index, length)| {
+            end += length;
+            (index, end)
+        };
+        let (indices, ends): (Vec<u32>, Vec<u64>) = pieces.into_iter().map(add).unzip();
+        let ends = ends[..].into();
+        match indices[..] {
+            [first, .., last] if (last - first) as usize >= indices.len() => {
+                Self { indices: Indices::Listed(indices.into()), ends }
+            }
+            _ => Self { indices: Indices::From(indices.first().copied().unwrap_or(0)), ends },
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// One more than the highest index. It exceeds `count` if there are gaps.
+    pub fn index_limit(&self) -> u32 {
+        self.count().checked_sub(1).map_or(0, |last| self.entry(last).0 + 1)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.ends.last().copied().unwrap_or(0)
+    }
+
+    /// The bytes of the pieces in a range of indices.
+    pub fn bytes_within(&self, indices: Range<u32>) -> u64 {
+        let bytes_before = |index| self.rank(index).checked_sub(1).map_or(0, |last| self.ends[last]);
+        bytes_before(indices.end) - bytes_before(indices.start)
+    }
+
+    /// How many pieces come before `index`.
+    fn rank(&self, index: u32) -> usize {
+        match &self.indices {
+            Indices::From(first) => (index.saturating_sub(*first) as usize).min(self.count()),
+            Indices::Listed(indices) => indices.partition_point(|&listed| listed < index),
+        }
+    }
+
+    fn entry(&self, rank: usize) -> (u32, Range<u64>) {
+        let index = match &self.indices {
+            Indices::From(first) => first + rank as u32,
+            Indices::Listed(indices) => indices[rank],
+        };
+        (index, rank.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[rank])
+    }
+
+    pub fn find(&self, index: u32) -> Option<Range<u64>> {
+        self.within(index..index + 1).next().map(|(_, place)| place)
+    }
+
+    /// The index and place of each piece in a range of indices.
+    pub fn within(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Range<u64>)> {
+        (self.rank(indices.start)..self.rank(indices.end)).map(|rank| self.entry(rank))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
+        self.within(0..u32::MAX)
+    }
+
+    /// The pieces in a range of indices, and the part of the buffer that they fill.
+    pub fn cut(&self, indices: Range<u32>) -> (Contents, Range<u64>) {
+        let start = self.within(indices.clone()).next().map_or(0, |(_, place)| place.start);
+        let contents = Self::packed(self.within(indices).map(|(index, place)| (index, place.end - place.start)));
+        let end = start + contents.bytes();
+        (contents, start..end)
+    }
+
+    fn is_sound(&self) -> bool {
+        let indices_sound = match &self.indices {
+            Indices::From(first) => u64::from(*first) + (self.count() as u64) < u64::from(u32::MAX),
+            Indices::Listed(indices) => indices.len() == self.count() && indices.is_sorted_by(|a, b| a < b),
+        };
+        indices_sound && self.ends.is_sorted()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(Contents, Blob)")]
+pub struct Segment {
+    pub contents: Contents,
+    /// As long as `contents` says.
+    pub data: Blob,
+}
+
+impl TryFrom<(Contents, Blob)> for Segment {
+    type Error = &'static str;
+
+    fn try_from((contents, data): (Contents, Blob)) -> Result<Self, Self::Error> {
+        let sound = contents.is_sound() && contents.bytes() == data.len() as u64;
+        sound.then_some(Self { contents, data }).ok_or("a segment's contents do not match its data")
+    }
+}
+
+impl Segment {
+    /// Pieces numbered from zero, that end at `ends`.
+    pub fn new(ends: impl IntoIterator<Item = u64>, data: Bytes) -> Self {
+        let ends: SmallVec<[u64; 1]> = ends.into_iter().collect();
+        let contents = Contents { indices: Indices::From(0), ends: ends[..].into() };
+        Self::try_from((contents, Blob(data))).expect("the caller measured what it wrote")
+    }
+
+    pub fn single(piece: Bytes) -> Self {
+        Self::new([piece.len() as u64], piece)
+    }
+
+    pub fn piece(&self, index: u32) -> Option<Bytes> {
+        self.contents.find(index).map(|place| slice(&self.data, place))
+    }
+
+    /// The pieces in a range of indices, uncopied.
+    pub fn cut(&self, indices: Range<u32>) -> Segment {
+        let (contents, place) = self.contents.cut(indices);
+        Segment { contents, data: Blob(slice(&self.data, place)) }
+    }
+
+    /// Whether every piece is as it was written for its place in this record.
+    pub fn is_intact(&self, record: RecordId) -> bool {
+        self.contents
+            .iter()
+            .all(|(index, place)| piece::open(&slice(&self.data, place), record.object(index)).is_some())
+    }
+
+    /// Equal for two attempts only if they made the same bytes.
+    pub fn digest(&self) -> u64 {
+        let checksum = |(_, place): (u32, Range<u64>)| {
+            Header::split(&self.data[place.start as usize..]).map_or(0, |(header, _)| header.checksum)
+        };
+        piece::fold_sums(self.contents.count() as u64, self.contents.iter().map(checksum))
+    }
+}
+
+pub(crate) fn slice(data: &Bytes, place: Range<u64>) -> Bytes {
+    data.slice(place.start as usize..place.end as usize)
+}

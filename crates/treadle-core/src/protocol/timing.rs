@@ -1,0 +1,319 @@
+//! Every duration that failure handling depends on, with compile-time checks that they add up to the promises.
+
+use std::time::Duration;
+
+/// The longest that a waiter may be left without its bytes or an error, counted from the fault (promise 4).
+pub const PROMISED_LIMIT: Duration = Duration::from_secs(30);
+
+/// Whether these durations, one after another, end before `limit`.
+const fn fit_within(durations: &[Duration], limit: Duration) -> bool {
+    let (mut total, mut next) = (0, 0);
+    while next < durations.len() {
+        total += durations[next].as_micros();
+        next += 1;
+    }
+    total < limit.as_micros()
+}
+
+// The event loop.
+
+/// How often a busy machine looks at its timers.
+pub const TICK: Duration = Duration::from_millis(250);
+/// How often heartbeats, pulses and probes are sent.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+// The failure detector.
+
+/// How often a healthy node is probed, and an idle local process pinged, when no other traffic shows that it answers.
+pub const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// The longest that a probe and its reply are held for batching: a tick at the relay each way, and one at the far node.
+const PROBE_HELD_FOR: Duration = TICK.saturating_mul(3);
+/// How long a healthy party stays watched after the last sign that anything depends on it.
+pub const WATCH_FOR: Duration = Duration::from_secs(3);
+/// Silence that is not yet suspect, but is longer than the gap between two heartbeats.
+pub const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Silence after which a peer gets no new work, and its work is started elsewhere, while local health is good.
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// A peer is suspect after this long without a round trip, whatever local health and its heartbeats say.
+pub const SUSPECT_AT_THE_LATEST: Duration = Duration::from_secs(8);
+/// A pause or a partition of up to this long causes no error.
+pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
+/// Time without a round trip after which waiters that nothing else can help are failed. Nothing is deleted.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
+/// A node that has been silent for this long no longer counts against the observer's local health.
+pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
+/// The longest from a party's falling silent until a process that depends on it hears that it is given up on, whichever
+/// packets are dropped: the process's next pulse, its node's next tick, the fixed wait, and the tick that ends the wait.
+pub const DETECTION_LIMIT: Duration =
+    HEARTBEAT_INTERVAL.saturating_add(GIVE_UP_AFTER).saturating_add(TICK.saturating_mul(2));
+const _: () = assert!(fit_within(&[DETECTION_LIMIT], LOSS_DEADLINE));
+// A pause that begins just before a probe is due ends in time for the next probe's reply.
+const _: () =
+    assert!(fit_within(&[PROBE_EVERY, TICK, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, PROBE_HELD_FOR], GIVE_UP_AFTER));
+// A frozen worker's task is started again within 6 s, even if the worker froze while it was idle.
+const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
+const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
+
+// Relays.
+
+/// How long a relayed packet with no messages is held on each hop, so that those of many channels share one write.
+pub const HOLD_ACKNOWLEDGEMENTS_FOR: Duration = Duration::from_millis(100);
+/// About what one small packet and its answer cost a virtual machine's core, from its network to the process.
+pub const PACKET_COST: Duration = Duration::from_micros(200);
+/// The longest that a packet with messages is held on one hop, for a process that deals with many parties at once.
+pub const LONGEST_WRITE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a link stays in use after the last reason for it, and a relay is avoided after it has failed.
+pub const KEEP_ROUTE_FOR: Duration = Duration::from_secs(30);
+/// How long a node with no working relay waits before it dials. One end is most likely slow, and will soon catch up.
+pub const DIAL_DIRECTLY_AFTER: Duration = Duration::from_secs(3);
+/// The same, when many peers have no working relay. A link to everyone would make a slow node slower still.
+pub const DIAL_MANY_DIRECTLY_AFTER: Duration = Duration::from_secs(7);
+const _: () = assert!(fit_within(&[DIAL_MANY_DIRECTLY_AFTER, TICK, CONNECT_LIMIT], GIVE_UP_AFTER));
+
+// Transfers between nodes.
+
+/// How often the progress of a link is sampled while it has data to deliver.
+pub const LINK_SAMPLE_PERIOD: Duration = TICK;
+/// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
+pub const STALLED_AFTER: Duration = Duration::from_millis(1500);
+/// That excess is capped here. So this is also the longest that a failing link must work again before it is trusted.
+pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
+/// How long the receiving end of a failing link believes that, after the last heartbeat that said so.
+pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
+/// The longest gap between two tests of a link that is in doubt.
+pub const LINK_TEST_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node sends a few full-size packets to one of its peers, so that even an idle cluster finds a bad link.
+pub const SPOT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a node that has a failing link tests its control group again.
+pub const CONTROL_TEST_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest gap between two of the probes with which a channel looks for packets that a broken link has lost.
+pub const LONGEST_PROBE_BACKOFF: Duration = Duration::from_millis(2500);
+/// The longest that TCP waits between two retransmissions, on kernels that let this be set. It bounds how long a link
+/// stays stalled after the network has healed.
+pub const LONGEST_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A link that delivers nothing for this long is closed. The kernel's retransmissions grow further and further apart,
+/// and past this point a new link notices a healed network sooner than they do.
+pub const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(8);
+/// How long a dial waits for its TCP connection. This is long enough for the first packet to be sent again twice.
+pub const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
+const _: () = assert!(fit_within(&[STALLED_AFTER], MOST_STALL_SCORE));
+// In the worst case the first sign of trouble is a failed dial, and it is the receiving end that has the waiters.
+const _: () = assert!(fit_within(
+    &[CONNECT_LIMIT, HEARTBEAT_INTERVAL, TICK, HEARTBEAT_INTERVAL, GIVE_UP_AFTER, TICK],
+    PROMISED_LIMIT
+));
+
+// Slow machines. Nothing but speed depends on these.
+
+/// A busy node tests its speed once two ticks in a row have come this late.
+pub const TICK_IS_LATE_AFTER: Duration = Duration::from_millis(5);
+/// A test first watches the node's own work for this long, which is the usual period of a CPU quota.
+pub const SPEED_TEST_WATCHES_FOR: Duration = Duration::from_millis(100);
+/// If that work used little CPU time, the test then adds load of its own for up to this long.
+pub const SPEED_TEST_LOADS_FOR: Duration = Duration::from_millis(200);
+pub const SPEED_TEST_LASTS: Duration = SPEED_TEST_WATCHES_FOR.saturating_add(SPEED_TEST_LOADS_FOR);
+/// The least time between two tests that a node begins for its own sake.
+pub const RETEST_SPEED_AFTER: Duration = Duration::from_millis(500);
+/// How long a starved node waits for its control group, whose members may first have to finish a test of their own.
+pub const CONTROLS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// How often a node that stays starved compares itself with its peers again.
+pub const COMPARE_SPEEDS_EVERY: Duration = Duration::from_secs(10);
+/// The longest that a node which keeps relapsing stays listed as slow, though its tests find nothing.
+pub const LONGEST_SLOW_HOLD_DOWN: Duration = Duration::from_secs(60);
+const _: () = assert!(fit_within(&[SPEED_TEST_LASTS, SPEED_TEST_LASTS, TICK, TICK], CONTROLS_ANSWER_WITHIN));
+// A slow machine is found sooner than a silent one.
+const _: () = assert!(fit_within(&[TICK, TICK, SPEED_TEST_LASTS, SPEED_TEST_LASTS, SPEED_TEST_LASTS], SUSPECT_AFTER));
+/// A push or a fetch that has taken less than this is not slow, however much faster those with other peers are.
+pub const LEAST_SLOW_TRANSFER: Duration = Duration::from_millis(100);
+/// How long a mebibyte takes on the slowest network that a node assumes until it has timed some transfers.
+pub const MODEST_TRANSFER_TAKES: Duration = Duration::from_millis(200);
+/// A peer is passed over once its transfers have been far slower than the others' for this long.
+pub const EJECT_AFTER: Duration = Duration::from_millis(750);
+/// How long the time that a transfer took is used to judge other peers' transfers.
+pub const KEEP_TRANSFER_TIMES_FOR: Duration = Duration::from_secs(10);
+/// How long a peer with far slower transfers is passed over at first, and at the most if that keeps happening.
+pub const FIRST_EJECTION: Duration = Duration::from_secs(4);
+pub const LONGEST_EJECTION: Duration = Duration::from_secs(60);
+
+// Disks and the store.
+
+/// A disk that holds copies and has not been read for this long is probed.
+pub const DISK_PROBE_EVERY: Duration = Duration::from_secs(2);
+/// A read of the disk that makes no progress for this long is failed, so that another copy is tried.
+pub const DISK_SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// A disk that makes no progress for this long is not waited for. Reads of its last copies miss, their owners are told,
+/// new copies that need it for room are refused, and tasks that wait for a worker to start are handed back.
+pub const DISK_UNUSABLE_AFTER: Duration = Duration::from_secs(5);
+/// The pause before a read is retried after a transient error. It doubles each time.
+pub const FIRST_READ_BACKOFF: Duration = TICK;
+/// The pause before a spill, and before a compaction, is retried after a transient error.
+pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
+pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
+/// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
+pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);
+/// How long a redirected fetch waits for a piece that is still on its way. Two holders can redirect their readers to each
+/// other, and only this ends such a cycle.
+pub const REDIRECT_WAIT: Duration = Duration::from_secs(9);
+const _: () = assert!(fit_within(&[DISK_SUSPECT_AFTER, TICK, DISK_SUSPECT_AFTER, TICK], LONGEST_STALLED_READ));
+const _: () = assert!(fit_within(&[DISK_UNUSABLE_AFTER, TICK], LONGEST_STALLED_READ));
+const _: () = assert!(fit_within(&[LAST_HOLDER_WAIT, TICK], LONGEST_STALLED_READ));
+// Owners hear of a stalled disk before they would give up on it, even if only a probe meets the stall.
+const _: () = assert!(fit_within(&[DISK_PROBE_EVERY, TICK, DISK_SUSPECT_AFTER, TICK], GIVE_UP_AFTER));
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, REDIRECT_WAIT, TICK], PROMISED_LIMIT));
+
+// The deadline for waiters.
+
+/// How long a task avoids a node that could not read its input.
+pub const AVOID_AFTER_MISS_FOR: Duration = Duration::from_secs(1);
+/// How long a task avoids a node that had no room for its result, or is otherwise unfit to run it.
+pub const AVOID_UNFIT_NODE_FOR: Duration = Duration::from_secs(20);
+/// How long after a source was last known to be good its waiters are given a transient loss, whatever the cause. They are
+/// told sooner, when its holders are given up on, if there is no rerun and no other way to the object left to wait for.
+pub const LOSS_DEADLINE: Duration = Duration::from_secs(20);
+/// The longest that a node lets a read go without progress before it reports a miss.
+pub const LONGEST_STALLED_READ: Duration = SUSPECT_AT_THE_LATEST;
+/// The least time that an owner has to say where an object is, or to make it again, however old the outage is.
+pub const TIME_TO_LOCATE: Duration = SUSPECT_AFTER;
+/// A reader's misses belong to one outage if no two are further apart than this.
+pub const LONGEST_GAP_BETWEEN_MISSES: Duration = Duration::from_secs(10);
+/// A partition between a reader and a holder is believed in only for this long after a read has met it.
+pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
+// A waiter that is not reading is told by the owner's timers: one tick finds the deadline, and one wakes everybody.
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
+// A waiter whose read began just before the deadline is told when that read misses.
+const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
+const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));
+// A reader that keeps trying keeps its outage going, and a parked task that keeps trying keeps a partition believed in.
+const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, LONGEST_STALLED_READ, TICK], LONGEST_GAP_BETWEEN_MISSES));
+const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], PARTITION_BELIEVED_FOR));
+// A source that is only suspect, as in a harmless pause, is never overdue.
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, PARTITION_BELIEVED_FOR], LOSS_DEADLINE));
+
+/// How often a long get checks the objects that it has yet to read.
+pub const LOOK_AHEAD_EVERY: Duration = Duration::from_secs(2);
+const _: () =
+    assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, LOOK_AHEAD_EVERY, TICK], Duration::from_secs(25)));
+
+/// How long a task is parked after an attempt that met a transient loss.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The pause doubles each time that the task's own code is interrupted by such a loss, up to this limit.
+pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
+/// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.
+pub const OWN_SILENCE_WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
+const _: () = assert!(fit_within(&[DETECTION_LIMIT, OWN_SILENCE_WITHDRAWN_WITHIN, TICK], Duration::from_secs(25)));
+/// How often an owner looks for tasks that have been blocked for [`FORGET_AFTER`] and that nobody wants any more.
+pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
+
+// Repair and draining.
+
+/// How long a holder waits to try again after a replica could not be read, or no node had room for it.
+pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
+/// How long a draining sibling, or the disk, may make no progress with a repair before it is no longer counted on.
+pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
+/// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
+pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
+/// How long a drain waits for tasks, actors and workers, unless it is given a timeout.
+pub const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+// A repair is due within the promised limit, even if the first attempt fails.
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, RETRY_REPAIR_AFTER, TICK], PROMISED_LIMIT));
+// A record may have to wait for the flush that is running, and then for its own.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, FLUSH_REPORTS_WITHIN, TICK, TICK, FLUSH_REPORTS_WITHIN, TICK],
+    PROMISED_LIMIT
+));
+
+// Drivers, and silences that last.
+
+/// Silence after which a driver's job ends, a node leaves the membership, and a borrower's references are released.
+pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// How often a node works out which drivers and nodes are silent, and for how long they have been.
+pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
+/// How often a driver that needs another node is offered candidates.
+pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
+/// How long a driver stays at a node that is cut off, after it has found that it fares no better at another.
+pub const STAY_AFTER_FAILED_MOVE: Duration = Duration::from_secs(60);
+/// How long a driver waits for one candidate to answer.
+pub const FAILOVER_DIAL_LIMIT: Duration = Duration::from_secs(1);
+// A driver whose machine is powered off has moved within 6 s, though it first tries another node of that machine.
+const _: () = assert!(fit_within(
+    &[HEARTBEAT_INTERVAL, SUSPECT_AFTER, TICK, FAILOVER_DIAL_LIMIT, FAILOVER_DIAL_LIMIT],
+    Duration::from_secs(6)
+));
+
+// Actors.
+
+/// How often an actor's node asks its owner for a new lease.
+pub const RENEW_LEASE_EVERY: Duration = Duration::from_secs(2);
+/// How long past the end of a lease an owner waits before a restart, since clocks run at slightly different rates.
+pub const LEASE_SLACK: Duration = Duration::from_secs(1);
+/// How long an actor that was asked to exit may take over it.
+pub const ACTOR_EXIT_LIMIT: Duration = Duration::from_secs(5);
+/// How long answers, or news from the actor's owner, are waited for once an actor is not where it was.
+pub const LATE_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
+/// How long an actor may run after its node asked for a lease that was then granted.
+pub const LEASE: Duration = Duration::from_secs(13);
+// A lease outlasts a harmless pause, and has run out by the time that its node is given up on.
+const _: () = assert!(fit_within(&[RENEW_LEASE_EVERY, TICK, HARMLESS_PAUSE], LEASE));
+const _: () = assert!(fit_within(&[LEASE, LEASE_SLACK], GIVE_UP_AFTER));
+
+// Borrowed and inherited references.
+
+/// How long a worker that borrows from many owners waits before it registers its holds.
+pub const DEFER_BORROWS_FOR: Duration = Duration::from_secs(10);
+/// How long every process has to answer a roll call, which shows that no hold on a dead process's refs is unregistered.
+pub const BORROW_BARRIER_LASTS: Duration = Duration::from_secs(5);
+/// The time from a death to the first roll call that counts for it.
+pub const BORROW_BARRIER_AFTER: Duration = Duration::from_secs(14);
+/// The pause after a roll call that somebody did not answer.
+pub const RETRY_BORROW_BARRIER_AFTER: Duration = Duration::from_secs(15);
+/// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
+pub const DEAD_BORROWER_GRACE: Duration = Duration::from_secs(30);
+// Two roll calls fit in the grace, even if another is under way when the first is due.
+const _: () = assert!(fit_within(&[BORROW_BARRIER_AFTER, BORROW_BARRIER_LASTS.saturating_mul(3)], DEAD_BORROWER_GRACE));
+/// How long a worker remembers where the driver said that other workers' objects are, after it last needed to know.
+pub const KEEP_LOCATIONS_FOR: Duration = Duration::from_secs(10);
+/// How long after a worker's death the driver waits for heirs to send their standby copies, before it tells borrowers
+/// that a record has none. An heir sends them once it suspects the worker, and a death may be proved only at the end of
+/// a silence.
+pub const HEIRS_REPORT_WITHIN: Duration = Duration::from_secs(4);
+const _: () = assert!(fit_within(&[SUSPECT_AFTER, HEARTBEAT_INTERVAL, TICK], HEIRS_REPORT_WITHIN));
+/// How long it waits for an heir that it knows of. Borrowers are then given an error that is not final.
+pub const SILENT_HEIR_LIMIT: Duration = Duration::from_secs(12);
+const _: () = assert!(fit_within(&[HARMLESS_PAUSE, HEARTBEAT_INTERVAL, TICK], SILENT_HEIR_LIMIT));
+const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILENT_HEIR_LIMIT, TICK], PROMISED_LIMIT));
+
+// Sharing the cluster between jobs. Nothing but speed depends on these.
+
+/// How often an owner repeats its demand, and how long a demand counts if it is not repeated.
+pub const RENEW_DEMAND_EVERY: Duration = Duration::from_secs(3);
+pub const DEMAND_LASTS: Duration = Duration::from_secs(8);
+const _: () = assert!(fit_within(&[RENEW_DEMAND_EVERY, TICK, RENEW_DEMAND_EVERY, TICK], DEMAND_LASTS));
+/// How often a node divides the cluster afresh while demands keep changing.
+pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
+/// Jobs are taken to have stopped arriving when none has for this long.
+pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
+/// Jobs count as starting together if their demands begin within this of each other.
+pub const TOGETHER_WITHIN: Duration = Duration::from_millis(1500);
+/// The longest that a new job waits for other jobs to stop arriving.
+pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
+
+// Sharing a node's CPUs between jobs.
+
+/// The longest that a function which is known to be short may take to get past other jobs' long tasks.
+const SHORT_TASK_LIMIT: Duration = Duration::from_millis(250);
+/// How long a task waits for a regular slot before it may take an extra one, which may cost starting a worker.
+pub const EXTRA_SLOT_DELAY: Duration = Duration::from_millis(10);
+/// A task that takes this long counts as long: it is kept out of the extra slots that are reserved for short tasks.
+pub const LONG_TASK: Duration = Duration::from_millis(100);
+// A task that is not long waits for a regular slot for at most that long, and then it runs in an extra one.
+const _: () = assert!(fit_within(&[LONG_TASK, LONG_TASK], SHORT_TASK_LIMIT));
+/// How long an idle worker is kept if the node has room for it, and how long it is kept otherwise.
+pub const KEEP_IDLE_WORKER: Duration = Duration::from_secs(60);
+pub const KEEP_SURPLUS_WORKER: Duration = Duration::from_secs(2);
+
+// Memory.
+
+/// How long a driver or a worker keeps the pages of freed buffers for reuse.
+pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
+/// The same for a node, whose next job will want as many, unless memory is short. An idle node is small within 10 s.
+pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);

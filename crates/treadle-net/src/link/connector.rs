@@ -1,0 +1,99 @@
+//! Making links: dialling nodes, and answering callers. The caller of each function bounds its time.
+
+use std::{fmt, io};
+
+use rustix::process::Pid;
+use tokio::net::{TcpStream, UnixStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use super::{Encrypted, Link, Transport};
+use crate::error::{Error, Result};
+use crate::handshake::{self, Hello, UNBOUND, Welcome};
+use crate::key::ClusterKey;
+use crate::{socket, tls};
+
+/// All that a daemon needs to make links.
+pub struct Connector {
+    key: ClusterKey,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+/// A caller that has proved the key, and waits to be welcomed.
+#[derive(Debug)]
+pub struct Arrival {
+    pub hello: Hello,
+    /// Known for callers on the Unix socket.
+    pub pid: Option<Pid>,
+    stream: Stream,
+}
+
+#[derive(Debug)]
+enum Stream {
+    Unix(UnixStream),
+    Tls(Box<server::TlsStream<TcpStream>>),
+}
+
+impl Connector {
+    pub fn new(key: ClusterKey) -> Self {
+        Self { key, acceptor: tls::acceptor(), connector: tls::connector() }
+    }
+
+    pub async fn dial(&self, address: &str, hello: &Hello) -> Result<(Link, Welcome)> {
+        let (stream, welcome) = dial_tls(&self.connector, &self.key, address, hello).await?;
+        let (socket, session) = stream.into_inner();
+        Ok((Link::new(Transport::Tls(Encrypted::new(socket, session.into()))), welcome))
+    }
+
+    pub async fn answer_tcp(&self, socket: TcpStream) -> Result<Arrival> {
+        let mut stream = self.acceptor.accept(socket).await.map_err(tls_failure)?;
+        let binding = tls::binding(stream.get_ref().1)?;
+        let hello = handshake::answer(&mut stream, &self.key, &binding).await?;
+        Ok(Arrival { hello, pid: None, stream: Stream::Tls(Box::new(stream)) })
+    }
+
+    pub async fn answer_unix(&self, mut socket: UnixStream) -> Result<Arrival> {
+        let pid = socket::prepare_unix(&socket)?;
+        let hello = handshake::answer(&mut socket, &self.key, &UNBOUND).await?;
+        Ok(Arrival { hello, pid, stream: Stream::Unix(socket) })
+    }
+}
+
+impl Arrival {
+    pub async fn welcome(self, welcome: &Welcome) -> Result<Link> {
+        match self.stream {
+            Stream::Unix(mut socket) => {
+                handshake::introduce(&mut socket, welcome).await?;
+                Ok(Link::new(Transport::Unix(socket)))
+            }
+            Stream::Tls(mut stream) => {
+                handshake::introduce(&mut *stream, welcome).await?;
+                let (socket, session) = stream.into_inner();
+                Ok(Link::new(Transport::Tls(Encrypted::new(socket, session.into()))))
+            }
+        }
+    }
+}
+
+pub(crate) async fn dial_tls(
+    connector: &TlsConnector,
+    key: &ClusterKey,
+    address: &str,
+    hello: &Hello,
+) -> Result<(client::TlsStream<TcpStream>, Welcome)> {
+    let socket = socket::dial(address).await.map_err(|cause| Error::Unreachable { address: address.into(), cause })?;
+    let mut stream = connector.connect(tls::server_name(), socket).await.map_err(tls_failure)?;
+    let binding = tls::binding(stream.get_ref().1)?;
+    let welcome = handshake::call(&mut stream, key, &binding, hello).await?;
+    Ok((stream, welcome))
+}
+
+fn tls_failure(error: io::Error) -> Error {
+    if error.kind() == io::ErrorKind::InvalidData { Error::NotTreadle } else { error.into() }
+}
+
+impl fmt::Debug for Connector {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Endpoint").finish_non_exhaustive()
+    }
+}
