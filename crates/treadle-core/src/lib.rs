@@ -1,10 +1,16 @@
-//! Every decision Treadle makes, as two pure state machines: the [`owner::Owner`] inside each Python process and the
-//! [`node::Node`] inside each daemon. Events and the time go in; effects come out as data. Nothing here knows of
-//! sockets, threads, clocks or Python, and nothing here takes a callback, so nothing here can be re-entered.
+//! Every decision that Treadle makes, as two pure state machines: the [`owner::Owner`] inside each Python process, and
+//! the [`node::Node`] inside each daemon.
+//!
+//! A caller passes in events and the time, and gets effects back as data. This crate knows nothing of sockets, threads,
+//! clocks or Python. It takes no callbacks, so neither machine can be re-entered.
+//!
+//! The two machines share only what is below them: [`protocol`] has the ids and messages, and `transport` delivers the
+//! messages exactly once. `layers.txt` gives the order of the modules, and a test enforces that order.
 
 #![forbid(unsafe_code)]
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod collections;
 pub mod node;
 pub mod owner;
 pub mod protocol;
@@ -12,22 +18,6 @@ mod ref_counts;
 mod serial_map;
 mod transport;
 
-/// Peers with another version are refused in the handshake.
-pub const PROTOCOL_VERSION: u32 = 9;
-
-/// A hash map whose iteration order replays.
-pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
-/// A hash set whose iteration order replays.
-pub type Set<T> = rustc_hash::FxHashSet<T>;
-
-/// The most items that any one loop handles in one `poll`.
-const BUDGET: usize = 2048;
-
-/// Takes one from a count, and removes it at zero.
-fn count_down<K: std::hash::Hash + Eq>(counts: &mut Map<K, usize>, key: K) {
-    let std::collections::hash_map::Entry::Occupied(mut count) = counts.entry(key) else { panic!("nothing to count") };
-    *count.get_mut() -= 1;
-    if *count.get() == 0 {
-        count.remove();
-    }
-}
+use self::collections::{BUDGET, count_down};
+pub use self::collections::{Map, Set};
+pub use self::protocol::PROTOCOL_VERSION;

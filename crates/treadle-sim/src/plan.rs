@@ -1,7 +1,7 @@
 //! What a seed decides before anything runs. Each seed leaves out about half of all features and kinds of fault,
 //! so that those which remain meet each other often.
 
-use treadle_core::node::ONE_ROW_UP_TO;
+use treadle_core::protocol::replica_locations::ONE_ROW_UP_TO;
 
 use crate::chance::Chance;
 

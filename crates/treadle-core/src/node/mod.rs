@@ -32,10 +32,8 @@ mod subscriptions;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::cluster::failure_detector::health_after;
 pub use self::event::*;
 pub use self::insight::incidents::Incident;
-pub use self::routes::layout::ONE_ROW_UP_TO;
 use crate::Map;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::link_quality::StallNotice;

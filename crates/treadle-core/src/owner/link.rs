@@ -8,10 +8,9 @@ use std::time::Duration;
 use super::failover::{Candidate, Reason};
 use super::{Effect, Owner};
 use crate::Set;
-use crate::node::health_after;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::Endpoint;
-use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::member::{Health, Member, MemberStatus, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, SUSPECT_AFTER};
 

@@ -1,11 +1,13 @@
 //! A node as the rest of the cluster knows it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::NodeId;
 use crate::protocol::resources::Resources;
+use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AT_THE_LATEST};
 
 /// What never changes about a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,4 +127,13 @@ pub enum Health {
     GivenUp,
     /// Its death was proved, or its job has ended. The only state with no way back.
     Dead,
+}
+
+/// The best health that an endpoint can have after so long without a round trip, whatever else is heard from it.
+pub(crate) fn health_after(silence: Duration) -> Health {
+    match silence {
+        _ if silence >= GIVE_UP_AFTER => Health::GivenUp,
+        _ if silence >= SUSPECT_AT_THE_LATEST => Health::Suspect,
+        _ => Health::Healthy,
+    }
 }

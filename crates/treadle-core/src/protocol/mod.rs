@@ -19,3 +19,6 @@ pub mod task;
 pub mod time;
 pub mod timing;
 pub mod wire;
+
+/// The handshake refuses a peer that has another version.
+pub const PROTOCOL_VERSION: u32 = 9;

@@ -12,6 +12,9 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 
+/// In a cluster of up to this many nodes the grid is a single row, so every node talks directly to every other.
+pub const ONE_ROW_UP_TO: usize = 64;
+
 /// The nodes that take second copies, one for each stripe. Empty if there is to be only one copy.
 pub type StripeRow = Arc<[NodeId]>;
 pub type Holders = SmallVec<[NodeId; 2]>;

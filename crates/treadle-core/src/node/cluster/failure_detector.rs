@@ -20,11 +20,10 @@ use super::local_health::{LocalHealth, LocalHealthScore, Observation};
 use super::process_monitor::ProcessMonitor;
 use crate::Map;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    GIVE_UP_AFTER, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST,
-    WATCH_FOR,
+    HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
 };
 
 #[derive(Debug)]
@@ -153,15 +152,6 @@ impl RemoteProcess {
         let at_best = if is_in_doubt { Health::Suspect } else { Health::Healthy };
         let health = health_after(now - self.last_good).max(at_best);
         (mem::replace(&mut self.health, health) != health).then_some(health)
-    }
-}
-
-/// The best health that a party can have after so long without a round trip, whatever else is heard from it.
-pub(crate) fn health_after(silence: Duration) -> Health {
-    match silence {
-        _ if silence >= GIVE_UP_AFTER => Health::GivenUp,
-        _ if silence >= SUSPECT_AT_THE_LATEST => Health::Suspect,
-        _ => Health::Healthy,
     }
 }
 

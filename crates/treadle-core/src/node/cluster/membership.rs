@@ -178,16 +178,3 @@ impl Membership {
         expired
     }
 }
-
-impl GossipUpdate {
-    pub(crate) fn member_state(&self) -> Option<&MemberState> {
-        match self {
-            GossipUpdate::Node(member_state) => Some(member_state),
-            _ => None,
-        }
-    }
-
-    fn demand(&self) -> Option<&Demand> {
-        if let GossipUpdate::Demand(demand) = self { Some(demand) } else { None }
-    }
-}

@@ -5,11 +5,8 @@ use std::time::Duration;
 
 use crate::node::Node;
 use crate::protocol::ids::NodeId;
-use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::replica_locations::{ONE_ROW_UP_TO, StripeRow};
 use crate::protocol::time::Time;
-
-/// A cluster up to this size is one row, in which everyone talks to everyone.
-pub const ONE_ROW_UP_TO: usize = 64;
 
 /// The last layout that was made. Copies and crossings both take theirs from here, and so share their links.
 #[derive(Debug)]

@@ -5,9 +5,9 @@
 //! end to end round the ring of nodes, and each job's set begins at its share and is twice as long. So every node serves
 //! two jobs, and has one to work for while the other waits for a slower node.
 
-use crate::node::ONE_ROW_UP_TO;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
+use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;

@@ -11,11 +11,10 @@ use std::mem;
 
 use super::backlog::Key;
 use crate::Set;
-use crate::node::ONE_ROW_UP_TO;
 use crate::owner::Owner;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{Demand, NodeSet, OwnerToNode};
-use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::replica_locations::{ONE_ROW_UP_TO, StripeRow};
 use crate::protocol::task::Strategy;
 use crate::protocol::time::Time;
 use crate::protocol::timing::RENEW_DEMAND_EVERY;

@@ -163,6 +163,19 @@ pub enum GossipUpdate {
     ReplicasExist,
 }
 
+impl GossipUpdate {
+    pub(crate) fn member_state(&self) -> Option<&MemberState> {
+        match self {
+            Self::Node(member_state) => Some(member_state),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn demand(&self) -> Option<&super::Demand> {
+        if let Self::Demand(demand) = self { Some(demand) } else { None }
+    }
+}
+
 /// What the membership says of a driver. One that has never moved or fallen silent is not listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriverState {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{FORGET_AFTER, TICK};
 
 fn node(number: u32) -> NodeId {
