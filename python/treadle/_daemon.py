@@ -58,7 +58,7 @@ def capacity(
 class Node:
     """A node that ends with this process, however this process ends.
 
-    Its standard input is a socket, the tether: the node reports on it that it has started, and leaves when it closes.
+    Its standard input is the launcher socket: the node reports on it that it has started, and leaves when it closes.
     """
 
     def __init__(
@@ -66,7 +66,7 @@ class Node:
     ) -> None:
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
         self._creator = os.getpid()
-        self._tether, far_end = socket.socketpair()
+        self._launcher_socket, far_end = socket.socketpair()
         with far_end:
             # In a session of its own, so that Ctrl-C interrupts the program and not the cluster under it.
             self._process = subprocess.Popen(
@@ -99,7 +99,7 @@ class Node:
 
     def _await_start(self) -> dict[str, str]:
         try:
-            with self._tether.makefile() as reports:
+            with self._launcher_socket.makefile() as reports:
                 report = json.loads(reports.readline() or "{}")
         except BaseException:
             self._reap()
@@ -112,9 +112,9 @@ class Node:
         raise RaySystemError(report.get("Err", f"The node ended with status {self._process.returncode} as it started."))
 
     def _reap(self) -> None:
-        if self._tether.fileno() != -1:
-            self._tether.shutdown(socket.SHUT_RDWR)  # Closing is not enough while a forked child holds a copy.
-            self._tether.close()
+        if self._launcher_socket.fileno() != -1:
+            self._launcher_socket.shutdown(socket.SHUT_RDWR)  # Closing is not enough while a forked child holds a copy.
+            self._launcher_socket.close()
         self._process.wait()
 
 

@@ -67,7 +67,7 @@ def test_the_page_names_a_frozen_node_and_outlives_the_one_that_served_it(page):
     expect(page.locator("#detail")).to_contain_text(frozen["node_id"])
 
     os.kill(frozen["pid"], signal.SIGSTOP)
-    expect(page.locator("#unwell")).to_have_text(f"{frozen['address']} not answering")
+    expect(page.locator("#unhealthy")).to_have_text(f"{frozen['address']} not answering")
     os.kill(frozen["pid"], signal.SIGCONT)
     expect(page.locator(".tile.alive")).to_have_count(30)
 

@@ -1,4 +1,5 @@
-//! The numbers in `journal/store-memory.md`: `cargo run --release -p treadle-net --example measure`.
+//! Measures the numbers in `journal/store-memory.md`. Run it with `cargo run --release -p treadle-net --example
+//! measure`.
 
 use std::future::poll_fn;
 use std::hint::black_box;
@@ -14,7 +15,8 @@ use treadle_net::memory::{Buffer, fill_blocks};
 use treadle_net::{ClusterKey, Connector, Hello, Result, Welcome};
 
 const GIB: usize = 1 << 30;
-/// Long enough for the pool to give everything back to the kernel, and a guest kernel to give it back to its host.
+/// This pause lets the pool give everything back to the kernel, and lets a guest kernel give the pages back to its
+/// host.
 const COOL_DOWN: Duration = Duration::from_secs(10);
 
 fn main() -> Result<()> {

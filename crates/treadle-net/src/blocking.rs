@@ -1,4 +1,4 @@
-//! Lets a blocking socket go through the same handshake as the daemon's, with no runtime.
+//! Runs the daemon's asynchronous handshake code on a blocking socket, with no runtime.
 
 use std::io;
 use std::net::Shutdown;

@@ -1,4 +1,4 @@
-//! For a process with no node on its machine: a thread that makes a TLS link look like a Unix socket.
+//! A thread that proxies between a Unix socket and a TLS link, for a process that has no node on its machine.
 
 use std::io;
 use std::os::unix::net::UnixStream;
@@ -14,7 +14,8 @@ use crate::{socket, tls};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// The thread ends, and the socket with it, when either side closes or the TLS link breaks.
+/// Dials the node and starts the thread. The thread ends, and closes the Unix socket, when either side closes or the
+/// TLS link breaks.
 pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Duration) -> Result<(UnixStream, Welcome)> {
     let (near, far) = UnixStream::pair()?;
     socket::prepare_unix(&near)?;
@@ -28,7 +29,7 @@ pub(crate) fn open(address: &str, key: ClusterKey, hello: Hello, timeout: Durati
         match dialled.unwrap_or_else(|_| Err(Error::Unreachable { address, cause: io::ErrorKind::TimedOut.into() })) {
             Ok((stream, welcome)) => {
                 let _ = report.send(Ok(welcome));
-                // However it ends, the near side sees its socket close.
+                // Whatever ends the relay, the local process sees its socket close.
                 let _ = relay(far, stream).await;
             }
             Err(error) => drop(report.send(Err(error))),

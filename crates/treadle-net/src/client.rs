@@ -1,4 +1,5 @@
-//! A driver's, worker's or command's link to its node. It needs no runtime: wait on either half with `poll(2)`.
+//! The link from a driver, a worker or a command to its node. It needs no runtime, because the caller waits on either
+//! half with `poll(2)`.
 
 use std::io;
 use std::net::Shutdown;
@@ -18,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received};
 use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
-use crate::memory::Hatch;
+use crate::memory::SharedArena;
 use crate::{blocking, bridge, socket};
 
 #[derive(Debug)]
@@ -28,8 +29,8 @@ pub struct Connection {
     pub receiver: Receiver,
 }
 
-/// Connects to the node at `HOST:PORT` or "auto": through its Unix socket if it is this user's on this machine, or else
-/// over TLS. [`Home::locate`] says which key is used, and it is returned too.
+/// Connects to the node at `HOST:PORT` or "auto". The link is the node's Unix socket if the node runs on this machine
+/// as this user, and TLS otherwise. [`Home::locate`] chooses the key, which is returned with the connection.
 pub fn connect(
     address: &str,
     key_file: Option<&Path>,
@@ -37,7 +38,7 @@ pub fn connect(
     timeout: Duration,
 ) -> Result<(Connection, ClusterKey)> {
     let target = match Home::open()?.locate(address, key_file) {
-        // Whether it is the key or the address that is wrong depends on whether a node answers there.
+        // If a node answers at the address, the user lacks the key. If none answers, the address is wrong.
         Err(no_key @ DiscoveryError::NoKey(_)) => {
             let refusal = connect_tls(address, &ClusterKey::generate(), hello, timeout).err();
             return Err(if matches!(refusal, Some(Error::WrongKey)) { Error::MissingKey } else { no_key.into() });
@@ -58,7 +59,7 @@ pub fn connect_tls(address: &str, key: &ClusterKey, hello: Hello, timeout: Durat
     Connection::new(stream, welcome, FrameWriter::default())
 }
 
-/// Connects to the node that listens on the Unix socket at `path`. Starts no thread.
+/// Connects to the node that listens on the Unix socket at `path`. This function starts no thread.
 pub fn connect_unix(path: &Path, key: &ClusterKey, hello: Hello, timeout: Duration) -> Result<Connection> {
     let unreachable = |cause| Error::Unreachable { address: path.display().to_string(), cause };
     let stream = UnixStream::connect(path).map_err(unreachable)?;
@@ -77,7 +78,7 @@ impl Connection {
         Ok(Self { welcome, sender, receiver: Receiver { socket, reader: FrameReader::default() } })
     }
 
-    /// Sends one frame and waits for one, on a link where the node speaks only when spoken to.
+    /// Sends one frame and waits for the reply. Use it only on a link on which the node sends nothing but replies.
     pub fn request<A: DeserializeOwned>(&mut self, question: &impl Serialize, timeout: Duration) -> Result<A> {
         let deadline = Instant::now() + timeout;
         self.sender.queue(question);
@@ -100,7 +101,7 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Nothing is written until [`Self::flush`].
+    /// Queues a frame. Nothing is written until [`Self::flush`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);
     }
@@ -109,12 +110,13 @@ impl Sender {
         self.writer.queued_bytes()
     }
 
-    /// Where to make payloads that are for this link alone.
-    pub fn hatch(&self) -> Option<Hatch> {
-        self.writer.hatch().cloned()
+    /// Returns the link's arena, in which the caller can build payloads that are meant only for this link.
+    pub fn arena(&self) -> Option<SharedArena> {
+        self.writer.arena().cloned()
     }
 
-    /// Writes what the socket will take, and says whether that was all. If not, wait until it is writable.
+    /// Writes as much as the socket will take, and returns whether everything was written. If not, the caller should
+    /// wait until the socket is writable.
     pub fn flush(&mut self) -> Result<bool> {
         while !self.writer.is_empty() {
             match self.writer.send_on(self.socket.as_fd()) {
@@ -133,9 +135,9 @@ impl Sender {
         Ok(())
     }
 
-    /// Ends the link in both directions, for every process that shares it, and wakes whoever waits on it.
+    /// Ends the link in both directions, for every process that shares it, and wakes any thread that waits on it.
     pub fn close(&self) {
-        // It fails only if the link has already ended.
+        // The shutdown fails only if the link has already ended.
         let _ = self.socket.shutdown(Shutdown::Both);
     }
 }
@@ -147,13 +149,13 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// For waiting on the link without holding either half.
+    /// Returns the socket, so that a thread can wait on the link without holding either half.
     pub fn socket(&self) -> Arc<UnixStream> {
         self.socket.clone()
     }
 
-    /// Reads once without blocking, appends the frames that this completes, and says how much it took.
-    /// The end of the link is [`Error::Closed`].
+    /// Reads once without blocking, appends the frames that the read completes, and returns whether the socket was
+    /// emptied. The end of the link is reported as [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
         self.reader.receive_on(self.socket.as_fd(), frames)
     }
@@ -175,7 +177,7 @@ impl AsFd for Receiver {
     }
 }
 
-/// May return early.
+/// Waits until the socket is ready or the deadline has passed. A signal makes it return early.
 fn wait(socket: BorrowedFd<'_>, until: PollFlags, deadline: Instant) -> Result<()> {
     let left = deadline.saturating_duration_since(Instant::now()).try_into().ok();
     match poll(&mut [PollFd::new(&socket, until)], left.as_ref()) {

@@ -1,4 +1,4 @@
-//! What can go wrong between two processes, said so that a user can act on it.
+//! The errors of a link between two processes. Each message says what the user can do about it.
 
 use std::io;
 use std::path::PathBuf;
@@ -48,7 +48,7 @@ impl Error {
         matches!(self, Self::Unreachable { cause, .. } if cause.kind() == io::ErrorKind::ConnectionRefused)
     }
 
-    /// Whether the other side is there, but will never accept us.
+    /// Whether the other side answered, but will never accept this process.
     pub fn is_mismatch(&self) -> bool {
         matches!(self, Self::WrongKey | Self::WrongVersion { .. } | Self::NotTreadle | Self::WrongUser { .. })
     }

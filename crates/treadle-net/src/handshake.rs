@@ -1,6 +1,7 @@
-//! The first words on a link. Each side proves the key in a greeting of fixed size, and only then says who it is.
+//! The handshake at the start of every link. Each side proves that it has the cluster key in a greeting of fixed size,
+//! and only then sends its identity.
 //!
-//! A proof covers the TLS session that it is made in, so it can be neither replayed nor relayed.
+//! A proof is an HMAC over the channel binding of its TLS session, so it can be neither replayed nor relayed.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,65 +15,67 @@ use treadle_core::protocol::wire;
 use crate::error::{Error, Result};
 use crate::key::{ClusterKey, Proof, Purpose};
 
-/// Who is calling.
+/// The identity of the side that dialled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
-    /// `to` is whom the caller expects to answer, unless it is joining.
+    /// Another node. `to` is the node that the caller expects to answer, or `None` if the caller is joining the
+    /// cluster.
     Node {
         member: Member,
         lane: Lane,
         to: Option<NodeId>,
     },
-    /// A driver that was attached before brings its id, and the count of its earlier attachments.
+    /// A driver. One that was attached before sends its id and the number of its earlier attachments.
     Driver {
         returning: Option<(OwnerId, u32)>,
     },
-    /// `number` is that of the worker's [`OwnerId`].
+    /// A worker. `number` is the number in the worker's [`OwnerId`].
     Worker {
         number: u32,
     },
     Admin,
 }
 
-/// Who answered, and what a driver or worker is to call itself.
+/// The identity of the node that answered. If the caller is a driver or a worker, `owner` is the caller's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub member: Member,
     pub owner: Option<OwnerId>,
 }
 
-/// What one end of a link says about itself.
-pub(crate) trait Introduction: Serialize {
+/// A [`Hello`] or a [`Welcome`].
+pub(crate) trait Identity: Serialize {
     fn is_on_a_drivers_link(&self) -> bool;
 }
 
-impl Introduction for Hello {
+impl Identity for Hello {
     fn is_on_a_drivers_link(&self) -> bool {
         matches!(self, Self::Driver { .. })
     }
 }
 
-impl Introduction for Welcome {
+impl Identity for Welcome {
     fn is_on_a_drivers_link(&self) -> bool {
         self.owner.is_some_and(|owner| owner.is_driver())
     }
 }
 
-/// What both ends of one session know, and no end of another.
+/// A secret that both ends of one TLS session know, and that differs for every session.
 pub(crate) type Binding = [u8; 32];
-/// On a Unix socket the kernel vouches for the other end, and nobody can stand in between.
+/// A Unix socket needs no binding, because the kernel identifies the other end and nobody can intercept the traffic.
 pub(crate) const UNBOUND: Binding = [0; 32];
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Duplex for S {}
 
 const MAGIC: [u8; 8] = *b"treadle\n";
-const LONGEST_INTRODUCTION: usize = 64 << 10;
-/// The introductions on a driver's link are padded to more than one jumbo frame. An attachment counts as a sign of life,
-/// so it must not succeed over a path that loses full-size packets, on which nothing else would ever arrive.
-const SHORTEST_DRIVER_INTRODUCTION: usize = 10 << 10;
+const LONGEST_IDENTITY: usize = 64 << 10;
+/// The identities on a driver's link are padded to more than one jumbo frame. A successful attachment counts as a sign
+/// of life, so it must not succeed over a path that loses full-size packets, on which nothing else would ever arrive.
+const SHORTEST_DRIVER_IDENTITY: usize = 10 << 10;
 
-/// Its layout must never change, or versions could not tell each other apart.
+/// The first bytes that each side sends. This layout must never change, or different versions could not recognise each
+/// other.
 struct Greeting {
     version: u32,
     proof: Proof,
@@ -105,32 +108,33 @@ impl Greeting {
 pub(crate) async fn call(stream: &mut impl Duplex, key: &ClusterKey, to: &Binding, hello: &Hello) -> Result<Welcome> {
     Greeting::send(stream, key.prove(Purpose::Caller, to)).await?;
     Greeting::receive(stream).await?.check(key, Purpose::Answerer, to)?;
-    introduce(stream, hello).await?;
-    introduction(stream).await
+    send_identity(stream, hello).await?;
+    receive_identity(stream).await
 }
 
-/// The caller then waits to be told a [`Welcome`] by [`introduce`].
+/// Runs the answering side of the handshake. The caller then waits for a [`Welcome`], which [`send_identity`] sends.
 pub(crate) async fn answer(stream: &mut impl Duplex, key: &ClusterKey, binding: &Binding) -> Result<Hello> {
-    let verdict = Greeting::receive(stream).await?.check(key, Purpose::Caller, binding);
-    // From our version and a blank proof, a refused caller works out why, and learns nothing else.
-    let proof = if verdict.is_ok() { key.prove(Purpose::Answerer, binding) } else { Proof::default() };
+    let checked = Greeting::receive(stream).await?.check(key, Purpose::Caller, binding);
+    // A refused caller is sent this node's version and a blank proof. From those it works out why it was refused, and
+    // learns nothing else.
+    let proof = if checked.is_ok() { key.prove(Purpose::Answerer, binding) } else { Proof::default() };
     Greeting::send(stream, proof).await?;
-    verdict?;
-    introduction(stream).await
+    checked?;
+    receive_identity(stream).await
 }
 
-pub(crate) async fn introduce(stream: &mut impl Duplex, who: &impl Introduction) -> Result<()> {
+pub(crate) async fn send_identity(stream: &mut impl Duplex, who: &impl Identity) -> Result<()> {
     let mut body = wire::to_bytes(who).to_vec();
     if who.is_on_a_drivers_link() {
-        body.resize(body.len().max(SHORTEST_DRIVER_INTRODUCTION), 0);
+        body.resize(body.len().max(SHORTEST_DRIVER_IDENTITY), 0);
     }
     send_all(stream, &[&(body.len() as u32).to_le_bytes()[..], &body].concat()).await
 }
 
-async fn introduction<T: DeserializeOwned>(stream: &mut impl Duplex) -> Result<T> {
+async fn receive_identity<T: DeserializeOwned>(stream: &mut impl Duplex) -> Result<T> {
     let length = stream.read_u32_le().await? as usize;
-    if length > LONGEST_INTRODUCTION {
-        return Err(Error::BadFrame("an introduction is too long"));
+    if length > LONGEST_IDENTITY {
+        return Err(Error::BadFrame("an identity is too long"));
     }
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;

@@ -1,4 +1,4 @@
-//! The one secret of a cluster. Whoever holds it may run code on every node.
+//! The cluster key, which is a cluster's only secret. Anyone who has the key can run code on every node.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,7 +13,7 @@ const SHORTEST_SECRET: usize = 16;
 
 pub(crate) type Proof = [u8; 32];
 
-/// What a proof is for, so that one made for one purpose is useless for another.
+/// Separates the uses of the key, so that a proof made for one purpose is useless for another.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Purpose {
     Caller,
@@ -27,7 +27,7 @@ pub(crate) enum Purpose {
 pub struct ClusterKey(hmac::Key);
 
 impl ClusterKey {
-    /// A key that no other process can have.
+    /// Returns a random key that no other process has.
     pub fn generate() -> Self {
         Self::from_secret(&crate::random::<32>())
     }
@@ -40,7 +40,7 @@ impl ClusterKey {
         Ok(Self::from_secret(secret.as_bytes()))
     }
 
-    /// Any file of enough random bytes will do. White space around them is ignored.
+    /// Loads a key from any file that has enough random bytes. White space around the bytes is ignored.
     pub fn load(path: &Path) -> Result<Self> {
         let contents = fs::read(path).map_err(|cause| bad_file(path, cause))?;
         let secret = contents.trim_ascii();
@@ -50,7 +50,7 @@ impl ClusterKey {
         Ok(Self::from_secret(secret))
     }
 
-    /// Tells clusters apart, and gives away nothing of the key.
+    /// Returns a value that tells clusters apart, and reveals nothing about the key.
     pub fn fingerprint(&self) -> [u8; 8] {
         *self.prove(Purpose::Fingerprint, &[]).first_chunk().expect("a proof is longer")
     }

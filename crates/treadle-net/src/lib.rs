@@ -1,8 +1,8 @@
-//! How Treadle's processes reach each other: the key, handshakes, framing, bulk memory and heartbeats. Nothing here
-//! knows what a frame means.
+//! Connects Treadle's processes to each other. This crate has the cluster key, handshakes, framing, bulk memory and
+//! heartbeats. It never interprets the frames that it carries.
 //!
-//! A daemon holds [`Link`]s, which run on tokio. Everyone else calls [`connect`] and gets a [`Connection`], which needs
-//! no runtime.
+//! A daemon holds [`Link`]s, which run on tokio. Drivers, workers and commands call [`connect`] and get a
+//! [`Connection`], which needs no runtime.
 
 mod blocking;
 mod bridge;
@@ -25,7 +25,7 @@ pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_uni
 pub use error::{Error, Result};
 pub use handshake::{Hello, Welcome};
 pub use key::ClusterKey;
-pub use link::{Arrival, Connector, Link, ProgressMeter};
+pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
 pub use socket::listen;
 pub use spin::Spin;
 pub use system::{BURST_STACK_BYTES, cores, host_name, now, pid_namespace, random, unix_seconds};

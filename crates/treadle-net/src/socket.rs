@@ -1,4 +1,4 @@
-//! Sockets, with the options that every link wants.
+//! Creates sockets with the options that every link needs.
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
@@ -21,10 +21,10 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     limit("rmem_max").min(limit("wmem_max")) >= Some(BUFFER_BYTES)
 });
 
-/// Accepted sockets inherit these options from their listener.
+/// Creates a TCP socket. Accepted sockets inherit these options from their listener.
 fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    // On outgoing sockets too, or the ports that they leave in TIME_WAIT could not be listened on.
+    // Outgoing sockets need this option too. Otherwise no node could listen on the ports that they leave in TIME_WAIT.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
@@ -53,12 +53,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Tries each address that the name has.
+/// Tries each IP address that the name resolves to, until one connects.
 pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for address in lookup_host(address).await? {
         match connect(address).await {
-            // Dialling a free port of this machine can pick that same port to dial from.
+            // When a free port of this machine is dialled, the kernel can pick that same port to dial from, which
+            // connects the socket to itself.
             Ok(stream) if stream.local_addr()? == address => failure = io::ErrorKind::ConnectionRefused.into(),
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,
@@ -71,7 +72,7 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     tokio::time::timeout(CONNECT_LIMIT, tcp_socket(address)?.connect(address)).await?
 }
 
-/// Checks that a Unix socket leads to a process of this user, and says which, if it is visible from here.
+/// Checks that a Unix socket leads to a process of this user. Returns that process's id if it is in this PID namespace.
 pub(crate) fn prepare_unix(socket: impl AsFd) -> Result<Option<Pid>> {
     // rustix's own call cannot express the pid of zero that a peer in another container has.
     let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };

@@ -1,5 +1,6 @@
-//! Staying awake for a reply that is about to come. Waking a sleeping core costs more than a small task does, and a
-//! round trip has four such wakes or more. `journal/latency.md` has the measurements.
+//! Decides when a thread should busy-wait for a reply that is about to come. Waking a sleeping core costs more than a
+//! small task does, and a round trip has four or more such wake-ups. `journal/spin-before-sleep.md` has the
+//! measurements.
 
 use std::fs;
 use std::sync::LazyLock;
@@ -8,12 +9,14 @@ use std::time::Duration;
 use treadle_core::protocol::time::Time;
 
 const LONGEST_SPIN: Duration = Duration::from_micros(250);
-/// Longer than a spin, because an exchange is slower while everyone in it still sleeps.
+/// A wait shorter than this counts as brief. The limit is longer than a spin, because an exchange is slower while all
+/// its threads still sleep.
 const BRIEF_WAIT: Duration = Duration::from_millis(1);
 const BRIEF_WAITS_IN_A_ROW: u8 = 4;
 const LOOK_AT_LOAD_EVERY: Duration = Duration::from_millis(5);
 
-/// Decides whether one waiter should spin: only in a quick exchange, and only on a core that nobody else wants.
+/// Decides whether one waiter should spin. A waiter spins only after several brief waits in a row, and only while the
+/// machine has idle cores.
 #[derive(Debug, Default)]
 pub struct Spin {
     began_at: Time,
@@ -23,7 +26,7 @@ pub struct Spin {
 }
 
 impl Spin {
-    /// Begins a wait, and says until when to keep looking before going to sleep.
+    /// Begins a wait, and returns the time until which the caller should poll before it goes to sleep.
     pub fn begin(&mut self, now: Time) -> Time {
         self.began_at = now;
         if self.brief_waits < BRIEF_WAITS_IN_A_ROW {
@@ -40,7 +43,7 @@ impl Spin {
     }
 }
 
-/// Whether at most half as many threads can run, on the whole machine, as there are cores that we may use.
+/// Whether the whole machine has at most half as many runnable threads as there are cores that this process may use.
 fn cores_are_idle() -> bool {
     static CORES: LazyLock<usize> = LazyLock::new(crate::cores);
     let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();

@@ -1,4 +1,4 @@
-//! What the kernel tells any process: the time, random bytes, and where it is running.
+//! Reads the time, random bytes and facts about the machine from the kernel.
 
 use std::num::NonZero;
 use std::os::unix::fs::MetadataExt;
@@ -8,17 +8,17 @@ use std::{fs, thread};
 use rustix::time::{ClockId, clock_gettime};
 use treadle_core::protocol::time::Time;
 
-/// For threads that come in bursts. glibc keeps 40 MiB of ended threads' stacks for good: twenty of the usual size,
-/// but only two of these. Pages that are never touched cost nothing.
+/// The stack size for threads that start and end in bursts. glibc keeps up to 40 MiB of ended threads' stacks for good,
+/// which is twenty stacks of the usual size but only two of this size. Pages that are never touched cost nothing.
 pub const BURST_STACK_BYTES: usize = 16 << 20;
 
-/// The time to give the state machines.
+/// Returns the time to give to the state machines.
 pub fn now() -> Time {
     let now = clock_gettime(ClockId::Boottime);
     Time(now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1000)
 }
 
-/// Bytes from the kernel's generator, so they differ between forked processes too.
+/// Returns random bytes from the kernel's generator, so they differ between forked processes too.
 pub fn random<const N: usize>() -> [u8; N] {
     const { assert!(N <= 256, "a longer read may be cut short") };
     let mut bytes = [0; N];
@@ -27,12 +27,12 @@ pub fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// The time of day, for people and for tokens. It may be wrong, so no promise rests on it.
+/// Returns the time of day, for people and for tokens. The clock may be wrong, so no promise depends on it.
 pub fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-/// How many cores this process may use.
+/// Returns the number of cores that this process may use.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
@@ -41,7 +41,7 @@ pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// Names the namespace in which this process counts process ids. Containers may share a state folder.
+/// Identifies this process's PID namespace. Containers that share a state folder may have different ones.
 pub fn pid_namespace() -> u64 {
     fs::metadata("/proc/self/ns/pid").map_or(0, |namespace| namespace.ino())
 }

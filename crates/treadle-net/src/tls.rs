@@ -1,5 +1,6 @@
-//! TLS 1.3 with no certificates. The answering side signs with a key that it made up at start; whether it belongs to
-//! the cluster is settled afterwards, by proofs bound to the session (see `handshake`).
+//! Configures TLS 1.3 with raw public keys and no certificates. The answering side signs with a key that it generated
+//! at start. Whether either side belongs to the cluster is established afterwards, by proofs that are bound to the
+//! session (see `handshake`).
 
 use std::sync::Arc;
 
@@ -50,17 +51,17 @@ pub(crate) fn connector() -> TlsConnector {
     Arc::new(config).into()
 }
 
-/// rustls wants a name for the server. It is never sent or checked.
+/// rustls requires a name for the server. The name is never sent or checked.
 pub(crate) fn server_name() -> ServerName<'static> {
     ServerName::try_from("treadle").expect("it is a valid name")
 }
 
-/// The channel binding of RFC 9266.
+/// Returns the session's channel binding, as RFC 9266 defines it.
 pub(crate) fn binding<Side>(session: &ConnectionCommon<Side>) -> Result<Binding> {
     Ok(session.export_keying_material(Binding::default(), b"EXPORTER-Channel-Binding", None)?)
 }
 
-/// Accepts any public key, from a server that holds its private half.
+/// Accepts any public key, provided that the server has the matching private key.
 #[derive(Debug)]
 struct AnySigner(Arc<CryptoProvider>);
 

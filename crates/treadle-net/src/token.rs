@@ -1,13 +1,13 @@
-//! Tokens let a browser or Prometheus look at a cluster without holding its key. Any node can check one, and none
-//! keeps any: a token is its own terms, and a proof of them.
+//! Tokens let a browser or Prometheus look at a cluster without having its key. A token consists of its expiry time and
+//! an HMAC over that time and its scope, so any node can check a token and no node stores any.
 
 use crate::key::{ClusterKey, Purpose};
 
-/// What a token lets its holder see. None lets them change anything.
+/// What a token lets its bearer see. No token lets its bearer change anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     Dashboard,
-    /// The nodes' addresses.
+    /// The list of the nodes' addresses, for Prometheus.
     Targets,
 }
 
@@ -19,23 +19,23 @@ pub enum Refusal {
     Expired,
 }
 
-/// Both times are in seconds since 1970.
+/// The times `expires` and `now` are in seconds since 1970.
 impl Scope {
     pub fn issue(self, key: &ClusterKey, expires: u64) -> String {
-        format!("{expires:x}-{}", hex::encode(key.prove(Purpose::Token, &self.terms(expires))))
+        format!("{expires:x}-{}", hex::encode(key.prove(Purpose::Token, &self.claims(expires))))
     }
 
     pub fn check(self, key: &ClusterKey, token: &str, now: u64) -> Result<(), Refusal> {
         let parse = |(expires, proof)| Some((u64::from_str_radix(expires, 16).ok()?, hex::decode(proof).ok()?));
         match token.split_once('-').and_then(parse) {
-            Some((expires, proof)) if key.accepts(Purpose::Token, &self.terms(expires), &proof) => {
+            Some((expires, proof)) if key.accepts(Purpose::Token, &self.claims(expires), &proof) => {
                 (now < expires).then_some(()).ok_or(Refusal::Expired)
             }
             _ => Err(Refusal::Wrong),
         }
     }
 
-    fn terms(self, expires: u64) -> Vec<u8> {
+    fn claims(self, expires: u64) -> Vec<u8> {
         [&[self as u8][..], &expires.to_le_bytes()].concat()
     }
 }

@@ -1,4 +1,4 @@
-//! One test, because it forks.
+//! Checks that a forked child can use the memory module. This file has only one test, because the test forks.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -9,7 +9,7 @@ fn use_memory() {
     drop(Buffer::private(64 << 10).unwrap().freeze());
 }
 
-/// False if the child hung.
+/// Returns false if the child hung.
 fn a_child_can_use_memory() -> bool {
     let mut status = 0;
     // SAFETY: the child only uses memory, which is what the test is about, and ends without running anything else.

@@ -1,4 +1,4 @@
-//! The frame reader and writer, with no socket between them.
+//! Tests the frame reader and writer, with no socket between them.
 
 #![expect(clippy::disallowed_types, reason = "garbage is decoded as the type that a daemon expects")]
 
@@ -13,7 +13,7 @@ use treadle_net::framing::{FrameReader, FrameWriter};
 
 type Value = (u64, Blob, Blobs);
 
-/// Sizes on both sides of each threshold at which payloads are treated differently.
+/// Generates sizes on both sides of each threshold at which payloads are treated differently.
 fn payload() -> impl Strategy<Value = Bytes> {
     let len = prop_oneof![4 => 0..20usize, 2 => 1000..1050usize, 2 => 8180..8200usize, 1 => 32_000..70_000usize];
     (len, any::<u8>()).prop_map(|(len, seed)| (0..len).map(|nth| (nth % 251) as u8 ^ seed).collect())
@@ -23,7 +23,7 @@ fn values() -> impl Strategy<Value = Vec<Value>> {
     vec((any::<u64>(), payload().prop_map(Blob), vec(payload(), 0..4).prop_map(Blobs)), 1..6)
 }
 
-/// What a socket would carry if it took these amounts in turn.
+/// Returns the bytes that a socket would carry if its writes took these amounts in turn.
 fn stream_of(values: &[impl serde::Serialize], portions: &[usize]) -> Vec<u8> {
     let mut writer = FrameWriter::default();
     let mut stream = Vec::new();
@@ -66,12 +66,12 @@ proptest! {
     }
 
     #[test]
-    fn both_ends_agree_on_what_is_kept(
+    fn both_ends_agree_on_what_is_cached(
         sizes in vec(prop_oneof![Just(10), Just(9000), Just(400_000), Just(1 << 20)], 7),
         frames in vec(vec(0..7usize, 1..4), 1..12),
     ) {
         let payloads: Vec<Blob> = sizes.into_iter().zip(0u8..).map(|(len, byte)| vec![byte; len].into()).collect();
-        let frame = |input_indices: &Vec<usize>| input_indices.iter().map(|&pick| DeduplicatedBlob(payloads[pick].clone())).collect();
+        let frame = |picks: &Vec<usize>| picks.iter().map(|&pick| DeduplicatedBlob(payloads[pick].clone())).collect();
         let sent: Vec<Vec<DeduplicatedBlob>> = frames.iter().map(frame).collect();
         let mut received = Vec::<Vec<DeduplicatedBlob>>::new();
         FrameReader::default().feed(&stream_of(&sent, &[usize::MAX]), &mut received).unwrap();
@@ -116,17 +116,17 @@ fn deduplicated_payloads_cross_each_link_once_even_when_they_are_passed_on() {
 
 #[test]
 fn impossible_frames_are_refused_before_their_bodies_come() {
-    let with_label = |label: u128| [&[1, 0, 0, 0, 1, 0, 0, 0, 0][..], &label.to_le_bytes()].concat();
+    let with_header = |header: u128| [&[1, 0, 0, 0, 1, 0, 0, 0, 0][..], &header.to_le_bytes()].concat();
     let streams = [
         ("an empty head", vec![0; 8]),
         ("a huge head", vec![255, 255, 255, 255, 0, 0, 0, 0]),
         ("too many attachments", vec![1, 0, 0, 0, 255, 255, 255, 255]),
-        ("a huge attachment", with_label(1 << 60)),
-        ("an unknown kind", with_label(1 << 8 | 5)),
-        ("a repeat of nothing", with_label(1 << 8 | 4)),
-        ("a block with no hatch", with_label(1 << 8 | 3)),
-        ("a hatch that was not sent", b"\0\0\0\0htch".to_vec()),
-        ("a descriptor that was not sent", with_label(1 << 8 | 2)),
+        ("a huge attachment", with_header(1 << 60)),
+        ("an unknown kind", with_header(1 << 8 | 5)),
+        ("a repeat of nothing", with_header(1 << 8 | 4)),
+        ("a block with no arena", with_header(1 << 8 | 3)),
+        ("an arena that was not sent", b"\0\0\0\0htch".to_vec()),
+        ("a descriptor that was not sent", with_header(1 << 8 | 2)),
     ];
     for (name, stream) in streams {
         let result = FrameReader::default().feed::<Value>(&stream, &mut Vec::new());

@@ -1,4 +1,4 @@
-//! Two heartbeat threads on loopback.
+//! Tests heartbeat threads that talk to each other on loopback.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{Receiver, channel};
@@ -11,7 +11,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::heartbeat::{Heartbeats, Metrics};
 use treadle_net::{ClusterKey, now};
 
-/// Later than any moment of the test, so the node never looks wedged however slowly the test runs.
+/// This time is later than any moment of the test, so the node never looks stuck, however slowly the test runs.
 const ALWAYS: Time = Time(u64::MAX);
 
 fn start(key: &ClusterKey, bits: u64) -> (Heartbeats, (NodeId, SocketAddr), Receiver<Vec<NodeId>>) {

@@ -1,4 +1,4 @@
-//! Handshakes and frames over real sockets, against a server that echoes.
+//! Tests handshakes and frames over real sockets, against a server that echoes.
 
 use std::future::poll_fn;
 use std::io::{Read, Write};
@@ -21,10 +21,10 @@ use treadle_core::protocol::member::Member;
 use treadle_core::protocol::wire::{Blob, Blobs, DeduplicatedBlob, SHARE_FROM_BYTES};
 use treadle_net::memory::{self, Buffer, fill_blocks};
 use treadle_net::{
-    Arrival, ClusterKey, Connection, Connector, Error, Hello, Result, Welcome, connect_tls, connect_unix,
+    AuthenticatedCaller, ClusterKey, Connection, Connector, Error, Hello, Result, Welcome, connect_tls, connect_unix,
 };
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Server {
     key: ClusterKey,
@@ -60,13 +60,10 @@ impl Server {
     }
 
     fn connect_both_ways(&self, key: &ClusterKey) -> [Result<Connection>; 2] {
-        [
-            connect_unix(&self.socket, key, Hello::Admin, PATIENCE),
-            connect_tls(&self.address, key, Hello::Admin, PATIENCE),
-        ]
+        [connect_unix(&self.socket, key, Hello::Admin, TIMEOUT), connect_tls(&self.address, key, Hello::Admin, TIMEOUT)]
     }
 
-    /// All that the server says in answer to these bytes.
+    /// Returns everything that the server sends in answer to these bytes.
     fn answer_to(&self, bytes: &[u8]) -> Vec<u8> {
         let mut stream = UnixStream::connect(&self.socket).unwrap();
         let mut answer = Vec::new();
@@ -77,7 +74,7 @@ impl Server {
     }
 }
 
-async fn echo<T: Serialize + DeserializeOwned>(arrival: Arrival) -> Result<()> {
+async fn echo<T: Serialize + DeserializeOwned>(caller: AuthenticatedCaller) -> Result<()> {
     let (id, host, resources) = (NodeId::from_bits(1), "loom".to_owned(), Default::default());
     let member = Member {
         id,
@@ -90,7 +87,7 @@ async fn echo<T: Serialize + DeserializeOwned>(arrival: Arrival) -> Result<()> {
         memory_limit_bytes: 0,
         python: Some((3, 11)),
     };
-    let mut link = arrival.welcome(&Welcome { member, owner: None }).await?;
+    let mut link = caller.welcome(&Welcome { member, owner: None }).await?;
     let mut frames = Vec::<T>::new();
     loop {
         poll_fn(|cx| link.poll_receive(cx, &mut frames)).await?;
@@ -131,7 +128,7 @@ fn payloads_of_every_kind_come_back() {
         let mut connection = connection.unwrap();
         assert_eq!(connection.welcome.member.host, "loom");
         for _ in 0..3 {
-            assert_eq!(connection.request::<Blobs>(&sent, PATIENCE).unwrap(), sent);
+            assert_eq!(connection.request::<Blobs>(&sent, TIMEOUT).unwrap(), sent);
         }
     }
 }
@@ -140,31 +137,31 @@ fn payloads_of_every_kind_come_back() {
 fn shared_memory_crosses_a_unix_link_uncopied() {
     let server = Server::start();
     let shared = patterned(Buffer::shared(2 * SHARE_FROM_BYTES).unwrap());
-    // More than one write can carry.
+    // There are more descriptors here than one write can carry.
     let sent = Blobs((0..300).map(|nth| shared.slice(nth * 48..nth * 48 + SHARE_FROM_BYTES)).collect());
-    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
-    let received: Blobs = connection.request(&sent, PATIENCE).unwrap();
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, TIMEOUT).unwrap();
+    let received: Blobs = connection.request(&sent, TIMEOUT).unwrap();
     assert_eq!(received, sent);
     assert_eq!(file_behind(&received.0[299]).unwrap(), file_behind(&shared).unwrap());
 }
 
 #[test]
-fn a_block_is_not_filled_again_while_it_is_held_and_a_full_hatch_holds_nobody_up() {
+fn a_block_is_not_filled_again_while_it_is_held_and_a_full_arena_holds_nobody_up() {
     let server = Server::start();
-    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, TIMEOUT).unwrap();
     let mut echo = |byte: u8| {
         let sent = Blobs(vec![vec![byte; 700_000].into(), vec![!byte; 300_000].into()]);
-        connection.request::<Blobs>(&sent, PATIENCE).unwrap().0.remove(0)
+        connection.request::<Blobs>(&sent, TIMEOUT).unwrap().0.remove(0)
     };
     let reused = echo(0).as_ptr();
     let held: Vec<Bytes> = (0..60).map(&mut echo).collect();
     assert_eq!(held[0].as_ptr(), reused);
     assert!(file_behind(&held[0]).is_some() && file_behind(&held[59]).is_none());
-    // Long enough for what is not held to be given back to the kernel.
+    // The sleep is long enough for unreferenced blocks to be given back to the kernel.
     thread::sleep(Duration::from_millis(1600));
     assert!((0..).zip(&held).all(|(nth, bytes)| bytes.iter().all(|&byte| byte == nth)));
 
-    let kept = memory::to_keep(held[1].clone()).unwrap();
+    let kept = memory::copy_out_of_arena(held[1].clone()).unwrap();
     assert!(kept == held[1] && file_behind(&kept).is_none());
 }
 
@@ -177,10 +174,11 @@ fn what_is_kept_outlasts_the_block_or_the_address_that_it_had() {
     for connection in server.connect_both_ways(&server.key) {
         let (mut connection, lasting) = (connection.unwrap(), DeduplicatedBlob(filled(255)));
         for round in 0..40 {
-            // The others are dropped each time, and are of its size, so the next would fit where any of them was.
+            // The other payloads have the same size and are dropped each time, so each new payload would fit where any
+            // earlier one was.
             let passing = if round % 3 == 0 { shared.clone() } else { DeduplicatedBlob(filled(round)) };
             let sent = (lasting.clone(), passing, filled(100 + round));
-            assert!(connection.request::<Frame>(&sent, PATIENCE).unwrap() == sent, "round {round}");
+            assert!(connection.request::<Frame>(&sent, TIMEOUT).unwrap() == sent, "round {round}");
         }
     }
 }
@@ -191,8 +189,8 @@ fn offsets_and_lengths_may_pass_four_gibibytes() {
     let mut sparse = Buffer::shared(9 << 30).unwrap();
     *sparse.last_mut().unwrap() = 7;
     let sent = Blobs(vec![sparse.freeze().slice(4 << 30..)]);
-    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, PATIENCE).unwrap();
-    let received: Blobs = connection.request(&sent, PATIENCE).unwrap();
+    let mut connection = connect_unix(&server.socket, &server.key, Hello::Admin, TIMEOUT).unwrap();
+    let received: Blobs = connection.request(&sent, TIMEOUT).unwrap();
     assert_eq!((received.bytes(), received.0[0].last()), (5 << 30, Some(&7)));
 }
 
@@ -222,7 +220,7 @@ fn a_server_of_another_version_or_without_the_key_learns_nothing_of_us() {
             caller.write_all(&greeting(version, &heard[12..])).unwrap();
             caller.read_to_end(&mut heard).unwrap()
         });
-        match connect_unix(&path, &ClusterKey::generate(), Hello::Admin, PATIENCE).unwrap_err() {
+        match connect_unix(&path, &ClusterKey::generate(), Hello::Admin, TIMEOUT).unwrap_err() {
             Error::WrongVersion { theirs } => assert_eq!((theirs, version), (PROTOCOL_VERSION + 1, theirs)),
             Error::WrongKey => assert_eq!(version, PROTOCOL_VERSION),
             other => panic!("{other}"),
@@ -234,15 +232,15 @@ fn a_server_of_another_version_or_without_the_key_learns_nothing_of_us() {
 #[test]
 fn a_port_with_no_listener_is_refused() {
     let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    assert!(connect_tls(&address, &ClusterKey::generate(), Hello::Admin, PATIENCE).unwrap_err().is_refused());
+    assert!(connect_tls(&address, &ClusterKey::generate(), Hello::Admin, TIMEOUT).unwrap_err().is_refused());
 }
 
 #[test]
 fn a_malformed_frame_closes_only_its_link() {
     let server = Server::start();
     for (good, bad) in server.connect_both_ways(&server.key).into_iter().zip(server.connect_both_ways(&server.key)) {
-        assert!(matches!(bad.unwrap().request::<Blobs>(&u64::MAX, PATIENCE), Err(Error::Closed)));
-        good.unwrap().request::<Blobs>(&Blobs::default(), PATIENCE).unwrap();
+        assert!(matches!(bad.unwrap().request::<Blobs>(&u64::MAX, TIMEOUT), Err(Error::Closed)));
+        good.unwrap().request::<Blobs>(&Blobs::default(), TIMEOUT).unwrap();
     }
 }
 

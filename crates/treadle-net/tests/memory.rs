@@ -1,4 +1,5 @@
-//! One test, because it watches the memory of the whole process.
+//! Checks that freed buffers go back to the kernel. This file has only one test, because the test measures the whole
+//! process.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};

@@ -1,4 +1,5 @@
-//! One test, because it watches the memory of the whole process.
+//! Checks that a trickle of small buffers does not keep a large freed range resident. This file has only one test,
+//! because the test measures the whole process.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};

@@ -1,4 +1,5 @@
-//! The daemon that runs one node. The `treadle` program starts it, and talks to it as [`daemon::admin`] describes.
+//! The daemon that runs one node. The `treadle` program starts the daemon, and talks to it as [`daemon::admin`]
+//! describes.
 
 pub mod daemon;
 pub mod logs;

@@ -1,24 +1,26 @@
-//! How much memory there is: the machine's, and that of each control group that we are in. A container, a systemd unit
-//! or a Slurm job is killed at its own limit, however much the machine has left.
+//! Reads the memory limits that apply to this process: the machine's size, and the limit of each enclosing control
+//! group. A container, a systemd unit or a Slurm job is killed at its own limit, however much memory the machine has
+//! left.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 const LEAST_AVAILABLE_PERCENT: u64 = 10;
 
-/// In bytes.
+/// The memory of the machine or of one control group, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Pool {
+struct MemoryLimit {
     size: u64,
     available: u64,
 }
 
-/// What one version of control groups calls things.
+/// The names of the files and fields in one version of control groups.
 #[derive(Debug)]
 struct Names {
     limit: &'static str,
     usage: &'static str,
-    /// In `memory.stat`: cached files, which count as used but which the kernel drops before it kills.
+    /// The fields of `memory.stat` that count cached files. Those count as used, but the kernel drops them before it
+    /// kills.
     cache: [&'static str; 2],
 }
 
@@ -29,28 +31,29 @@ const V1: Names = Names {
 };
 const V2: Names = Names { limit: "memory.max", usage: "memory.current", cache: ["active_file", "inactive_file"] };
 
-/// In bytes.
+/// Returns the smallest of the limits, in bytes.
 pub fn tightest() -> u64 {
     let system = rustix::system::sysinfo();
-    pools(Path::new("/")).iter().map(|pool| pool.size).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    limits(Path::new("/")).iter().map(|limit| limit.size).fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
+/// Whether less than a tenth of any limit is still available.
 pub fn any_is_near() -> bool {
-    pools(Path::new("/")).iter().any(|pool| pool.available < pool.size / 100 * LEAST_AVAILABLE_PERCENT)
+    limits(Path::new("/")).iter().any(|limit| limit.available < limit.size / 100 * LEAST_AVAILABLE_PERCENT)
 }
 
-fn pools(root: &Path) -> Vec<Pool> {
+fn limits(root: &Path) -> Vec<MemoryLimit> {
     let lines = read(root.join("proc/self/cgroup"));
     let groups = lines.lines().filter_map(|line| groups(&root.join("sys/fs/cgroup"), line)).flatten();
     machine(&read(root.join("proc/meminfo"))).into_iter().chain(groups).collect()
 }
 
-fn machine(meminfo: &str) -> Option<Pool> {
-    Some(Pool { size: field(meminfo, "MemTotal:")? << 10, available: field(meminfo, "MemAvailable:")? << 10 })
+fn machine(meminfo: &str) -> Option<MemoryLimit> {
+    Some(MemoryLimit { size: field(meminfo, "MemTotal:")? << 10, available: field(meminfo, "MemAvailable:")? << 10 })
 }
 
-/// The group that one line of /proc/self/cgroup names, and those above it, as far as they have limits.
-fn groups(mount: &Path, line: &str) -> Option<Vec<Pool>> {
+/// Returns the limits of the group that one line of /proc/self/cgroup names, and of the groups that enclose it.
+fn groups(mount: &Path, line: &str) -> Option<Vec<MemoryLimit>> {
     let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
     let names = match controllers {
         "" => &V2,
@@ -60,13 +63,13 @@ fn groups(mount: &Path, line: &str) -> Option<Vec<Pool>> {
     Some(Path::new(path).ancestors().filter_map(|path| group(&mount.join(controllers).join(path), names)).collect())
 }
 
-fn group(folder: &Path, names: &Names) -> Option<Pool> {
+fn group(folder: &Path, names: &Names) -> Option<MemoryLimit> {
     let number = |name| read(folder.join(name)).trim().parse::<u64>().ok();
-    // The first version writes "no limit" as a number near 2^63.
+    // Version 1 of control groups writes "no limit" as a number near 2^63.
     let size = number(names.limit).filter(|&limit| limit < 1 << 62)?;
     let stat = read(folder.join("memory.stat"));
     let cache: u64 = names.cache.iter().filter_map(|name| field(&stat, name)).sum();
-    Some(Pool { size, available: size.saturating_sub(number(names.usage)?.saturating_sub(cache)) })
+    Some(MemoryLimit { size, available: size.saturating_sub(number(names.usage)?.saturating_sub(cache)) })
 }
 
 fn field(text: &str, name: &str) -> Option<u64> {
@@ -82,36 +85,36 @@ fn read(path: PathBuf) -> String {
 mod tests {
     use super::*;
 
-    fn pools_of(files: &[(&str, &str)]) -> Vec<Pool> {
+    fn limits_of(files: &[(&str, &str)]) -> Vec<MemoryLimit> {
         let root = tempfile::tempdir().unwrap();
         for (path, text) in files {
             fs::create_dir_all(root.path().join(path).parent().unwrap()).unwrap();
             fs::write(root.path().join(path), text).unwrap();
         }
-        pools(root.path())
+        limits(root.path())
     }
 
     #[test]
     fn the_machine_goes_by_what_is_available_not_by_what_is_free() {
-        let pools = pools_of(&[("proc/meminfo", "MemTotal:  8 kB\nMemFree:  1 kB\nMemAvailable:  2 kB\n")]);
-        assert_eq!(pools, [Pool { size: 8192, available: 2048 }]);
+        let limits = limits_of(&[("proc/meminfo", "MemTotal:  8 kB\nMemFree:  1 kB\nMemAvailable:  2 kB\n")]);
+        assert_eq!(limits, [MemoryLimit { size: 8192, available: 2048 }]);
     }
 
     #[test]
     fn a_limit_above_our_own_group_counts_and_cached_files_do_not() {
-        let pools = pools_of(&[
+        let limits = limits_of(&[
             ("proc/self/cgroup", "3:cpu:/outer\n0::/outer/inner\n"),
             ("sys/fs/cgroup/outer/inner/memory.max", "max\n"),
             ("sys/fs/cgroup/outer/memory.max", "1000\n"),
             ("sys/fs/cgroup/outer/memory.current", "990\n"),
             ("sys/fs/cgroup/outer/memory.stat", "shmem 400\ninactive_file 30\nactive_file 20\n"),
         ]);
-        assert_eq!(pools, [Pool { size: 1000, available: 60 }]);
+        assert_eq!(limits, [MemoryLimit { size: 1000, available: 60 }]);
     }
 
     #[test]
     fn the_first_version_has_its_own_names() {
-        let pools = pools_of(&[
+        let limits = limits_of(&[
             ("proc/self/cgroup", "4:memory:/job\n"),
             ("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n"),
             ("sys/fs/cgroup/memory/memory.usage_in_bytes", "5000\n"),
@@ -119,6 +122,6 @@ mod tests {
             ("sys/fs/cgroup/memory/job/memory.usage_in_bytes", "900\n"),
             ("sys/fs/cgroup/memory/job/memory.stat", "inactive_file 1\ntotal_inactive_file 30\n"),
         ]);
-        assert_eq!(pools, [Pool { size: 1000, available: 130 }]);
+        assert_eq!(limits, [MemoryLimit { size: 1000, available: 130 }]);
     }
 }

@@ -1,5 +1,6 @@
-//! The whole cluster at a glance, added up from each node's account of itself. No node keeps such a view: whoever
-//! wants one asks them all. This is also the JSON that the commands print and the dashboard draws.
+//! A summary of the whole cluster, added up from the status that each node reports about itself. No node keeps such a
+//! summary, so a command or a dashboard that wants one asks every node. These types are also the JSON that the commands
+//! print and the dashboard draws.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,7 @@ use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::report::Counters;
 use treadle_core::protocol::resources::{Resources, UNIT};
 
-use crate::daemon::admin::Account;
+use crate::daemon::admin::NodeStatus;
 
 /// The state of a node that has taken the place of a lost one, whose copies are still being replaced.
 pub const CATCHING_UP: &str = "catching up";
@@ -21,9 +22,9 @@ const MOST_FAILURES: usize = 50;
 #[derive(Debug, Serialize)]
 pub struct Overview {
     pub nodes: Vec<NodeRow>,
-    /// The oldest first.
+    /// The oldest job comes first.
     pub jobs: Vec<JobRow>,
-    /// The latest first.
+    /// The most recent failure comes first.
     pub failures: Vec<FailureRow>,
 }
 
@@ -32,13 +33,14 @@ pub struct NodeRow {
     pub node_id: String,
     pub address: String,
     pub pid: u32,
-    /// False while a node is catching up, so that a script which waits for this before the next restart is safe.
+    /// This is false while a node is catching up, so a script that waits for it before restarting the next node is
+    /// safe.
     pub alive: bool,
     pub state: &'static str,
     pub resources: BTreeMap<String, f64>,
     pub store_bytes: u64,
     pub metrics_url: String,
-    /// None if it was not asked, or did not answer.
+    /// This is `None` if the node was not asked, or did not answer.
     pub usage: Option<Usage>,
 }
 
@@ -52,7 +54,7 @@ pub struct Usage {
     pub stored_parts: usize,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
-    /// Bytes that should have two copies, of which this node has the only one within reach.
+    /// Counts the bytes that should have two replicas, but whose only reachable replica is on this node.
     pub under_replicated_bytes: u64,
     pub subscriptions: usize,
     pub slowest_heartbeat_s: Option<f64>,
@@ -64,7 +66,7 @@ pub struct JobRow {
     #[serde(skip)]
     pub id: JobId,
     pub job_id: String,
-    /// None if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
+    /// This is `None` if the driver's node did not answer. The driver's own tasks are then missing from `tasks`.
     pub driver: Option<JobOrigin>,
     /// The driver has stopped answering. Its job keeps its objects and actors, in case it comes back.
     pub driver_is_silent: bool,
@@ -73,7 +75,7 @@ pub struct JobRow {
     pub tasks_running: usize,
     pub workers: usize,
     pub cpus: f64,
-    /// Of the CPUs of the nodes that answered, from 0 to 1.
+    /// The job's fraction, from 0 to 1, of the CPUs of the nodes that answered.
     pub share: f64,
 }
 
@@ -83,23 +85,26 @@ pub struct FailureRow {
     pub what: String,
     pub count: u64,
     pub job_id: Option<String>,
-    /// The node that told of it last.
+    /// The address of the node that reported the failure most recently.
     pub seen_at: String,
 }
 
 impl Overview {
-    pub fn new(mut membership: Vec<MemberState>, accounts: &Map<NodeId, Account>) -> Self {
+    pub fn new(mut membership: Vec<MemberState>, node_statuses: &Map<NodeId, NodeStatus>) -> Self {
         membership.sort_by_key(|member_state| {
             (member_state.status, member_state.member.host.clone(), member_state.member.port)
         });
-        let nodes =
-            membership.iter().map(|member_state| node(member_state, accounts.get(&member_state.member.id))).collect();
-        Self { nodes, jobs: jobs(accounts), failures: failures(accounts) }
+        let nodes = membership
+            .iter()
+            .map(|member_state| node(member_state, node_statuses.get(&member_state.member.id)))
+            .collect();
+        Self { nodes, jobs: jobs(node_statuses), failures: failures(node_statuses) }
     }
 }
 
-fn node(MemberState { member, status, .. }: &MemberState, account: Option<&Account>) -> NodeRow {
-    let is_catching_up = *status == MemberStatus::Alive && account.is_some_and(|account| account.report.is_catching_up);
+fn node(MemberState { member, status, .. }: &MemberState, node_status: Option<&NodeStatus>) -> NodeRow {
+    let is_catching_up =
+        *status == MemberStatus::Alive && node_status.is_some_and(|node_status| node_status.report.is_catching_up);
     NodeRow {
         node_id: member.id.to_string(),
         address: member.address(),
@@ -109,11 +114,11 @@ fn node(MemberState { member, status, .. }: &MemberState, account: Option<&Accou
         resources: amounts(&member.resources),
         store_bytes: member.store_bytes,
         metrics_url: format!("http://{}/metrics", member.http_address()),
-        usage: account.map(usage),
+        usage: node_status.map(usage),
     }
 }
 
-fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
+fn usage(NodeStatus { report, slowest_heartbeat, .. }: &NodeStatus) -> Usage {
     Usage {
         available: amounts(&report.available),
         jobs: report.jobs.len(),
@@ -130,28 +135,29 @@ fn usage(Account { report, slowest_heartbeat, .. }: &Account) -> Usage {
     }
 }
 
-fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
-    let all_cpu: u64 = accounts.values().map(|account| account.report.member_state.member.resources.cpu).sum();
+fn jobs(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<JobRow> {
+    let all_cpu: u64 =
+        node_statuses.values().map(|node_status| node_status.report.member_state.member.resources.cpu).sum();
     let now = treadle_net::unix_seconds();
-    let mut shares = Map::<JobId, Vec<_>>::default();
-    for share in accounts.values().flat_map(|account| &account.shares) {
-        shares.entry(share.job).or_default().push(share);
+    let mut per_node = Map::<JobId, Vec<_>>::default();
+    for stats in node_statuses.values().flat_map(|node_status| &node_status.job_stats) {
+        per_node.entry(stats.job).or_default().push(stats);
     }
     let mut rows = Vec::new();
-    for (id, shares) in shares {
-        let driver = shares.iter().find_map(|share| share.origin.clone());
-        let cpu: u64 = shares.iter().map(|share| share.cpu).sum();
+    for (id, per_node) in per_node {
+        let driver = per_node.iter().find_map(|stats| stats.origin.clone());
+        let cpu: u64 = per_node.iter().map(|stats| stats.cpu).sum();
         let mut tasks = TaskCounts::default();
-        shares.iter().for_each(|share| tasks += share.task_counts);
+        per_node.iter().for_each(|stats| tasks += stats.task_counts);
         rows.push(JobRow {
             id,
             job_id: id.driver.to_string(),
             age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
             driver,
-            driver_is_silent: shares.iter().any(|share| share.driver_is_silent),
+            driver_is_silent: per_node.iter().any(|stats| stats.driver_is_silent),
             tasks,
-            tasks_running: shares.iter().map(|share| share.tasks_running).sum(),
-            workers: shares.iter().map(|share| share.workers).sum(),
+            tasks_running: per_node.iter().map(|stats| stats.tasks_running).sum(),
+            workers: per_node.iter().map(|stats| stats.workers).sum(),
             cpus: cpu as f64 / UNIT as f64,
             share: (cpu as f64 / all_cpu.max(1) as f64).min(1.0),
         });
@@ -160,10 +166,12 @@ fn jobs(accounts: &Map<NodeId, Account>) -> Vec<JobRow> {
     rows
 }
 
-fn failures(accounts: &Map<NodeId, Account>) -> Vec<FailureRow> {
-    let mut told: Vec<_> = accounts
+fn failures(node_statuses: &Map<NodeId, NodeStatus>) -> Vec<FailureRow> {
+    let mut told: Vec<_> = node_statuses
         .values()
-        .flat_map(|account| account.incidents.iter().map(move |recent| (recent, &account.report.member_state.member)))
+        .flat_map(|node_status| {
+            node_status.incidents.iter().map(move |recent| (recent, &node_status.report.member_state.member))
+        })
         .collect();
     told.sort_by_key(|(recent, _)| recent.age);
     let (mut rows, mut places) = (Vec::<FailureRow>::new(), Map::<&Incident, usize>::default());

@@ -1,4 +1,4 @@
-//! Real node processes carrying frames between drivers that are no more than links.
+//! Tests real node processes, which relay frames between stub drivers that consist only of a link.
 
 #![expect(clippy::disallowed_types, reason = "these drivers have no owner to write their packets")]
 
@@ -23,7 +23,7 @@ use treadle_net::memory::{Buffer, fill_blocks};
 use treadle_net::{ClusterKey, Connection, Hello, connect_tls, connect_unix};
 use treadle_node::daemon::admin::{Reply, Request};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const DRIVER: Hello = Hello::Driver { returning: None };
 
 struct Node {
@@ -43,7 +43,7 @@ impl Node {
         Self { process, address, socket: entry.socket, key: ClusterKey::load(&entry.key_file).unwrap() }
     }
 
-    /// One with a single thread, and one with several.
+    /// Starts one node with a single thread, and one with several threads.
     fn pair(home: &TempDir) -> (Self, Self) {
         let small = Self::start(home, &["--cpus=1"]);
         let large = Self::start(home, &["--cpus=16", "--join", &small.address]);
@@ -51,19 +51,17 @@ impl Node {
     }
 
     fn connect(&self, hello: Hello) -> Connection {
-        connect_unix(&self.socket, &self.key, hello, PATIENCE).unwrap()
+        connect_unix(&self.socket, &self.key, hello, TIMEOUT).unwrap()
     }
 
-    /// Keeps giving it something to send to `node`, and returns whether it lists that as dead within the time.
+    /// Keeps giving this node packets for `node`, and returns whether this node lists `node` as dead within the time.
     fn finds_dead(&self, node: NodeId, within: Duration) -> bool {
         let (mut admin, mut driver, deadline) =
             (self.connect(Hello::Admin), self.connect(DRIVER), Instant::now() + within);
         while Instant::now() < deadline {
             driver.sender.queue(&packet(endpoint(&driver), node.into(), Lane::Main, 0, &Bytes::new()));
-            driver.sender.flush_by(Instant::now() + PATIENCE).unwrap();
-            let Reply::Membership(membership) = admin.request(&Request::Membership, PATIENCE).unwrap() else {
-                panic!()
-            };
+            driver.sender.flush_by(Instant::now() + TIMEOUT).unwrap();
+            let Reply::Membership(membership) = admin.request(&Request::Membership, TIMEOUT).unwrap() else { panic!() };
             if membership
                 .iter()
                 .any(|member_state| member_state.member.id == node && member_state.status == MemberStatus::Dead)
@@ -76,11 +74,9 @@ impl Node {
     }
 
     fn await_status_of(&self, other: &Node, status: MemberStatus) {
-        let (mut admin, deadline) = (self.connect(Hello::Admin), Instant::now() + PATIENCE);
+        let (mut admin, deadline) = (self.connect(Hello::Admin), Instant::now() + TIMEOUT);
         loop {
-            let Reply::Membership(membership) = admin.request(&Request::Membership, PATIENCE).unwrap() else {
-                panic!()
-            };
+            let Reply::Membership(membership) = admin.request(&Request::Membership, TIMEOUT).unwrap() else { panic!() };
             if membership
                 .iter()
                 .any(|member_state| member_state.member.pid == other.process.id() && member_state.status == status)
@@ -115,7 +111,7 @@ fn packet(from: Endpoint, to: Endpoint, lane: Lane, sequence: u64, payload: &Byt
 
 /// Sends `count` payloads on each lane, and checks that as many arrive from the other driver, whole and in order.
 fn exchange(driver: &mut Connection, other: Endpoint, payloads: &[Bytes], count: u64) {
-    let (us, deadline) = (endpoint(driver), Instant::now() + PATIENCE);
+    let (us, deadline) = (endpoint(driver), Instant::now() + TIMEOUT);
     let payload = |sequence: u64| &payloads[sequence as usize % payloads.len()];
     for (sequence, lane) in (0..count).flat_map(|sequence| [(sequence, Lane::Main), (sequence, Lane::Bulk)]) {
         driver.sender.queue(&packet(us, other, lane, sequence, payload(sequence)));
@@ -142,9 +138,9 @@ fn frames_cross_two_nodes_both_ways_at_once_whole_and_in_order() {
     let home = tempfile::tempdir().unwrap();
     let (small, large) = Node::pair(&home);
     let mut local = small.connect(DRIVER);
-    let mut remote = connect_tls(&large.address, &large.key, DRIVER, PATIENCE).unwrap();
+    let mut remote = connect_tls(&large.address, &large.key, DRIVER, TIMEOUT).unwrap();
     for (node, driver) in [(&small, &mut local), (&large, &mut remote)] {
-        let answer: Frame = driver.request(&Frame::WatchRequest { watching: Vec::new() }, PATIENCE).unwrap();
+        let answer: Frame = driver.request(&Frame::WatchRequest { watching: Vec::new() }, TIMEOUT).unwrap();
         assert!(matches!(answer, Frame::HealthReport(_)), "{} answered {answer:?}", node.address);
     }
     let payloads = [10, 9000, 125_000, 3 << 20].map(|len| {
@@ -180,7 +176,8 @@ fn a_paused_neighbour_falls_silent_and_comes_back() {
 
 #[test]
 fn whoever_answers_at_a_nodes_address_proves_its_death_only_by_advertising_that_address() {
-    // It leads to loopback, but does not look it. There, any refusal would be proof.
+    // This address leads to loopback but does not look like it. On a recognised loopback address, any refusal would
+    // prove a death.
     const AFAR: &str = "--advertise=127.1";
     let home = tempfile::tempdir().unwrap();
     let observer = Node::start(&home, &["--cpus=1"]);
@@ -195,5 +192,5 @@ fn whoever_answers_at_a_nodes_address_proves_its_death_only_by_advertising_that_
     assert!(!observer.finds_dead(id, Duration::from_secs(4)));
     drop(bystander);
     let _successor = Node::start(&home, &["--cpus=1", &key, &port, AFAR]);
-    assert!(observer.finds_dead(id, PATIENCE));
+    assert!(observer.finds_dead(id, TIMEOUT));
 }

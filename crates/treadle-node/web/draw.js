@@ -1,4 +1,4 @@
-// Making elements and words. Text only ever becomes text nodes, so nothing that a job names can become markup.
+// Helpers that make elements and format values. Text only becomes text nodes, so a job's name can never become markup.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -9,7 +9,7 @@ export function element(tag, className, ...children) {
   return made;
 }
 
-// `parts` are pairs of a class and a fraction of the width.
+// Draws a bar. `parts` are pairs of a class and a fraction of the width.
 export function bar(...parts) {
   const pieces = parts.map(([className, fraction]) => {
     const piece = element("i", className);
@@ -19,7 +19,7 @@ export function bar(...parts) {
   return element("div", "bar", ...pieces);
 }
 
-// Touches only the children that differ, so that text can be selected and copied from a live page.
+// Replaces only the children that differ, so that text can be selected and copied from a live page.
 export function show(parent, children) {
   children.forEach((child, place) => {
     const old = parent.childNodes[place];

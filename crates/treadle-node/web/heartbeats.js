@@ -1,4 +1,4 @@
-// Heartbeat round trips since the page was opened, on a scale that shows both a healthy and a troubled cluster.
+// Plots heartbeat round trips since the page was opened, on a scale that suits both a healthy and an overloaded cluster.
 
 import { byId, milliseconds, show } from "./draw.js";
 

@@ -1,4 +1,4 @@
-// The table of jobs, and the list of failures.
+// Draws the table of jobs and the list of failures.
 
 import { bar, byId, count, duration, element, ratio, show } from "./draw.js";
 

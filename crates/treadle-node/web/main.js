@@ -1,4 +1,4 @@
-// Asks this node for the overview while the page can be seen. A hidden page asks nothing, so the survey can end.
+// Asks this node for the overview while the page is visible. A hidden page asks nothing, so the node stops polling.
 
 import { byId, bytes, count, element, show, sum, workers } from "./draw.js";
 import { drawHeartbeats } from "./heartbeats.js";

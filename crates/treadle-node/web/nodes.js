@@ -1,8 +1,8 @@
-// The map: a tile for each node, as large as their number allows, and the names of those that are unwell.
+// Draws a tile for each node, as large as the number of nodes allows, and names the nodes that are unhealthy.
 
 import { byId, bytes, count, element, milliseconds, percent, ratio, show, workers } from "./draw.js";
 
-// The most nodes for each size of tile.
+// For each size of tile, the largest number of nodes at which that size is used.
 const SIZES = [[24, "cards"], [150, "large"], [500, "medium"], [Infinity, "small"]];
 const MOST_NAMED = 12;
 const WORDS = {
@@ -19,7 +19,7 @@ export const busy = (node) => cpus(node) - (node.usage.available.CPU ?? 0);
 const slots = (node) => `${count(busy(node))} of ${count(cpus(node))} CPUs`;
 export const health = (node) => (node.alive && !node.usage && node.state !== "degraded" ? "silent" : node.state);
 
-// One for each address, in an order that stays put: a node that has been replaced is of no more interest.
+// Returns one node for each address, in a stable order. A node that another has replaced is left out.
 export function current(nodes) {
   const latest = new Map(nodes.toReversed().map((node) => [node.address, node]));
   return [...latest.values()].sort((a, b) => byAddress.compare(a.address, b.address));
@@ -32,12 +32,12 @@ export function drawNodes(nodes) {
   show(byId("map"), nodes.map((node) => tile(node, size === "cards")));
 
   const order = ["silent", "degraded", "draining", "dead"];
-  const unwell = size === "cards" ? [] : order.flatMap((state) => nodes.filter((node) => health(node) === state));
-  const named = unwell.slice(0, MOST_NAMED).map((node) => {
+  const unhealthy = size === "cards" ? [] : order.flatMap((state) => nodes.filter((node) => health(node) === state));
+  const named = unhealthy.slice(0, MOST_NAMED).map((node) => {
     return element("li", "", element("i", `swatch ${health(node)}`), `${node.address} ${WORDS[health(node)]}`);
   });
-  const rest = unwell.length > MOST_NAMED ? [element("li", "", `and ${count(unwell.length - MOST_NAMED)} more`)] : [];
-  show(byId("unwell"), [...named, ...rest]);
+  const rest = unhealthy.length > MOST_NAMED ? [element("li", "", `and ${count(unhealthy.length - MOST_NAMED)} more`)] : [];
+  show(byId("unhealthy"), [...named, ...rest]);
   drawDetail();
 }
 

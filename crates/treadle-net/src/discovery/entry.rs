@@ -1,4 +1,4 @@
-//! What a node says of itself in the state folder, and which addresses mean that node.
+//! The file that a node writes about itself in the state folder, and the rules for which addresses refer to that node.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -12,10 +12,10 @@ use crate::{host_name, pid_namespace};
 /// What another process needs in order to reach a node, or to clean up after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// In hexadecimal.
+    /// The node's id, in hexadecimal.
     pub node_id: String,
     pub pid: u32,
-    /// `pid` means nothing outside this namespace: see [`pid_namespace`].
+    /// The PID namespace in which `pid` is valid. See [`pid_namespace`].
     pub pid_namespace: u64,
     /// The advertised `HOST:PORT`.
     pub address: String,
@@ -23,13 +23,13 @@ pub struct Entry {
     pub folder: PathBuf,
     pub socket: PathBuf,
     pub key_file: PathBuf,
-    /// Belongs to the one driver that started it, so "auto" never picks it.
+    /// Whether the node belongs to the one driver that started it. The address "auto" never picks such a node.
     pub embedded: bool,
     pub started: SystemTime,
 }
 
 impl Entry {
-    /// Whether its process can be signalled from here.
+    /// Whether the node's process can be signalled from this PID namespace.
     pub fn is_visible(&self) -> bool {
         self.pid_namespace == pid_namespace()
     }

@@ -1,4 +1,4 @@
-//! Why a node, or a folder for one, cannot be found or used.
+//! The errors of finding a node, or of using the folder for one.
 
 use std::io;
 use std::path::{Path, PathBuf};

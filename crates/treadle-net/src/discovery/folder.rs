@@ -1,4 +1,4 @@
-//! Folders that hold keys, code and objects, and so belong to one user.
+//! Creates folders that hold keys, code and objects, and that must therefore belong to one user.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -9,12 +9,13 @@ use super::error::{DiscoveryError, unusable};
 /// Makes the folder if need be, closes it to other users, and returns its absolute path.
 pub fn private_folder(path: &Path) -> Result<PathBuf, DiscoveryError> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable(path))?;
-    // Anyone can plant a folder or a link in /tmp, so both the name and what it leads to must be ours.
+    // Anyone can plant a folder or a symbolic link in /tmp, so both the name and its target must belong to this user.
     let (name, folder) = (path.symlink_metadata().map_err(unusable(path))?, path.metadata().map_err(unusable(path))?);
     if name.uid() != user_id() || folder.uid() != user_id() {
         return Err(DiscoveryError::NotOurs(path.to_owned()));
     }
-    // Others may have left something in it for us to run, or may need it, as they do /tmp.
+    // Other users may have left code in a world-writable folder for this user to run, or may need the folder, as they
+    // need /tmp.
     if folder.mode() & libc::S_IWOTH != 0 {
         return Err(DiscoveryError::Shared(path.to_owned()));
     }

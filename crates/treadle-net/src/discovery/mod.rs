@@ -17,19 +17,19 @@ use self::error::unusable;
 pub use self::folder::private_folder;
 use self::folder::user_id;
 
-/// Stands for the cluster that was started last on this machine.
+/// The address that stands for the cluster that was started last on this machine.
 pub const AUTO: &str = "auto";
 
 /// How to reach the node that an address names.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Target {
     pub address: String,
-    /// Its Unix socket, if it runs on this machine as this user.
+    /// The node's Unix socket, if the node runs on this machine as this user.
     pub socket: Option<PathBuf>,
     pub key_file: PathBuf,
 }
 
-/// Keeps an entry live. Dropping it removes the entry.
+/// Holds the lock that marks an entry as live. Dropping the registration removes the entry.
 #[derive(Debug)]
 pub struct Registration {
     path: PathBuf,
@@ -38,7 +38,7 @@ pub struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        // If this fails, the entry is stale as soon as the lock goes.
+        // If the removal fails, the entry becomes stale as soon as the lock is released.
         let _ = fs::remove_file(&self.path);
     }
 }
@@ -74,12 +74,12 @@ impl Home {
         Ok(Registration { path, _lock: lock })
     }
 
-    /// The nodes that are running, latest first.
+    /// Lists the nodes that are running, the most recently started first.
     pub fn live(&self) -> Result<Vec<Entry>, DiscoveryError> {
         self.entries(true)
     }
 
-    /// The nodes that ended without cleaning up.
+    /// Lists the nodes that ended without cleaning up.
     pub fn stale(&self) -> Result<Vec<Entry>, DiscoveryError> {
         self.entries(false)
     }
@@ -93,7 +93,7 @@ impl Home {
         }
     }
 
-    /// The running node that `address` names, if it is on this machine.
+    /// Returns the running node that `address` names, if that node is on this machine.
     pub fn find(&self, address: &str) -> Result<Option<Entry>, DiscoveryError> {
         let mut live = self.live()?.into_iter();
         if address == AUTO {
@@ -103,8 +103,9 @@ impl Home {
         Ok(live.find(|entry| entry.answers_to(host, port)))
     }
 
-    /// The key is `key_file` if given, and a local node's own otherwise. For a node elsewhere it is
-    /// `$TREADLE_KEY_FILE`, or else that of the cluster to which this machine belongs.
+    /// Works out how to reach `address`, and with which key. The key is `key_file` if that is given, and otherwise a
+    /// local node's own key. For a node elsewhere, the key is `$TREADLE_KEY_FILE`, or else the key of the cluster to
+    /// which this machine belongs.
     pub fn locate(&self, address: &str, key_file: Option<&Path>) -> Result<Target, DiscoveryError> {
         let given = key_file.map(Path::to_owned);
         match self.find(address)? {
@@ -132,7 +133,7 @@ impl Home {
         let paths = fs::read_dir(&self.0).map_err(unusable(&self.0))?.flatten().map(|file| file.path());
         let mut entries: Vec<Entry> = paths
             .filter(|path| path.extension().is_some_and(|extension| extension == "json"))
-            .filter_map(|path| File::open(path).ok()) // Its node may have left since the listing.
+            .filter_map(|path| File::open(path).ok()) // The node may have left since the folder was listed.
             .filter(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) == live)
             .filter_map(|file| serde_json::from_reader(io::BufReader::new(file)).ok())
             .collect();

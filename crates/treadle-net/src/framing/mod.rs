@@ -1,13 +1,13 @@
-//! Values on a byte stream. The reader and the writer do no I/O of their own, so they serve any kind of socket.
+//! Encodes values as frames on a byte stream. The reader and the writer do no I/O, so they serve any kind of socket.
 //!
 //! ```text
 //! frame       head's length: u32, attachments: u32, head, attachment...
-//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or were kept
+//! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or cached
 //! ```
 //!
-//! On a Unix socket the first frame may be no more than a mark that comes with the sender's hatch.
+//! On a Unix socket the stream may begin with a marker, which carries the descriptor of the sender's arena.
 
-mod kept;
+mod dedup_cache;
 mod reader;
 mod unix;
 mod writer;
@@ -20,18 +20,18 @@ pub use writer::FrameWriter;
 use crate::error::{Error, Result};
 
 const PREFIX_BYTES: usize = 8;
-const HATCH_MARK: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
-const LABEL_BYTES: usize = 16;
-/// Set in a label's kind.
-const KEEP: u8 = 0x80;
+const ARENA_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
+const HEADER_BYTES: usize = 16;
+/// This bit of a header's kind tells the reader to add the attachment to its [`dedup_cache`].
+const CACHE_FLAG: u8 = 0x80;
 const LONGEST_HEAD: usize = 1 << 30;
 const MOST_ATTACHMENTS: usize = 1 << 24;
 const LONGEST_ATTACHMENT: u64 = 1 << 38;
-/// The writer never sends more descriptors than this ahead of their labels.
+/// The writer never sends more descriptors than this ahead of their attachment headers.
 const MOST_DESCRIPTORS: usize = 64;
 const SCRATCH_BYTES: usize = 256 << 10;
 
-/// How much of what a socket held one read took.
+/// How much of the bytes that were waiting in a socket one read took.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Received {
     Nothing,
@@ -39,60 +39,62 @@ pub enum Received {
     Everything,
 }
 
-/// Space to read into. It belongs to the thread, so that an idle link has none.
+/// Lends a buffer to read into. The buffer belongs to the thread, so an idle link holds none.
 pub(crate) fn with_scratch<R>(read: impl FnOnce(&mut [u8]) -> R) -> R {
     thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; SCRATCH_BYTES]));
     SCRATCH.with_borrow_mut(|scratch| read(scratch))
 }
 
-/// What comes before each attachment.
+/// The header that precedes each attachment.
 #[derive(Clone, Copy, Debug)]
-struct Label {
+struct AttachmentHeader {
     kind: Kind,
     len: usize,
-    /// Later ones may repeat it.
-    keep: bool,
+    /// Whether the reader is to cache the attachment, so that later attachments can repeat it.
+    is_cached: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
-    /// The bytes follow.
+    /// The bytes follow the header.
     Private,
-    /// The bytes follow. The sender had them in shared memory, and so should the receiver.
+    /// The bytes follow the header. The sender had them in shared memory, and the receiver should put them there too.
     Shareable,
-    /// The bytes are in the file that came with this label.
+    /// The bytes are in the file whose descriptor came with this header.
     Descriptor { offset: u64 },
-    /// The bytes are in a block of the sender's hatch.
+    /// The bytes are in a block of the sender's arena.
     Block { offset: u64 },
-    /// The bytes came earlier, and have this place among those that are kept.
-    Repeat { place: usize },
+    /// The bytes were sent earlier, and have this index in the link's [`dedup_cache`].
+    Repeat { index: usize },
 }
 
-impl Label {
-    fn to_bytes(self) -> [u8; LABEL_BYTES] {
+impl AttachmentHeader {
+    fn to_bytes(self) -> [u8; HEADER_BYTES] {
         let (kind, offset) = match self.kind {
             Kind::Private => (0, 0),
             Kind::Shareable => (1, 0),
             Kind::Descriptor { offset } => (2, offset),
             Kind::Block { offset } => (3, offset),
-            Kind::Repeat { place } => (4, place as u64),
+            Kind::Repeat { index } => (4, index as u64),
         };
-        let kind = if self.keep { kind | KEEP } else { kind };
+        let kind = if self.is_cached { kind | CACHE_FLAG } else { kind };
         (u128::from(offset) << 64 | (self.len as u128) << 8 | u128::from(kind)).to_le_bytes()
     }
 
     fn parse(bytes: &[u8]) -> Result<Self> {
-        let bits = u128::from_le_bytes(bytes.try_into().expect("the reader took a label's length"));
-        let kind = match bits as u8 & !KEEP {
+        let bits = u128::from_le_bytes(bytes.try_into().expect("the reader took a header's length"));
+        let kind = match bits as u8 & !CACHE_FLAG {
             0 => Kind::Private,
             1 => Kind::Shareable,
             2 => Kind::Descriptor { offset: (bits >> 64) as u64 },
             3 => Kind::Block { offset: (bits >> 64) as u64 },
-            4 => Kind::Repeat { place: (bits >> 64) as usize },
+            4 => Kind::Repeat { index: (bits >> 64) as usize },
             _ => return Err(Error::BadFrame("an attachment is of no known kind")),
         };
         match bits as u64 >> 8 {
-            len @ 1..=LONGEST_ATTACHMENT => Ok(Self { kind, len: len as usize, keep: bits as u8 & KEEP != 0 }),
+            len @ 1..=LONGEST_ATTACHMENT => {
+                Ok(Self { kind, len: len as usize, is_cached: bits as u8 & CACHE_FLAG != 0 })
+            }
             _ => Err(Error::BadFrame("an attachment is empty or too long")),
         }
     }

@@ -1,4 +1,5 @@
-//! Frames from bytes that arrive in any portions. Between frames a reader holds only what it was told to keep.
+//! Decodes frames from a stream whose bytes arrive in portions of any size. Between frames a reader holds no memory
+//! other than its cache of deduplicated attachments.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -8,27 +9,29 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use treadle_core::protocol::wire;
 
-use super::kept::Kept;
-use super::{HATCH_MARK, Kind, LABEL_BYTES, LONGEST_HEAD, Label, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES};
+use super::dedup_cache::DedupCache;
+use super::{
+    ARENA_MARKER, AttachmentHeader, HEADER_BYTES, Kind, LONGEST_HEAD, MOST_ATTACHMENTS, MOST_DESCRIPTORS, PREFIX_BYTES,
+};
 use crate::error::{Error, Result};
-use crate::memory::{self, Buffer, FarHatch};
+use crate::memory::{self, Buffer, PeerArena};
 
-/// How much of an attachment's memory is made ready at a time.
+/// An attachment's pages are requested from the kernel in steps of this size, as its bytes arrive.
 const PREPARE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct FrameReader {
     stores: bool,
-    hatch: Option<FarHatch>,
+    arena: Option<PeerArena>,
     expecting: Expecting,
-    /// The start of a prefix, head or label whose end has not come.
+    /// The first bytes of a prefix, head or attachment header whose remaining bytes have not arrived.
     partial: Vec<u8>,
     head: Vec<u8>,
     attachments: Vec<Bytes>,
     attachments_due: usize,
     files: VecDeque<OwnedFd>,
-    kept: Kept,
-    keeps_next: bool,
+    dedup_cache: DedupCache,
+    caches_next: bool,
 }
 
 #[derive(Debug, Default)]
@@ -36,7 +39,7 @@ enum Expecting {
     #[default]
     Prefix,
     Head(usize),
-    Label,
+    AttachmentHeader,
     Body {
         buffer: Buffer,
         filled: usize,
@@ -45,8 +48,8 @@ enum Expecting {
 }
 
 impl FrameReader {
-    /// A reader for a process that keeps attachments and passes them on. Shared ones cost it a descriptor each, and
-    /// those that come through a hatch are copied out of it.
+    /// Returns a reader for a process that stores attachments and passes them on. Each shared attachment costs such a
+    /// process a descriptor, and attachments that come through an arena are copied out of the arena.
     pub fn for_a_store() -> Self {
         Self { stores: true, ..Self::default() }
     }
@@ -55,7 +58,8 @@ impl FrameReader {
         !self.partial.is_empty() || !matches!(self.expecting, Expecting::Prefix)
     }
 
-    /// Where the next bytes belong, if they are an attachment's. Read straight into it, and call [`Self::filled`].
+    /// Returns the memory for the next bytes if they belong to an attachment, and an empty slice otherwise. The caller
+    /// reads straight into that memory, and then calls [`Self::filled`].
     pub fn destination(&mut self) -> &mut [u8] {
         let Expecting::Body { buffer, filled, prepared } = &mut self.expecting else { return &mut [] };
         if filled == prepared {
@@ -84,7 +88,7 @@ impl FrameReader {
             let wanted = match self.expecting {
                 Expecting::Prefix => PREFIX_BYTES,
                 Expecting::Head(len) => len,
-                Expecting::Label => LABEL_BYTES,
+                Expecting::AttachmentHeader => HEADER_BYTES,
                 Expecting::Body { .. } => {
                     let count = std::io::Read::read(&mut bytes, self.destination())?;
                     self.filled(count, frames)?;
@@ -108,7 +112,7 @@ impl FrameReader {
 
     pub(super) fn add_file(&mut self, file: OwnedFd) -> Result<()> {
         self.files.push_back(file);
-        // One read can hold labels of one batch of descriptors and bring the next batch.
+        // One read can hold the headers for one batch of descriptors, and also bring the next batch.
         (self.files.len() <= 2 * MOST_DESCRIPTORS).then_some(()).ok_or(Error::BadFrame("too many descriptors"))
     }
 
@@ -116,14 +120,14 @@ impl FrameReader {
         self.files.pop_front().ok_or(Error::BadFrame("a descriptor did not arrive"))
     }
 
-    /// Takes the whole of what was expected.
+    /// Handles a complete prefix, head or attachment header.
     fn step<T: DeserializeOwned>(&mut self, bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
         match mem::take(&mut self.expecting) {
-            Expecting::Prefix if bytes == HATCH_MARK => self.hatch = Some(FarHatch::open(&self.next_file()?)?),
+            Expecting::Prefix if bytes == ARENA_MARKER => self.arena = Some(PeerArena::open(&self.next_file()?)?),
             Expecting::Prefix => return self.begin_frame(bytes),
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
-            Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::Label),
-            Expecting::Label => return self.begin_attachment(Label::parse(bytes)?, frames),
+            Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::AttachmentHeader),
+            Expecting::AttachmentHeader => return self.begin_attachment(AttachmentHeader::parse(bytes)?, frames),
             Expecting::Body { .. } => unreachable!("bodies go straight to their destination"),
         }
         Ok(())
@@ -139,23 +143,24 @@ impl FrameReader {
         Ok(())
     }
 
-    fn begin_attachment<T: DeserializeOwned>(&mut self, label: Label, frames: &mut Vec<T>) -> Result<()> {
-        self.keeps_next = label.keep;
-        let buffer = match label.kind {
-            Kind::Shareable if self.stores => Buffer::shared(label.len)?,
-            Kind::Shareable | Kind::Private => Buffer::private(label.len)?,
+    fn begin_attachment<T: DeserializeOwned>(&mut self, header: AttachmentHeader, frames: &mut Vec<T>) -> Result<()> {
+        self.caches_next = header.is_cached;
+        let buffer = match header.kind {
+            Kind::Shareable if self.stores => Buffer::shared(header.len)?,
+            Kind::Shareable | Kind::Private => Buffer::private(header.len)?,
             Kind::Descriptor { offset } => {
-                let view = memory::map(self.next_file()?, offset, label.len, self.stores)?;
+                let view = memory::map(self.next_file()?, offset, header.len, self.stores)?;
                 return self.attached(view, frames);
             }
             Kind::Block { offset } => {
-                let block = self.hatch.as_ref().and_then(|hatch| hatch.receive(offset as usize, label.len));
-                let block = block.ok_or(Error::BadFrame("a block is in no hatch"))?;
+                let block = self.arena.as_ref().and_then(|arena| arena.receive(offset as usize, header.len));
+                let block = block.ok_or(Error::BadFrame("a block is in no arena"))?;
                 return self.attached(if self.stores { Buffer::copy_of(&block)? } else { block }, frames);
             }
-            Kind::Repeat { place } => {
-                let kept = self.kept.at(place).filter(|kept| kept.len() == label.len);
-                return self.attached(kept.ok_or(Error::BadFrame("a repeat is of nothing that was kept"))?, frames);
+            Kind::Repeat { index } => {
+                let cached = self.dedup_cache.at(index).filter(|cached| cached.len() == header.len);
+                return self
+                    .attached(cached.ok_or(Error::BadFrame("a repeated attachment is not in the cache"))?, frames);
             }
         };
         self.expecting = Expecting::Body { buffer, filled: 0, prepared: 0 };
@@ -163,12 +168,12 @@ impl FrameReader {
     }
 
     fn attached<T: DeserializeOwned>(&mut self, attachment: Bytes, frames: &mut Vec<T>) -> Result<()> {
-        if self.keeps_next {
-            self.kept.add(&attachment);
+        if self.caches_next {
+            self.dedup_cache.add(&attachment);
         }
         self.attachments.push(attachment);
         if self.attachments.len() < self.attachments_due {
-            self.expecting = Expecting::Label;
+            self.expecting = Expecting::AttachmentHeader;
         } else {
             frames.push(wire::decode(&mem::take(&mut self.head), mem::take(&mut self.attachments))?);
         }

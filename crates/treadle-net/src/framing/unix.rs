@@ -1,4 +1,4 @@
-//! Frames and their descriptors on a Unix socket. Nothing here blocks.
+//! Sends and receives frames, with their descriptors, on a Unix socket. Nothing here blocks.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -11,21 +11,21 @@ use rustix::net::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{FrameReader, FrameWriter, HATCH_MARK, MOST_DESCRIPTORS, Received, with_scratch};
+use super::{ARENA_MARKER, FrameReader, FrameWriter, MOST_DESCRIPTORS, Received, with_scratch};
 use crate::error::{Error, Result};
-use crate::memory::Hatch;
+use crate::memory::SharedArena;
 
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS));
 
 impl FrameWriter {
-    /// A writer for a socket that has carried no frame, and whose other end is a [`FrameReader`]. If descriptors are
-    /// too scarce to make or send a hatch, it does without.
+    /// Returns a writer for a socket that has carried no frame yet, and whose other end is a [`FrameReader`]. If there
+    /// are too few descriptors to create or send an arena, the writer works without one.
     pub(crate) fn open_on(socket: BorrowedFd<'_>) -> Self {
-        // A Unix socket takes so short a write whole, or not at all.
-        let offer = |(hatch, file): (Hatch, _)| {
-            send(socket, &[IoSlice::new(&HATCH_MARK)], &[AsFd::as_fd(&file)]).map(|_| hatch)
+        // A Unix socket accepts a write this short either whole or not at all.
+        let offer = |(arena, file): (SharedArena, _)| {
+            send(socket, &[IoSlice::new(&ARENA_MARKER)], &[AsFd::as_fd(&file)]).map(|_| arena)
         };
-        Self::sharing_memory(Hatch::new().and_then(offer).ok())
+        Self::sharing_memory(SharedArena::new().and_then(offer).ok())
     }
 
     /// Writes once. Fails with `WouldBlock` if the socket is full.
@@ -48,7 +48,7 @@ fn send(socket: BorrowedFd<'_>, slices: &[IoSlice<'_>], files: &[BorrowedFd<'_>]
 }
 
 impl FrameReader {
-    /// Reads once.
+    /// Reads from the socket once, and appends the frames that the read completes.
     pub(crate) fn receive_on<T: DeserializeOwned>(
         &mut self,
         socket: BorrowedFd<'_>,
@@ -59,7 +59,8 @@ impl FrameReader {
             let mut control = RecvAncillaryBuffer::new(&mut space);
             let destination = self.destination();
             let direct = destination.len();
-            // Whatever follows an attachment is likely to be another, and is better not read into the scratch space.
+            // An attachment is likely to be followed by another, which should be read into its own buffer and not into
+            // the scratch space.
             let spare = if direct == 0 { scratch.len() / 4 } else { 4096 };
             let mut slices = [IoSliceMut::new(destination), IoSliceMut::new(&mut scratch[..spare])];
             let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
@@ -70,7 +71,8 @@ impl FrameReader {
             if count == 0 {
                 return Err(Error::Closed);
             }
-            // A read stops at descriptors, so then even a short one says nothing of what is left.
+            // A read stops at a message with descriptors, so in that case even a short read does not show that the
+            // socket is empty.
             let mut drained = count < direct + spare;
             for message in control.drain() {
                 if let RecvAncillaryMessage::ScmRights(mut files) = message {

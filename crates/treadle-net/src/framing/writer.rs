@@ -1,4 +1,4 @@
-//! Frames waiting to be written. Whatever has piled up goes out in one write.
+//! Queues encoded frames until the socket can take them. All the frames that have accumulated go out in one write.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -8,46 +8,47 @@ use bytes::{Buf, Bytes};
 use serde::Serialize;
 use treadle_core::protocol::wire::{self, Attachment, SHARE_FROM_BYTES};
 
-use super::kept::Kept;
-use super::{Kind, LABEL_BYTES, Label, MOST_DESCRIPTORS};
-use crate::memory::{self, Hatch, Place};
+use super::dedup_cache::DedupCache;
+use super::{AttachmentHeader, HEADER_BYTES, Kind, MOST_DESCRIPTORS};
+use crate::memory::{self, FileLocation, SharedArena};
 
-/// The kernel's limit for one write.
+/// The kernel's limit on the number of slices in one write.
 const MOST_SLICES: usize = 1024;
-/// Offering a socket more than this only makes work for the next try.
+/// A socket takes no more than this at once, so gathering more slices would be wasted work.
 const MOST_BYTES_A_WRITE: usize = 4 << 20;
-/// Below this, copying a slice costs less than giving it a place of its own in a write.
+/// Below this size, copying a slice costs less than giving it an entry of its own in a vectored write.
 const COPY_BELOW_BYTES: usize = 1024;
 const IDLE_CAPACITY_BYTES: usize = 2048;
 
 #[derive(Debug, Default)]
 pub struct FrameWriter {
     passes_descriptors: bool,
-    hatch: Option<Hatch>,
+    arena: Option<SharedArena>,
     chunks: VecDeque<Chunk>,
-    /// Small things that come after all the chunks.
+    /// Small, copied slices that are written after all the chunks.
     tail: Vec<u8>,
     queued_bytes: usize,
-    kept: Kept,
+    dedup_cache: DedupCache,
 }
 
 #[derive(Debug)]
 enum Chunk {
     Plain(Bytes),
-    /// A label, and until it has been sent, the file that it speaks of and the bytes that it stands for.
+    /// An attachment header. Until its descriptor has been sent, `unsent` has the file and the bytes that the header
+    /// refers to.
     Descriptor {
-        label: Bytes,
-        unsent: Option<(Place, Bytes)>,
+        header: Bytes,
+        unsent: Option<(FileLocation, Bytes)>,
     },
 }
 
 impl FrameWriter {
-    pub(super) fn sharing_memory(hatch: Option<Hatch>) -> Self {
-        Self { passes_descriptors: true, hatch, ..Self::default() }
+    pub(super) fn sharing_memory(arena: Option<SharedArena>) -> Self {
+        Self { passes_descriptors: true, arena, ..Self::default() }
     }
 
-    pub(crate) fn hatch(&self) -> Option<&Hatch> {
-        self.hatch.as_ref()
+    pub(crate) fn arena(&self) -> Option<&SharedArena> {
+        self.arena.as_ref()
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -72,32 +73,34 @@ impl FrameWriter {
     }
 
     fn attach_deduplicated(&mut self, bytes: &Bytes) {
-        if let Some(place) = self.kept.place_of(bytes) {
-            return self.copy(&Label { kind: Kind::Repeat { place }, len: bytes.len(), keep: false }.to_bytes());
+        if let Some(index) = self.dedup_cache.index_of(bytes) {
+            return self.copy(
+                &AttachmentHeader { kind: Kind::Repeat { index }, len: bytes.len(), is_cached: false }.to_bytes(),
+            );
         }
-        self.kept.add(bytes);
+        self.dedup_cache.add(bytes);
         self.attach([bytes.clone()].into(), true, true);
     }
 
-    fn attach(&mut self, mut attachment: Attachment, keep: bool, may_use_hatch: bool) {
+    fn attach(&mut self, mut attachment: Attachment, is_cached: bool, may_use_arena: bool) {
         let len = attachment.iter().map(Bytes::len).sum();
-        let label = |kind| Label { kind, len, keep }.to_bytes();
-        let place = match &attachment[..] {
+        let header = |kind| AttachmentHeader { kind, len, is_cached }.to_bytes();
+        let location = match &attachment[..] {
             [only] if len >= SHARE_FROM_BYTES => memory::locate(only),
             _ => None,
         };
-        match place {
-            Some(place) if self.passes_descriptors => {
-                let label = label(Kind::Descriptor { offset: place.offset }).to_vec().into();
-                self.push(Chunk::Descriptor { label, unsent: Some((place, attachment.remove(0))) }, LABEL_BYTES);
+        match location {
+            Some(location) if self.passes_descriptors => {
+                let header = header(Kind::Descriptor { offset: location.offset }).to_vec().into();
+                self.push(Chunk::Descriptor { header, unsent: Some((location, attachment.remove(0))) }, HEADER_BYTES);
             }
-            None if may_use_hatch
-                && let Some(offset) = self.hatch.as_ref().and_then(|hatch| hatch.pass(&attachment, len)) =>
+            None if may_use_arena
+                && let Some(offset) = self.arena.as_ref().and_then(|arena| arena.pass(&attachment, len)) =>
             {
-                self.copy(&label(Kind::Block { offset: offset as u64 }));
+                self.copy(&header(Kind::Block { offset: offset as u64 }));
             }
             _ => {
-                self.copy(&label(place.map_or(Kind::Private, |_| Kind::Shareable)));
+                self.copy(&header(location.map_or(Kind::Private, |_| Kind::Shareable)));
                 attachment.into_iter().for_each(|bytes| self.append(bytes));
             }
         }
@@ -121,7 +124,7 @@ impl FrameWriter {
         self.queued_bytes += len;
     }
 
-    /// Makes a chunk of the tail, less what has been written of it.
+    /// Turns the tail into a chunk, leaving out the first `written` bytes.
     fn close_tail(&mut self, written: usize) {
         if written < self.tail.len() {
             self.chunks.push_back(Chunk::Plain(Bytes::from(std::mem::take(&mut self.tail)).slice(written..)));
@@ -130,21 +133,22 @@ impl FrameWriter {
         self.tail.shrink_to(IDLE_CAPACITY_BYTES);
     }
 
-    /// Offers the next bytes to `write`, which says how many it took. If it takes any, it takes all the descriptors.
+    /// Offers the next bytes to `write`, which returns how many it took. If `write` takes any bytes, it must take all
+    /// the descriptors.
     pub fn write_with(
         &mut self,
         write: impl FnOnce(&[IoSlice<'_>], &[BorrowedFd<'_>]) -> io::Result<usize>,
     ) -> io::Result<usize> {
         let (mut slices, mut files) = (Vec::new(), Vec::new());
-        let (mut bytes, mut labels) = (0, 0);
+        let (mut bytes, mut headers) = (0, 0);
         for chunk in self.chunks.iter().take(MOST_SLICES - 1) {
-            if bytes >= MOST_BYTES_A_WRITE || labels == MOST_DESCRIPTORS {
+            if bytes >= MOST_BYTES_A_WRITE || headers == MOST_DESCRIPTORS {
                 break;
             }
-            let (Chunk::Plain(slice) | Chunk::Descriptor { label: slice, .. }) = chunk;
+            let (Chunk::Plain(slice) | Chunk::Descriptor { header: slice, .. }) = chunk;
             if let Chunk::Descriptor { unsent, .. } = chunk {
-                labels += 1;
-                files.extend(unsent.as_ref().map(|(place, _)| place.file.as_fd()));
+                headers += 1;
+                files.extend(unsent.as_ref().map(|(location, _)| location.file.as_fd()));
             }
             bytes += slice.len();
             slices.push(IoSlice::new(slice));
@@ -167,7 +171,7 @@ impl FrameWriter {
             }
         }
         self.queued_bytes -= written;
-        while let Some(Chunk::Plain(bytes) | Chunk::Descriptor { label: bytes, .. }) = self.chunks.front_mut() {
+        while let Some(Chunk::Plain(bytes) | Chunk::Descriptor { header: bytes, .. }) = self.chunks.front_mut() {
             if written < bytes.len() {
                 return bytes.advance(written);
             }
@@ -178,16 +182,20 @@ impl FrameWriter {
         self.chunks.shrink_to(IDLE_CAPACITY_BYTES / size_of::<Chunk>());
     }
 
-    /// Sends bytes in place of the descriptors that are queued, for when the kernel will carry no more of those.
+    /// Replaces the queued descriptors with their bytes. This is the fallback for when the kernel refuses to carry more
+    /// descriptors.
     pub(super) fn copy_instead(&mut self) {
         for chunk in std::mem::take(&mut self.chunks) {
             let Chunk::Descriptor { unsent: Some((_, bytes)), .. } = chunk else {
                 self.chunks.push_back(chunk);
                 continue;
             };
-            let label = Label { kind: Kind::Shareable, len: bytes.len(), keep: false }.to_bytes().to_vec().into();
+            let header = AttachmentHeader { kind: Kind::Shareable, len: bytes.len(), is_cached: false }
+                .to_bytes()
+                .to_vec()
+                .into();
             self.queued_bytes += bytes.len();
-            self.chunks.extend([Chunk::Plain(label), Chunk::Plain(bytes)]);
+            self.chunks.extend([Chunk::Plain(header), Chunk::Plain(bytes)]);
         }
     }
 }

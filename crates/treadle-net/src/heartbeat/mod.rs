@@ -1,9 +1,10 @@
-//! Heartbeats, on a thread and a socket of their own, so that no amount of other work can delay them.
+//! Sends and answers heartbeats, on a thread and a UDP socket of their own, so that no amount of other work can delay
+//! them. Judging a peer by its answers is left to the core's failure detector.
 //!
-//! A node answers only while its core loop makes progress, so a wedged node is as silent as a dead one.
+//! A node answers only while its core loop makes progress, so a stuck node is as silent as a dead one.
 
-mod beat;
-mod ledger;
+mod datagram;
+mod ping_table;
 mod slowest;
 mod socket;
 
@@ -24,27 +25,27 @@ use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::SUSPECT_AFTER;
 
-use self::beat::{Beat, Kind};
-use self::ledger::Ledger;
-pub use self::slowest::Slowest;
+use self::datagram::{Datagram, Kind};
+use self::ping_table::PingTable;
+pub use self::slowest::SlowestRoundTrip;
 use self::socket::TimestampedSocket;
 use crate::{ClusterKey, now};
 
 const NICENESS: i32 = -10;
-/// So that a flood of datagrams does not stop us from sending our own.
+/// Reads are limited so that a flood of datagrams cannot stop this node from sending its own pings.
 const MOST_READS_A_TURN: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Metrics {
-    /// Seconds from when a heartbeat was due to be sent until its answer was read.
+    /// The seconds from when a heartbeat was due to be sent until its answer was read.
     pub round_trips: Histogram,
-    /// Heartbeats that had no answer when the next was due.
+    /// Counts the heartbeats that had no answer when the next one was due.
     pub missed: Counter,
-    pub slowest: Slowest,
-    /// Seconds from when the kernel received another node's heartbeat until this node had sent the answer.
+    pub slowest: SlowestRoundTrip,
+    /// The seconds from when the kernel received another node's heartbeat until this node had sent the answer.
     pub handling: Histogram,
-    /// Datagrams that the socket dropped because it was full, and heartbeats that were not answered because the core loop
-    /// was stuck. They belong with `handling`, as later than any limit.
+    /// Counts the datagrams that the socket dropped because it was full, and the heartbeats that were not answered
+    /// because the core loop was stuck. A percentile of `handling` should count each of these as later than any limit.
     pub dropped: Counter,
 }
 
@@ -54,14 +55,14 @@ impl Default for Metrics {
         Self {
             round_trips: Histogram::new(buckets),
             missed: Counter::default(),
-            slowest: Slowest::default(),
+            slowest: SlowestRoundTrip::default(),
             handling: Histogram::new(buckets),
             dropped: Counter::default(),
         }
     }
 }
 
-/// The thread ends when this is dropped.
+/// A handle to the heartbeat thread. The thread ends when the handle is dropped.
 #[derive(Debug)]
 pub struct Heartbeats(Arc<Shared>);
 
@@ -71,11 +72,12 @@ struct Shared {
     notices: Mutex<Map<NodeId, StallNotice>>,
     progress: AtomicU64,
     stopped: AtomicBool,
-    bell: OwnedFd,
+    wakeup: OwnedFd,
 }
 
 impl Heartbeats {
-    /// `report` is given the nodes that have answered, a batch at a time, and each stall notice. It must not block.
+    /// Starts the thread. `report` is called with each batch of nodes that have answered, and with each stall notice.
+    /// It must not block.
     pub fn start(
         socket: UdpSocket,
         key: ClusterKey,
@@ -89,17 +91,24 @@ impl Heartbeats {
             notices: Mutex::default(),
             progress: now().0.into(),
             stopped: false.into(),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            wakeup: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         });
-        let heart = Heart { socket, key, node, ledger: Ledger::new(metrics.clone()), metrics, shared: shared.clone() };
-        thread::Builder::new().name("heartbeat".into()).spawn(move || heart.run(report))?;
+        let heartbeat_thread = HeartbeatThread {
+            socket,
+            key,
+            node,
+            ping_table: PingTable::new(metrics.clone()),
+            metrics,
+            shared: shared.clone(),
+        };
+        thread::Builder::new().name("heartbeat".into()).spawn(move || heartbeat_thread.run(report))?;
         Ok(Self(shared))
     }
 
-    /// From now on, sends heartbeats to exactly these nodes: to those that are new, at once.
+    /// Makes the thread ping exactly these nodes from now on. Newly added nodes are pinged at once.
     pub fn watch(&self, nodes: Vec<(NodeId, SocketAddr)>) {
         *self.0.new_watch.lock().expect("nothing panics with it locked") = Some(nodes);
-        self.ring();
+        self.wake_thread();
     }
 
     /// From now on, the pings and answers to exactly these nodes carry these notices.
@@ -107,87 +116,89 @@ impl Heartbeats {
         *self.0.notices.lock().expect("nothing panics with it locked") = notices.into_iter().collect();
     }
 
-    /// The core loop calls this at least once a second.
+    /// Records that the core loop is making progress. The core loop must call this at least once a second.
     pub fn note_progress(&self, now: Time) {
         self.0.progress.store(now.0, Ordering::Relaxed);
     }
 
-    fn ring(&self) {
-        rustix::io::write(&self.0.bell, &1u64.to_ne_bytes()).expect("the bell's count is far from its limit");
+    fn wake_thread(&self) {
+        rustix::io::write(&self.0.wakeup, &1u64.to_ne_bytes()).expect("the eventfd's count is far from its limit");
     }
 }
 
 impl Drop for Heartbeats {
     fn drop(&mut self) {
         self.0.stopped.store(true, Ordering::Release);
-        self.ring();
+        self.wake_thread();
     }
 }
 
-struct Heart {
+struct HeartbeatThread {
     socket: TimestampedSocket,
     key: ClusterKey,
     node: NodeId,
-    ledger: Ledger,
+    ping_table: PingTable,
     metrics: Metrics,
     shared: Arc<Shared>,
 }
 
-impl Heart {
+impl HeartbeatThread {
     fn run(mut self, mut report: impl FnMut(Event)) {
-        // Most users may not do this. A thread that mostly sleeps is scheduled promptly even so.
+        // Raising the priority needs a privilege that most users lack. A thread that mostly sleeps is scheduled
+        // promptly even without it.
         let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         while !self.shared.stopped.load(Ordering::Acquire) {
-            for (to, address, stamp) in self.ledger.take_due(now()) {
+            for (to, address, stamp) in self.ping_table.take_due(now()) {
                 self.send(Kind::Ping, to, stamp, address);
             }
             self.wait();
             self.receive(&mut report);
-            if let Some(answered) = self.ledger.take_answered(now()) {
+            if let Some(answered) = self.ping_table.take_answered(now()) {
                 report(Event::Heartbeats(answered));
             }
         }
     }
 
     fn wait(&mut self) {
-        let timeout = self.ledger.next_turn().and_then(|turn| (turn - now()).try_into().ok());
-        let mut sources = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.shared.bell, PollFlags::IN)];
+        let timeout = self.ping_table.next_turn().and_then(|turn| (turn - now()).try_into().ok());
+        let mut sources = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.shared.wakeup, PollFlags::IN)];
         if poll(&mut sources, timeout.as_ref()).is_ok() && !sources[1].revents().is_empty() {
-            let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
+            let _ = rustix::io::read(&self.shared.wakeup, &mut [0; 8]);
             if let Some(nodes) = self.shared.new_watch.lock().expect("nothing panics with it locked").take() {
-                self.ledger.watch(nodes, now());
+                self.ping_table.watch(nodes, now());
             }
         }
     }
 
     fn receive(&mut self, report: &mut impl FnMut(Event)) {
-        let mut datagram = [0; beat::BYTES + 1];
+        let mut bytes = [0; datagram::BYTES + 1];
         for _ in 0..MOST_READS_A_TURN {
-            let Some(received) = self.socket.receive(&mut datagram) else { return };
+            let Some(received) = self.socket.receive(&mut bytes) else { return };
             self.metrics.dropped.inc_by(received.dropped_before.into());
-            let Some(beat) = Beat::open(&datagram[..received.len], &self.key).filter(|beat| beat.to == self.node)
+            let Some(datagram) =
+                Datagram::decode(&bytes[..received.len], &self.key).filter(|datagram| datagram.to == self.node)
             else {
                 continue;
             };
-            beat.notice.into_iter().for_each(|notice| report(Event::StallNotice(beat.from, notice)));
-            match beat.kind {
-                Kind::Ping if self.core_is_wedged() => _ = self.metrics.dropped.inc(),
+            datagram.notice.into_iter().for_each(|notice| report(Event::StallNotice(datagram.from, notice)));
+            match datagram.kind {
+                Kind::Ping if self.core_is_stuck() => _ = self.metrics.dropped.inc(),
                 Kind::Ping => {
-                    self.send(Kind::Answer, beat.from, beat.stamp, received.from);
+                    self.send(Kind::Answer, datagram.from, datagram.stamp, received.from);
                     self.metrics.handling.observe(received.at.elapsed().unwrap_or_default().as_secs_f64());
                 }
-                Kind::Answer => self.ledger.answered(beat.from, beat.stamp, now()),
+                Kind::Answer => self.ping_table.answered(datagram.from, datagram.stamp, now()),
             }
         }
     }
 
-    fn core_is_wedged(&self) -> bool {
+    fn core_is_stuck(&self) -> bool {
         now() - Time(self.shared.progress.load(Ordering::Relaxed)) > SUSPECT_AFTER
     }
 
     fn send(&self, kind: Kind, to: NodeId, stamp: Time, address: SocketAddr) {
         let notice = self.shared.notices.lock().expect("nothing panics with it locked").get(&to).copied();
-        let beat = Beat { kind, from: self.node, to, stamp, notice };
-        self.socket.send(&beat.seal(&self.key), address);
+        let datagram = Datagram { kind, from: self.node, to, stamp, notice };
+        self.socket.send(&datagram.encode(&self.key), address);
     }
 }

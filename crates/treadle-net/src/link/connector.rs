@@ -1,4 +1,5 @@
-//! Making links: dialling nodes, and answering callers. The caller of each function bounds its time.
+//! Makes a daemon's links, by dialling other nodes and by answering callers. These functions have no timeouts, so their
+//! callers must add one.
 
 use std::{fmt, io};
 
@@ -6,24 +7,24 @@ use rustix::process::Pid;
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use super::{Encrypted, Link, Transport};
+use super::{Encrypted, Link, LinkSocket};
 use crate::error::{Error, Result};
 use crate::handshake::{self, Hello, UNBOUND, Welcome};
 use crate::key::ClusterKey;
 use crate::{socket, tls};
 
-/// All that a daemon needs to make links.
+/// The key and the TLS configurations that a daemon needs in order to make links.
 pub struct Connector {
     key: ClusterKey,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
-/// A caller that has proved the key, and waits to be welcomed.
+/// A caller that has proved that it has the cluster key, and is waiting for its [`Welcome`].
 #[derive(Debug)]
-pub struct Arrival {
+pub struct AuthenticatedCaller {
     pub hello: Hello,
-    /// Known for callers on the Unix socket.
+    /// The caller's process id, which is known only on the Unix socket.
     pub pid: Option<Pid>,
     stream: Stream,
 }
@@ -42,34 +43,34 @@ impl Connector {
     pub async fn dial(&self, address: &str, hello: &Hello) -> Result<(Link, Welcome)> {
         let (stream, welcome) = dial_tls(&self.connector, &self.key, address, hello).await?;
         let (socket, session) = stream.into_inner();
-        Ok((Link::new(Transport::Tls(Encrypted::new(socket, session.into()))), welcome))
+        Ok((Link::new(LinkSocket::Tls(Encrypted::new(socket, session.into()))), welcome))
     }
 
-    pub async fn answer_tcp(&self, socket: TcpStream) -> Result<Arrival> {
+    pub async fn answer_tcp(&self, socket: TcpStream) -> Result<AuthenticatedCaller> {
         let mut stream = self.acceptor.accept(socket).await.map_err(tls_failure)?;
         let binding = tls::binding(stream.get_ref().1)?;
         let hello = handshake::answer(&mut stream, &self.key, &binding).await?;
-        Ok(Arrival { hello, pid: None, stream: Stream::Tls(Box::new(stream)) })
+        Ok(AuthenticatedCaller { hello, pid: None, stream: Stream::Tls(Box::new(stream)) })
     }
 
-    pub async fn answer_unix(&self, mut socket: UnixStream) -> Result<Arrival> {
+    pub async fn answer_unix(&self, mut socket: UnixStream) -> Result<AuthenticatedCaller> {
         let pid = socket::prepare_unix(&socket)?;
         let hello = handshake::answer(&mut socket, &self.key, &UNBOUND).await?;
-        Ok(Arrival { hello, pid, stream: Stream::Unix(socket) })
+        Ok(AuthenticatedCaller { hello, pid, stream: Stream::Unix(socket) })
     }
 }
 
-impl Arrival {
+impl AuthenticatedCaller {
     pub async fn welcome(self, welcome: &Welcome) -> Result<Link> {
         match self.stream {
             Stream::Unix(mut socket) => {
-                handshake::introduce(&mut socket, welcome).await?;
-                Ok(Link::new(Transport::Unix(socket)))
+                handshake::send_identity(&mut socket, welcome).await?;
+                Ok(Link::new(LinkSocket::Unix(socket)))
             }
             Stream::Tls(mut stream) => {
-                handshake::introduce(&mut *stream, welcome).await?;
+                handshake::send_identity(&mut *stream, welcome).await?;
                 let (socket, session) = stream.into_inner();
-                Ok(Link::new(Transport::Tls(Encrypted::new(socket, session.into()))))
+                Ok(Link::new(LinkSocket::Tls(Encrypted::new(socket, session.into()))))
             }
         }
     }
@@ -94,6 +95,6 @@ fn tls_failure(error: io::Error) -> Error {
 
 impl fmt::Debug for Connector {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Endpoint").finish_non_exhaustive()
+        f.debug_struct("Connector").finish_non_exhaustive()
     }
 }

@@ -1,4 +1,5 @@
-//! A TLS session on its socket. Left to itself rustls reads 4 KiB at a time, so we do its I/O, in far larger steps.
+//! A TLS session together with its socket. rustls would read only 4 KiB at a time, so this module does the I/O itself,
+//! in far larger steps.
 
 use std::io::{self, BufRead, IoSlice, Write};
 use std::task::{Context, Poll, ready};
@@ -12,7 +13,8 @@ use super::read_once;
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received, with_scratch};
 
-/// How much is encrypted for one write: enough to spread the call's cost, little enough to stay in the cache.
+/// The amount that is encrypted for one write. It is enough to spread the cost of the system call, and little enough to
+/// stay in the CPU's cache.
 const BATCH_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
@@ -36,7 +38,7 @@ impl Encrypted {
         if !self.has_unsent() {
             writer.write_with(|slices, _| self.session.writer().write_vectored(slices))?;
         }
-        self.session.write_tls(&mut Unblocking(&self.socket))
+        self.session.write_tls(&mut NonBlocking(&self.socket))
     }
 
     pub fn poll_receive<T: DeserializeOwned>(
@@ -45,7 +47,7 @@ impl Encrypted {
         reader: &mut FrameReader,
         frames: &mut Vec<T>,
     ) -> Poll<Result<Received>> {
-        // The handshake may have read more than it needed.
+        // The handshake may have read bytes that belong to the first frames.
         if take_plaintext(&mut self.session, reader, frames)? {
             return Poll::Ready(Ok(Received::Part));
         }
@@ -76,7 +78,7 @@ fn receive<T: DeserializeOwned>(
     Ok(if count < scratch.len() { Received::Everything } else { Received::Part })
 }
 
-/// Says whether there was any.
+/// Feeds all decrypted bytes to the reader, and returns whether there were any.
 fn take_plaintext<T: DeserializeOwned>(
     session: &mut Connection,
     reader: &mut FrameReader,
@@ -97,9 +99,9 @@ fn take_plaintext<T: DeserializeOwned>(
     }
 }
 
-struct Unblocking<'a>(&'a TcpStream);
+struct NonBlocking<'a>(&'a TcpStream);
 
-impl Write for Unblocking<'_> {
+impl Write for NonBlocking<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.0.try_write(bytes)
     }

@@ -1,4 +1,4 @@
-//! A daemon's end of a link. One task drives both directions, so nothing in it is locked.
+//! A daemon's end of a link. One task drives both directions, so a link needs no locks.
 
 mod connector;
 mod encrypted;
@@ -14,7 +14,7 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 
 pub(crate) use connector::dial_tls;
-pub use connector::{Arrival, Connector};
+pub use connector::{AuthenticatedCaller, Connector};
 pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
@@ -23,36 +23,36 @@ use crate::framing::{FrameReader, FrameWriter, Received};
 
 #[derive(Debug)]
 pub struct Link {
-    transport: Transport,
+    socket_kind: LinkSocket,
     reader: FrameReader,
     writer: FrameWriter,
 }
 
 #[derive(Debug)]
-enum Transport {
+enum LinkSocket {
     Unix(UnixStream),
     Tls(Box<Encrypted>),
 }
 
 impl Link {
-    fn new(transport: Transport) -> Self {
-        let writer = match &transport {
-            Transport::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
-            Transport::Tls(_) => FrameWriter::default(),
+    fn new(socket_kind: LinkSocket) -> Self {
+        let writer = match &socket_kind {
+            LinkSocket::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
+            LinkSocket::Tls(_) => FrameWriter::default(),
         };
-        Self { transport, reader: FrameReader::for_a_store(), writer }
+        Self { socket_kind, reader: FrameReader::for_a_store(), writer }
     }
 
-    /// Has the runtime that calls this, and no longer the one that made the link, wait for its socket.
+    /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
     pub fn adopted(mut self) -> io::Result<Self> {
-        if let Transport::Tls(mut tls) = self.transport {
+        if let LinkSocket::Tls(mut tls) = self.socket_kind {
             tls.socket = tokio::net::TcpStream::from_std(tls.socket.into_std()?)?;
-            self.transport = Transport::Tls(tls);
+            self.socket_kind = LinkSocket::Tls(tls);
         }
         Ok(self)
     }
 
-    /// Nothing is written until [`Self::poll_send`].
+    /// Queues a frame. Nothing is written until [`Self::poll_send`] is called.
     pub fn queue<T: Serialize>(&mut self, frame: &T) {
         self.writer.queue(frame);
     }
@@ -61,20 +61,20 @@ impl Link {
         self.writer.queued_bytes()
     }
 
-    /// Whether the kernel has all that was queued.
+    /// Whether every queued byte has been handed to the kernel.
     pub fn is_flushed(&self) -> bool {
-        self.writer.is_empty() && !matches!(&self.transport, Transport::Tls(tls) if tls.has_unsent())
+        self.writer.is_empty() && !matches!(&self.socket_kind, LinkSocket::Tls(tls) if tls.has_unsent())
     }
 
-    /// Does one write's worth of work. Call it again until [`Self::is_flushed`].
+    /// Writes once. Call it again until [`Self::is_flushed`] is true.
     pub fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Result<()>> {
         loop {
-            let sent = match &mut self.transport {
-                Transport::Unix(socket) => {
+            let sent = match &mut self.socket_kind {
+                LinkSocket::Unix(socket) => {
                     ready!(socket.poll_write_ready(cx))?;
                     socket.try_io(Interest::WRITABLE, || self.writer.send_on(socket.as_fd()))
                 }
-                Transport::Tls(tls) => {
+                LinkSocket::Tls(tls) => {
                     ready!(tls.socket.poll_write_ready(cx))?;
                     tls.send(&mut self.writer)
                 }
@@ -85,16 +85,17 @@ impl Link {
         }
     }
 
-    /// Does one read's worth of work, which may complete any number of frames. They count even if it then fails.
+    /// Reads once, which may complete any number of frames. Frames that were appended are valid even if an error is
+    /// returned.
     pub fn poll_receive<T: DeserializeOwned>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<T>) -> Poll<Result<()>> {
         loop {
-            let received = match &mut self.transport {
-                Transport::Unix(socket) => {
+            let received = match &mut self.socket_kind {
+                LinkSocket::Unix(socket) => {
                     ready!(socket.poll_read_ready(cx))?;
                     let read = || self.reader.receive_on(socket.as_fd(), frames);
                     read_once(|attempt| socket.try_io(Interest::READABLE, attempt), read)?
                 }
-                Transport::Tls(tls) => ready!(tls.poll_receive(cx, &mut self.reader, frames))?,
+                LinkSocket::Tls(tls) => ready!(tls.poll_receive(cx, &mut self.reader, frames))?,
             };
             if received != Received::Nothing {
                 return Poll::Ready(Ok(()));
@@ -109,15 +110,15 @@ impl Link {
 
 impl AsFd for Link {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        match &self.transport {
-            Transport::Unix(socket) => socket.as_fd(),
-            Transport::Tls(tls) => tls.socket.as_fd(),
+        match &self.socket_kind {
+            LinkSocket::Unix(socket) => socket.as_fd(),
+            LinkSocket::Tls(tls) => tls.socket.as_fd(),
         }
     }
 }
 
 /// Runs `read` inside a socket's `try_io`, and tells tokio that the socket would block as soon as a read has emptied
-/// it. That saves the read that would only find it empty.
+/// it. That saves a further read, which would only find the socket empty.
 fn read_once(
     try_io: impl FnOnce(&mut dyn FnMut() -> io::Result<()>) -> io::Result<()>,
     mut read: impl FnMut() -> Result<Received>,

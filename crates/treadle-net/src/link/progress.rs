@@ -41,14 +41,16 @@ impl ProgressMeter {
             retransmitted_segments: self.retransmitted_segments.wrapping_sub(before.retransmitted_segments),
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
-            // A packet that this machine's own firewall drops is never in flight. The probe timer sends it again.
+            // A packet that this machine's own firewall drops is never in flight, so it is the probe timer that sends
+            // the packet again.
             is_timing_out: info.tcpi_retransmits > 0 || info.tcpi_probes > 0,
             has_backlog: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
         })
     }
 }
 
-/// Also returns how many of the structure's bytes the kernel filled in. Older kernels know fewer of its fields.
+/// Returns the socket's `TCP_INFO`, and how many of its bytes the kernel filled in. Older kernels know fewer of the
+/// fields.
 fn tcp_info(socket: BorrowedFd<'_>) -> Option<(libc::tcp_info, usize)> {
     // SAFETY: the structure holds only integers, for which zero is a valid value.
     let mut info: libc::tcp_info = unsafe { mem::zeroed() };

@@ -1,9 +1,9 @@
-//! Going through a long buffer block by block, on several threads. Each takes a run of neighbouring blocks.
+//! Processes a long buffer block by block, on several threads. Each thread takes a run of neighbouring blocks.
 
 use std::sync::Mutex;
 use std::{iter, thread};
 
-/// More would only wait for memory, or contend for a file's page table.
+/// More threads than this would only wait for memory, or contend for a file's page table.
 const MOST_THREADS: usize = 8;
 /// Less work than this does not pay for starting a thread.
 const LEAST_BYTES_A_THREAD: usize = 4 << 20;
@@ -15,7 +15,7 @@ pub fn fill_blocks<T: Send>(
     fill: impl Fn(usize, &mut [u8]) -> T + Sync,
 ) -> Vec<T> {
     let run_bytes = run_bytes(bytes.len(), block_bytes, bytes.len() / LEAST_BYTES_A_THREAD);
-    side_by_side(bytes.chunks_mut(run_bytes), |nth, run| {
+    in_parallel(bytes.chunks_mut(run_bytes), |nth, run| {
         let offsets = (nth * run_bytes..).step_by(block_bytes);
         iter::zip(offsets, run.chunks_mut(block_bytes)).map(|(offset, block)| fill(offset, block)).collect()
     })
@@ -24,7 +24,7 @@ pub fn fill_blocks<T: Send>(
 /// Runs `read` on each block, and returns the results in order.
 pub fn read_blocks<T: Send>(bytes: &[u8], block_bytes: usize, read: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
     let run_bytes = run_bytes(bytes.len(), block_bytes, bytes.len().div_ceil(LEAST_BYTES_A_THREAD));
-    side_by_side(bytes.chunks(run_bytes), |_, run| run.chunks(block_bytes).map(&read).collect())
+    in_parallel(bytes.chunks(run_bytes), |_, run| run.chunks(block_bytes).map(&read).collect())
 }
 
 fn run_bytes(len: usize, block_bytes: usize, wanted_threads: usize) -> usize {
@@ -32,8 +32,8 @@ fn run_bytes(len: usize, block_bytes: usize, wanted_threads: usize) -> usize {
     len.div_ceil(threads).max(1).next_multiple_of(block_bytes)
 }
 
-/// This thread works too, and does it all if no other can be started.
-fn side_by_side<R, T: Send>(
+/// Runs `work` on each run. The calling thread works too, and does all the work if no other thread can be started.
+fn in_parallel<R, T: Send>(
     runs: impl ExactSizeIterator<Item = R> + Send,
     work: impl Fn(usize, R) -> Vec<T> + Sync,
 ) -> Vec<T> {

@@ -31,7 +31,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: we mapped this range, and whoever lent it out keeps us alive until it is returned.
+        // SAFETY: this value mapped the range, and every borrower of the range keeps this value alive.
         let _ = unsafe { mm::munmap(pointer(self.addresses.start).cast(), self.addresses.len()) };
     }
 }

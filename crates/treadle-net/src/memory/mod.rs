@@ -1,14 +1,15 @@
-//! Memory for payloads: shared files for large values, a pool of private pages for the rest, and hatches through which
-//! the rest cross a Unix link. `journal/store-memory.md` and `journal/hatch.md` have the measurements behind them.
+//! Allocates memory for payloads. Large values live in sealed memory files (memfds), and the rest come from a pool of
+//! private pages and cross a Unix link through a shared arena. `journal/store-memory.md` and
+//! `journal/shared-memory-arena.md` have the measurements.
 
+mod arena;
 mod blocks;
 mod forks;
-mod hatch;
 mod mapping;
+mod memfd_cache;
 mod pool;
 mod ranges;
 mod shared;
-mod spares;
 mod sweeper;
 
 use std::ops::{Deref, DerefMut, Range};
@@ -20,28 +21,29 @@ use rustix::mm::Advice;
 use rustix::param::page_size;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
+pub(crate) use arena::PeerArena;
+pub use arena::{SharedArena, copy_out_of_arena};
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
-pub(crate) use hatch::FarHatch;
-pub use hatch::{Hatch, to_keep};
 pub use pool::{has_freed_pages, keep_freed_pages_for};
 pub use shared::raise_descriptor_limit;
-pub(crate) use shared::{Place, locate, map};
+pub(crate) use shared::{FileLocation, locate, map};
 
-/// Below this, rounding up to whole pages would waste too much.
+/// Below this size, rounding up to whole pages would waste too much memory.
 const POOL_FROM_BYTES: usize = 32 << 10;
 /// Pages that the kernel has just cleared are still in the cache when this much is copied over them.
 const COPY_STEP_BYTES: usize = 256 << 10;
 
 static MANY_THREADS: AtomicBool = AtomicBool::new(false);
 
-/// Asking for many pages in one call is cheapest, but it holds the lock on the address space, and then whoever
-/// maps more memory holds up everyone. Faults take no such lock. So a process with many threads filling buffers says so.
+/// Declares that many threads of this process fill buffers, so that pages are obtained by touching them. Requesting
+/// many pages in one system call is cheaper, but that call holds the lock on the address space, and a thread that then
+/// maps more memory holds up all the others. Page faults take no such lock.
 pub fn expect_many_threads() {
     MANY_THREADS.store(true, Ordering::Relaxed);
 }
 
-/// Bytes to be filled and then frozen, aligned to 16. Until they are filled they hold anything.
+/// A buffer, aligned to 16 bytes, that is filled and then frozen. Its contents are arbitrary until they are filled.
 #[derive(Debug)]
 pub struct Buffer {
     backing: Backing,
@@ -51,9 +53,9 @@ pub struct Buffer {
 #[derive(Debug)]
 enum Backing {
     Heap(Box<[Aligned]>),
-    Pooled(pool::Lease),
-    Shared(shared::Draft),
-    Hatch(hatch::Block),
+    Pooled(pool::PooledRange),
+    Shared(shared::WritableMemfd),
+    Arena(arena::Block),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,38 +63,43 @@ enum Backing {
 struct Aligned([u8; 16]);
 
 impl Buffer {
-    /// Memory of this process alone. What is dropped is used again, or goes back to the kernel within seconds.
+    /// Returns a buffer in this process's private memory. Once dropped, the memory is reused or goes back to the kernel
+    /// within seconds.
     pub fn private(len: usize) -> io::Result<Self> {
         let backing = match len {
             ..POOL_FROM_BYTES => Backing::Heap(vec![Aligned([0; 16]); len.div_ceil(16)].into()),
-            _ => Backing::Pooled(pool::Lease::new(len)?),
+            _ => Backing::Pooled(pool::PooledRange::new(len)?),
         };
         Ok(Self { backing, len })
     }
 
-    /// Once frozen, any large part of this crosses a Unix link without a copy. If it has no large part, or descriptors
-    /// are scarce, it is private instead.
+    /// Returns a buffer in a memory file. Once the buffer is frozen, any large part of it crosses a Unix link without a
+    /// copy. A private buffer is returned instead if `len` is small or descriptors are scarce.
     pub fn shared(len: usize) -> io::Result<Self> {
-        match (len >= SHARE_FROM_BYTES).then(|| shared::Draft::new(len)).flatten() {
-            Some(draft) => Ok(Self { backing: Backing::Shared(draft), len }),
+        match (len >= SHARE_FROM_BYTES).then(|| shared::WritableMemfd::new(len)).flatten() {
+            Some(memfd) => Ok(Self { backing: Backing::Shared(memfd), len }),
             None => Self::private(len),
         }
     }
 
-    /// As [`Self::shared`], for a process that makes values: a large one may take the pages of an earlier one, which
-    /// are kept for a moment to that end. A store should not use this, since it could not count them.
+    /// Works like [`Self::shared`], but may reuse the pages of an earlier large buffer, which are cached for a moment.
+    /// It is meant for processes that create values. A store should not use it, since the store could not account for
+    /// the cached pages.
     pub fn recycled(len: usize) -> io::Result<Self> {
-        match spares::SIZES.contains(&len).then(|| shared::Draft::recycled(len)).flatten() {
-            Some(draft) => Ok(Self { backing: Backing::Shared(draft), len }),
+        match memfd_cache::SIZES.contains(&len).then(|| shared::WritableMemfd::recycled(len)).flatten() {
+            Some(memfd) => Ok(Self { backing: Backing::Shared(memfd), len }),
             None => Self::shared(len),
         }
     }
 
-    /// Has the kernel supply the pages for a range that is about to be filled, and whose contents do not matter yet.
+    /// Makes the kernel supply the pages for a range that is about to be filled. The range's contents may be
+    /// overwritten.
     pub fn prepare(&mut self, range: Range<usize>) {
         let is_cold = match &self.backing {
             Backing::Heap(_) => false,
-            Backing::Pooled(pool::Lease { is_cold, .. }) | Backing::Hatch(hatch::Block { is_cold, .. }) => *is_cold,
+            Backing::Pooled(pool::PooledRange { is_cold, .. }) | Backing::Arena(arena::Block { is_cold, .. }) => {
+                *is_cold
+            }
             Backing::Shared(_) => true,
         };
         if !is_cold {
@@ -119,7 +126,7 @@ impl Buffer {
         }
     }
 
-    /// `bytes` in private memory.
+    /// Returns a copy of `bytes` in private memory.
     pub(crate) fn copy_of(bytes: &[u8]) -> io::Result<Bytes> {
         let mut copy = Self::private(bytes.len())?;
         for (start, step) in (0..).step_by(COPY_STEP_BYTES).zip(bytes.chunks(COPY_STEP_BYTES)) {
@@ -131,7 +138,7 @@ impl Buffer {
 
     pub fn freeze(self) -> Bytes {
         match self.backing {
-            Backing::Shared(draft) => draft.freeze().slice(..self.len),
+            Backing::Shared(memfd) => memfd.freeze().slice(..self.len),
             _ => Bytes::from_owner(self),
         }
     }
@@ -143,9 +150,9 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         let start = match &self.backing {
             Backing::Heap(words) => words.as_ptr().cast(),
-            Backing::Pooled(lease) => lease.start().cast_const(),
-            Backing::Shared(draft) => draft.start().cast_const(),
-            Backing::Hatch(block) => block.start().cast_const(),
+            Backing::Pooled(range) => range.start().cast_const(),
+            Backing::Shared(memfd) => memfd.start().cast_const(),
+            Backing::Arena(block) => block.start().cast_const(),
         };
         // SAFETY: each backing holds at least `len` initialised bytes, which nobody else can reach.
         unsafe { slice::from_raw_parts(start, self.len) }
@@ -156,9 +163,9 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         let start = match &mut self.backing {
             Backing::Heap(words) => words.as_mut_ptr().cast(),
-            Backing::Pooled(lease) => lease.start(),
-            Backing::Shared(draft) => draft.start(),
-            Backing::Hatch(block) => block.start(),
+            Backing::Pooled(range) => range.start(),
+            Backing::Shared(memfd) => memfd.start(),
+            Backing::Arena(block) => block.start(),
         };
         // SAFETY: each backing holds at least `len` initialised and writable bytes, which nobody else can reach.
         unsafe { slice::from_raw_parts_mut(start, self.len) }

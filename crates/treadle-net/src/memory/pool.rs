@@ -1,7 +1,9 @@
-//! Private memory that is used again, because the first touch of a page costs several times more than filling it.
+//! A pool of private memory. Memory is reused because the first touch of a page costs several times more than filling
+//! the page.
 //!
-//! Slabs are cut into leases. A range that comes back is warm, and is lent again first. If it stays free it goes cold:
-//! the kernel gets its pages back. A slab is unmapped once all of it is cold.
+//! Buffers are allocated from large slabs. A freed range is *warm*, meaning that it still has its pages, and is reused
+//! first. A range that stays free becomes *cold*, and the kernel gets its pages back. A slab is unmapped once all of it
+//! is cold.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,13 +22,13 @@ use super::sweeper;
 const SLAB_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
-pub(super) struct Lease {
+pub(super) struct PooledRange {
     addresses: Range<usize>,
-    /// Its pages have yet to be supplied.
+    /// Whether the kernel has yet to supply the range's pages.
     pub is_cold: bool,
 }
 
-impl Lease {
+impl PooledRange {
     pub fn new(len: usize) -> io::Result<Self> {
         let len = len.next_multiple_of(page_size());
         let mut pool = pool();
@@ -41,18 +43,19 @@ impl Lease {
     }
 }
 
-impl Drop for Lease {
+impl Drop for PooledRange {
     fn drop(&mut self) {
         let mut pool = pool();
         pool.warm.add(self.addresses.clone());
         if !pool.sweeping {
-            pool.sweeping = sweeper::enlist(sweep);
+            pool.sweeping = sweeper::register(sweep);
         }
     }
 }
 
 pub(super) struct Pool {
-    /// By the bounds of what is lent from each. That leaves out its last page, so ranges of two slabs never touch.
+    /// The slabs, keyed by the bounds of their usable part. That part leaves out a slab's last page, so the ranges of
+    /// two slabs never touch.
     slabs: BTreeMap<(usize, usize), Mapping>,
     warm: Ranges,
     cold: Ranges,
@@ -77,8 +80,10 @@ impl Pool {
             return Ok(range);
         }
         let slab = Mapping::anonymous(len.max(SLAB_BYTES) + page_size())?;
-        // A huge page is kept whole for the sake of any part of it, and in a virtual machine it may be slower too.
-        // SAFETY: just mapped, and this advice changes no contents.
+        // The kernel keeps a whole huge page while any part of it is used, and in a virtual machine huge pages may be
+        // slower too.
+        //
+        // SAFETY: the slab was just mapped, and this advice changes no contents.
         unsafe { advise(&slab.addresses, Advice::LinuxNoHugepage) };
         let (start, end) = (slab.addresses.start, slab.addresses.end - page_size());
         self.slabs.insert((start, end), slab);
@@ -86,7 +91,7 @@ impl Pool {
         Ok(self.cold.take(len).expect("the slab is long enough"))
     }
 
-    /// Returns the range's slab, if all of that is now cold.
+    /// Records a range as cold. If its whole slab is now cold, removes the slab and returns it to be unmapped.
     fn add_cold(&mut self, range: Range<usize>) -> Option<Mapping> {
         let joined = self.cold.add(range);
         let slab = self.slabs.remove(&(joined.start, joined.end))?;
@@ -95,7 +100,7 @@ impl Pool {
     }
 }
 
-/// Sets how long freed pages are kept for reuse. It applies to those that are being kept already too.
+/// Sets how long freed pages are kept for reuse. The setting also applies to pages that were freed earlier.
 pub fn keep_freed_pages_for(duration: Duration) {
     pool().keep_warm = duration;
 }
@@ -108,10 +113,10 @@ fn sweep() -> bool {
     let keep_warm = pool().keep_warm;
     let unused = pool().warm.take_older_than(keep_warm);
     for range in unused {
-        // SAFETY: the range is neither lent nor free, so nobody else can use it or unmap its slab.
+        // SAFETY: the range is neither allocated nor on a free list, so no other thread can use it or unmap its slab.
         unsafe { advise(&range, Advice::LinuxDontNeed) };
         let emptied = pool().add_cold(range);
-        drop(emptied); // With the pool unlocked.
+        drop(emptied); // The slab is unmapped while the pool is unlocked.
     }
     let mut pool = pool();
     pool.sweeping = !pool.warm.is_empty();

@@ -1,4 +1,4 @@
-//! Free ranges of addresses, joined when they touch.
+//! A free list of address ranges, with best-fit allocation. Ranges that touch are merged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 #[derive(Debug)]
 pub(super) struct Ranges {
-    /// For the start of each range: its end, and the mean time at which its bytes were freed. So a trickle of small
-    /// leases does not make the whole of a long range look used.
+    /// Maps the start of each range to its end, and to the mean time at which its bytes were freed. Because it is a
+    /// mean, a trickle of small allocations does not make a whole long range look recently used.
     by_start: BTreeMap<usize, (usize, Instant)>,
     /// The same ranges, as (length, start).
     by_length: BTreeSet<(usize, usize)>,
@@ -22,7 +22,7 @@ impl Ranges {
         self.by_start.is_empty()
     }
 
-    /// Returns the range that it has become part of.
+    /// Adds a free range, and returns the merged range that it has become part of.
     pub fn add(&mut self, range: Range<usize>) -> Range<usize> {
         self.add_at(range, Instant::now())
     }
@@ -47,7 +47,7 @@ impl Ranges {
         self.by_length.insert((range.len(), range.start));
     }
 
-    /// Cuts `len` bytes from the shortest range that has them.
+    /// Takes `len` bytes from the shortest range that is long enough.
     pub fn take(&mut self, len: usize) -> Option<Range<usize>> {
         let &(_, start) = self.by_length.range((len, 0)..).next()?;
         let (_, freed_at) = self.by_start[&start];
@@ -78,13 +78,13 @@ mod tests {
     #[test]
     fn a_range_grows_younger_by_the_share_of_it_that_was_used() {
         let (mut ranges, start) = (Ranges::new(), Instant::now());
-        let mut age_after_a_lease = |len, seconds| {
-            let (now, lease) = (start + Duration::from_secs(seconds), ranges.take(len).unwrap_or(0..len));
-            assert_eq!(ranges.add_at(lease, now), 0..1000);
+        let mut age_after_reuse = |len, seconds| {
+            let (now, range) = (start + Duration::from_secs(seconds), ranges.take(len).unwrap_or(0..len));
+            assert_eq!(ranges.add_at(range, now), 0..1000);
             (now - ranges.by_start[&0].1).as_secs_f64().round()
         };
-        assert_eq!(age_after_a_lease(1000, 0), 0.0);
-        assert_eq!(age_after_a_lease(1, 100), 100.0);
-        assert_eq!(age_after_a_lease(750, 100), 25.0);
+        assert_eq!(age_after_reuse(1000, 0), 0.0);
+        assert_eq!(age_after_reuse(1, 100), 100.0);
+        assert_eq!(age_after_reuse(750, 100), 25.0);
     }
 }

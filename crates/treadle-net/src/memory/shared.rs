@@ -1,4 +1,4 @@
-//! Sealed memory files, and a registry that tells from a slice's address which file it lies in.
+//! Sealed memory files (memfds), and a registry that finds the file in which a slice lies from the slice's address.
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
@@ -12,51 +12,53 @@ use rustix::param::page_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::mapping::{Mapping, pointer};
-use super::spares;
+use super::memfd_cache;
 use crate::BURST_STACK_BYTES;
 
-/// Freeing takes the kernel about 0.1 ms a MiB. From this size on, whoever drops a view is not made to wait for it.
-const FREE_ASIDE_FROM_BYTES: usize = 16 << 20;
+/// Freeing takes the kernel about 0.1 ms for each MiB. From this size on, a view is freed on a background thread.
+const FREE_IN_BACKGROUND_FROM_BYTES: usize = 16 << 20;
 
-/// Where some bytes lie in a memory file.
+/// The memory file and the offset at which some bytes lie.
 #[derive(Clone, Debug)]
-pub(crate) struct Place {
+pub(crate) struct FileLocation {
     pub file: Arc<OwnedFd>,
     pub offset: u64,
 }
 
-/// For the first address of each mapping that can be passed on: its end, and its place.
-type Registry = BTreeMap<usize, (usize, Place)>;
+/// Maps the first address of each mapping that can be passed on to the mapping's end and its location in its file.
+type Registry = BTreeMap<usize, (usize, FileLocation)>;
 
 pub(super) fn registry() -> MutexGuard<'static, Registry> {
     static REGISTRY: Mutex<Registry> = Mutex::new(BTreeMap::new());
     REGISTRY.lock().expect("nothing panics with the registry locked")
 }
 
-/// Lets this process open as many descriptors as it is allowed to ask for, and says how many that is.
+/// Raises this process's limit on open descriptors as far as it is allowed to, and returns the new limit.
 pub fn raise_descriptor_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, the limit that we have will do.
+    // If the kernel refuses, the current limit stays in force.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Half of the descriptors, and half of the kernel's usual 65,530 mappings, are left for everything else.
+/// Whether another memory file may be kept open. Half of the descriptors, and half of the kernel's usual 65,530
+/// mappings, are left for other uses.
 fn has_room() -> bool {
     static MOST_FILES: LazyLock<usize> = LazyLock::new(|| raise_descriptor_limit().min(65_530) as usize / 2);
     registry().len() < *MOST_FILES
 }
 
-/// Where `bytes` lie, if that is in a memory file that can be passed on.
-pub(crate) fn locate(bytes: &[u8]) -> Option<Place> {
+/// Returns the location of `bytes`, if they lie in a memory file that can be passed on.
+pub(crate) fn locate(bytes: &[u8]) -> Option<FileLocation> {
     let address = bytes.as_ptr().addr();
     let registry = registry();
-    let (start, (end, place)) = registry.range(..=address).next_back()?;
-    let offset = place.offset + (address - start) as u64;
-    (address + bytes.len() <= *end).then(|| Place { file: place.file.clone(), offset })
+    let (start, (end, location)) = registry.range(..=address).next_back()?;
+    let offset = location.offset + (address - start) as u64;
+    (address + bytes.len() <= *end).then(|| FileLocation { file: location.file.clone(), offset })
 }
 
-/// Reading past the end of a mapped file is a crash, so it must be long enough and stay so.
+/// Checks that a file is long enough and is sealed against shrinking, because reading past the end of a mapped file
+/// crashes the process.
 pub(super) fn check_length(file: &OwnedFd, least: u64) -> io::Result<()> {
     let size = fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK).then(|| fs::fstat(file)).transpose()?;
     match size {
@@ -65,39 +67,39 @@ pub(super) fn check_length(file: &OwnedFd, least: u64) -> io::Result<()> {
     }
 }
 
-/// A read-only view of part of another process's file. Its pages are not touched until they are read.
+/// Returns a read-only view of part of another process's file. The pages are not touched until they are read.
 pub(crate) fn map(file: OwnedFd, offset: u64, len: usize, to_pass_on: bool) -> io::Result<Bytes> {
     check_length(&file, offset.saturating_add(len as u64))?;
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
     let mapping = Mapping::of_file(file.as_fd(), offset, lead + len, ProtFlags::READ)?;
-    let place = (to_pass_on && has_room()).then(|| Place { file: Arc::new(file), offset });
-    Ok(View::publish(Arc::new(mapping), place).slice(lead..))
+    let location = (to_pass_on && has_room()).then(|| FileLocation { file: Arc::new(file), offset });
+    Ok(View::publish(Arc::new(mapping), location).slice(lead..))
 }
 
 /// A memory file that is still being written.
 #[derive(Debug)]
-pub(super) struct Draft {
+pub(super) struct WritableMemfd {
     file: OwnedFd,
     mapping: Arc<Mapping>,
-    becomes_a_spare: bool,
+    is_cached_when_frozen: bool,
 }
 
-impl Draft {
+impl WritableMemfd {
     pub fn new(len: usize) -> Option<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = has_room().then(|| fs::memfd_create("treadle", flags))?.ok()?;
         fs::ftruncate(&file, len as u64).ok()?;
         let mapping = Mapping::of_file(file.as_fd(), 0, len, ProtFlags::READ | ProtFlags::WRITE).ok()?;
-        // From here on, our mapping is the only way to change the file.
+        // With these seals, the mapping above is the only way to change the file.
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE).ok()?;
-        Some(Self { file, mapping: Arc::new(mapping), becomes_a_spare: false })
+        Some(Self { file, mapping: Arc::new(mapping), is_cached_when_frozen: false })
     }
 
-    /// It may be a little longer than `len`.
+    /// Reuses a cached file if one fits, so the result may be a little longer than `len`.
     pub fn recycled(len: usize) -> Option<Self> {
-        let (file, mapping) = spares::take(len).or_else(|| Self::new(len).map(|new| (new.file, new.mapping)))?;
-        Some(Self { file, mapping, becomes_a_spare: true })
+        let (file, mapping) = memfd_cache::take(len).or_else(|| Self::new(len).map(|new| (new.file, new.mapping)))?;
+        Some(Self { file, mapping, is_cached_when_frozen: true })
     }
 
     pub fn start(&self) -> *mut u8 {
@@ -105,18 +107,18 @@ impl Draft {
     }
 
     pub fn freeze(self) -> Bytes {
-        let file = if self.becomes_a_spare { spares::keep(self.file, &self.mapping) } else { self.file };
-        View::publish(self.mapping, Some(Place { file: Arc::new(file), offset: 0 }))
+        let file = if self.is_cached_when_frozen { memfd_cache::keep(self.file, &self.mapping) } else { self.file };
+        View::publish(self.mapping, Some(FileLocation { file: Arc::new(file), offset: 0 }))
     }
 }
 
-/// A mapping that nobody writes to any more. `None` only while it is dropped.
+/// A mapping that is no longer written to. The option is `None` only while the view is being dropped.
 struct View(Option<Arc<Mapping>>);
 
 impl View {
-    fn publish(mapping: Arc<Mapping>, place: Option<Place>) -> Bytes {
-        if let Some(place) = place {
-            registry().insert(mapping.addresses.start, (mapping.addresses.end, place));
+    fn publish(mapping: Arc<Mapping>, location: Option<FileLocation>) -> Bytes {
+        if let Some(location) = location {
+            registry().insert(mapping.addresses.start, (mapping.addresses.end, location));
         }
         Bytes::from_owner(Self(Some(mapping)))
     }
@@ -125,7 +127,7 @@ impl View {
 impl AsRef<[u8]> for View {
     fn as_ref(&self) -> &[u8] {
         let addresses = &self.0.as_ref().expect("a view has its mapping until it is dropped").addresses;
-        // SAFETY: the mapping lives as long as we do, its file cannot shrink, and its one writer has finished.
+        // SAFETY: the view keeps the mapping alive, its file cannot shrink, and its one writer has finished.
         unsafe { slice::from_raw_parts(pointer(addresses.start), addresses.len()) }
     }
 }
@@ -134,14 +136,14 @@ impl Drop for View {
     fn drop(&mut self) {
         let Some(mapping) = self.0.take() else { return };
         let entry = registry().remove(&mapping.addresses.start);
-        if mapping.addresses.len() >= FREE_ASIDE_FROM_BYTES {
-            drop_aside((mapping, entry));
+        if mapping.addresses.len() >= FREE_IN_BACKGROUND_FROM_BYTES {
+            drop_in_background((mapping, entry));
         }
     }
 }
 
-pub(super) fn drop_aside(memory: impl Send + 'static) {
+pub(super) fn drop_in_background(memory: impl Send + 'static) {
     let thread = thread::Builder::new().name("treadle-free".into()).stack_size(BURST_STACK_BYTES);
-    // If no thread can be started, the closure is dropped here, to the same effect.
+    // If no thread can be started, the closure is dropped on this thread, which frees the memory too.
     let _ = thread.spawn(move || drop(memory));
 }

@@ -1,4 +1,4 @@
-//! Putting questions to the nodes of a running cluster.
+//! Sends administrative requests to the nodes of a running cluster.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -10,17 +10,17 @@ use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
-use treadle_node::daemon::admin::{Account, Reply, Request};
-use treadle_node::logs::{Log, Mark, Tail};
+use treadle_node::daemon::admin::{NodeStatus, Reply, Request};
+use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
 
 use super::Error;
 
-pub const PATIENCE: Duration = Duration::from_secs(10);
-/// When every node is asked, and the answer is of use without some.
-pub const PATIENCE_FOR_EACH: Duration = Duration::from_secs(2);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout for each node when every node is asked, and the result is useful even without some answers.
+pub const TIMEOUT_FOR_EACH_NODE: Duration = Duration::from_secs(2);
 
-/// Which cluster a command is about.
+/// The options that say which cluster a command is about.
 #[derive(Debug, clap::Args)]
 pub struct ClusterOptions {
     /// Any node of the cluster, or "auto" for the latest on this machine
@@ -33,9 +33,9 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     pub fn connect(&self, address: &str) -> Result<Admin, Error> {
-        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, PATIENCE)
+        let connection = treadle_net::connect(address, self.key_file.as_deref(), Hello::Admin, TIMEOUT)
             .map(|(connection, _)| connection);
-        Admin::new(address, connection, PATIENCE)
+        Admin::new(address, connection, TIMEOUT)
     }
 
     pub fn key(&self) -> Result<ClusterKey, Error> {
@@ -46,41 +46,40 @@ impl ClusterOptions {
         Ok(Directory::new(self.key()?, Home::open()?.live()?))
     }
 
-    /// Asks each node that `first` lists as alive.
-    pub fn survey(&self, first: &mut Admin) -> Result<Overview, Error> {
+    /// Builds an overview by asking each node that `first` lists as running.
+    pub fn overview(&self, first: &mut Admin) -> Result<Overview, Error> {
         let membership = first.membership()?;
-        self.survey_those(membership, |_| true)
+        self.overview_of(membership, |_| true)
     }
 
-    /// Asks only the nodes that were restarted at the address of another, since those may be catching up.
-    pub fn survey_restarted(&self, first: &mut Admin) -> Result<Overview, Error> {
-        let (membership, mut tenants) = (first.membership()?, HashMap::<String, usize>::new());
-        membership.iter().for_each(|member_state| *tenants.entry(member_state.member.address()).or_default() += 1);
-        if tenants.len() == membership.len() {
+    /// Builds an overview by asking only the nodes that were restarted at another node's address, since those nodes may
+    /// be catching up.
+    pub fn overview_of_restarted(&self, first: &mut Admin) -> Result<Overview, Error> {
+        let (membership, mut nodes_at_address) = (first.membership()?, HashMap::<String, usize>::new());
+        membership
+            .iter()
+            .for_each(|member_state| *nodes_at_address.entry(member_state.member.address()).or_default() += 1);
+        if nodes_at_address.len() == membership.len() {
             return Ok(Overview::new(membership, &Default::default()));
         }
-        self.survey_those(membership, |member| tenants[&member.address()] > 1)
+        self.overview_of(membership, |member| nodes_at_address[&member.address()] > 1)
     }
 
-    fn survey_those(
-        &self,
-        membership: Vec<MemberState>,
-        is_asked: impl Fn(&Member) -> bool,
-    ) -> Result<Overview, Error> {
+    fn overview_of(&self, membership: Vec<MemberState>, is_asked: impl Fn(&Member) -> bool) -> Result<Overview, Error> {
         let directory = self.directory()?;
         let ask = |member: &&Member| {
-            let node = directory.connect(&member.id.to_string(), &member.address(), PATIENCE_FOR_EACH).ok();
-            // Another node may have started at its address since.
-            Some((member.id, node.filter(|node| node.member().id == member.id)?.account().ok()?))
+            let node = directory.connect(&member.id.to_string(), &member.address(), TIMEOUT_FOR_EACH_NODE).ok();
+            // Another node may have started at the member's address since the membership was read.
+            Some((member.id, node.filter(|node| node.member().id == member.id)?.node_status().ok()?))
         };
         let running = membership.iter().filter(|it| it.status.is_running()).map(|it| &*it.member);
         let running: Vec<_> = running.filter(|member| is_asked(member)).collect();
-        let accounts = in_parallel(&running, ask).into_iter().flatten().collect();
-        Ok(Overview::new(membership, &accounts))
+        let node_statuses = in_parallel(&running, ask).into_iter().flatten().collect();
+        Ok(Overview::new(membership, &node_statuses))
     }
 }
 
-/// Reaches many nodes of one cluster, without searching the state folder for each.
+/// Connects to many nodes of one cluster, without searching the state folder for each of them.
 #[derive(Debug)]
 pub struct Directory {
     key: ClusterKey,
@@ -92,27 +91,27 @@ impl Directory {
         Self { key, sockets: local.into_iter().map(|entry| (entry.node_id, entry.socket)).collect() }
     }
 
-    pub fn connect(&self, node_id: &str, address: &str, patience: Duration) -> Result<Admin, Error> {
+    pub fn connect(&self, node_id: &str, address: &str, time_limit: Duration) -> Result<Admin, Error> {
         let connection = match self.sockets.get(node_id) {
-            Some(socket) => treadle_net::connect_unix(socket, &self.key, Hello::Admin, patience),
-            None => treadle_net::connect_tls(address, &self.key, Hello::Admin, patience),
+            Some(socket) => treadle_net::connect_unix(socket, &self.key, Hello::Admin, time_limit),
+            None => treadle_net::connect_tls(address, &self.key, Hello::Admin, time_limit),
         };
-        Admin::new(address, connection, patience)
+        Admin::new(address, connection, time_limit)
     }
 }
 
-/// A link to one node.
+/// An administrative link to one node.
 #[derive(Debug)]
 pub struct Admin {
     connection: Connection,
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl Admin {
-    fn new(address: &str, connection: treadle_net::Result<Connection>, patience: Duration) -> Result<Self, Error> {
+    fn new(address: &str, connection: treadle_net::Result<Connection>, time_limit: Duration) -> Result<Self, Error> {
         use treadle_net::Error::{Discovery, KeyFile, Unreachable};
         match connection {
-            Ok(connection) => Ok(Self { connection, patience }),
+            Ok(connection) => Ok(Self { connection, time_limit }),
             Err(cause @ (Discovery(_) | KeyFile { .. } | Unreachable { .. })) => Err(cause.into()),
             Err(cause) => Err(Error::Ask { address: address.to_owned(), cause }),
         }
@@ -127,12 +126,12 @@ impl Admin {
         Ok(membership)
     }
 
-    pub fn account(&mut self) -> Result<Account, Error> {
-        let Reply::Account(account) = self.ask(Request::Account)? else { return Err(self.wrong_reply()) };
-        Ok(*account)
+    pub fn node_status(&mut self) -> Result<NodeStatus, Error> {
+        let Reply::NodeStatus(node_status) = self.ask(Request::NodeStatus)? else { return Err(self.wrong_reply()) };
+        Ok(*node_status)
     }
 
-    pub fn log(&mut self, log: Log, after: Option<Mark>) -> Result<Tail, Error> {
+    pub fn log(&mut self, log: Log, after: Option<LogCursor>) -> Result<Tail, Error> {
         let Reply::Log(tail) = self.ask(Request::Log(log, after))? else { return Err(self.wrong_reply()) };
         tail.map_err(|cause| Error::Log { address: self.member().address(), cause })
     }
@@ -142,21 +141,22 @@ impl Admin {
         Ok(())
     }
 
-    /// Has the node drain, and calls `on_progress` about once a second until it has left. Returns what ended with it.
+    /// Drains the node, and calls `on_progress` about once a second until the node has left. Returns the report of the
+    /// work and data that ended with the node.
     pub fn drain(
         &mut self,
         timeout: Duration,
         mut on_progress: impl FnMut(&DrainReport) -> Result<(), Error>,
     ) -> Result<DrainReport, Error> {
         let mut request = Request::Drain(timeout);
-        // A node that is paused for a while will go on draining.
-        self.patience = self.patience.max(PROMISED_LIMIT);
+        // The timeout is long, because a node that is paused for a while goes on draining afterwards.
+        self.time_limit = self.time_limit.max(PROMISED_LIMIT);
         loop {
             match self.ask(std::mem::replace(&mut request, Request::AwaitDeparture)) {
                 Ok(Reply::Accepted) => {}
-                Ok(Reply::Account(account)) => account.report.drain.iter().try_for_each(&mut on_progress)?,
+                Ok(Reply::NodeStatus(node_status)) => node_status.report.drain.iter().try_for_each(&mut on_progress)?,
                 Ok(Reply::Left(report)) => {
-                    // This is never answered. It fails when the daemon has ended.
+                    // The node never answers this request. The request fails when the daemon has exited.
                     let _ = self.ask(Request::AwaitDeparture);
                     return Ok(report);
                 }
@@ -168,7 +168,7 @@ impl Admin {
     }
 
     fn ask(&mut self, request: Request) -> Result<Reply, Error> {
-        let reply = self.connection.request(&request, self.patience);
+        let reply = self.connection.request(&request, self.time_limit);
         reply.map_err(|cause| Error::Ask { address: self.member().address(), cause })
     }
 

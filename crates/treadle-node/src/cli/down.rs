@@ -1,4 +1,5 @@
-//! `treadle down`: leaves nothing of this machine's nodes, whether they are running, paused or already dead.
+//! `treadle down`: stops this machine's nodes and removes their processes and files, whether the nodes are running,
+//! paused or already dead.
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use super::{Error, count_nodes, say};
 
 const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
-/// A straggler may fork while we look for it.
+/// A leftover process may fork during a search, so the search is repeated up to this many times.
 const ROUNDS: usize = 5;
 
 #[derive(Debug, clap::Args)]
@@ -39,12 +40,12 @@ impl Down {
     }
 }
 
-/// Tells these nodes to leave at once, and kills those that do not.
+/// Tells these nodes to leave at once, and kills the nodes that do not leave in time.
 pub fn interrupt(pids: impl Iterator<Item = u32>) -> Result<(), Error> {
     kill(processes::end(pids.filter_map(Process::running).collect(), Signal::INT, TIME_TO_LEAVE))
 }
 
-/// Cleans up after the chosen nodes that died, and those that had `folders`.
+/// Cleans up after the dead nodes that `chosen` selects, and after the nodes that used `folders`.
 pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<PathBuf>) -> Result<(), Error> {
     let stale: Vec<Entry> = home.stale()?.into_iter().filter(chosen).collect();
     folders.extend(stale.iter().map(|entry| entry.folder.clone()));
@@ -54,22 +55,23 @@ pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<Path
     Ok(stale.iter().try_for_each(|entry| home.forget(entry))?)
 }
 
-/// Kills what the nodes of these folders had started, then removes their files. Spares a folder that is in use again.
+/// Kills the processes that the nodes of these folders had started, and then removes the nodes' files. A folder that a
+/// new node is using is left alone.
 fn clear(home: &Home, paths: Vec<PathBuf>) -> Result<(), Error> {
     let (mut removed_when_dropped, mut marks) = (Vec::new(), HashSet::new());
     for path in &paths {
         match Folder::claim(home, path) {
             Ok(None) => continue,
             Ok(Some(folder)) => removed_when_dropped.push(folder),
-            Err(_) => {} // The node has removed it, but its workers may still be ending.
+            Err(_) => {} // The node has removed its folder, but its workers may still be exiting.
         }
         marks.insert(path.as_path());
     }
     if marks.is_empty() {
         return Ok(());
     }
-    let stragglers = (0..ROUNDS).map(|_| Process::marked(folder::MARK, &marks));
-    stragglers.take_while(|found| !found.is_empty()).try_for_each(kill)
+    let leftovers = (0..ROUNDS).map(|_| Process::marked(folder::MARK, &marks));
+    leftovers.take_while(|found| !found.is_empty()).try_for_each(kill)
 }
 
 fn kill(victims: Vec<Process>) -> Result<(), Error> {

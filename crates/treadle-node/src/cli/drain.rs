@@ -1,4 +1,4 @@
-//! `treadle drain`: takes a node out of its cluster without losing what it holds.
+//! `treadle drain`: takes a node out of its cluster without losing the replicas that it holds.
 
 use std::time::{Duration, Instant};
 
@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 
-use super::cluster::{Admin, ClusterOptions, PATIENCE};
+use super::cluster::{Admin, ClusterOptions, TIMEOUT};
 use super::{Error, say};
 
 const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
@@ -65,8 +65,8 @@ impl Drain {
         let membership = self.cluster.connect(&self.cluster.address)?.membership()?;
         let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == self.node);
         let member = &member_state.ok_or_else(|| Error::NoSuchNode(self.node.clone()))?.member;
-        let node = self.cluster.directory()?.connect(&self.node, &member.address(), PATIENCE)?;
-        // Another node may have started at its address since.
+        let node = self.cluster.directory()?.connect(&self.node, &member.address(), TIMEOUT)?;
+        // Another node may have started at the member's address since the membership was read.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(self.node.clone()))
     }
 }

@@ -1,4 +1,4 @@
-//! Why a command failed, and what to do about it.
+//! The errors of the command line. Each message says what the user can do about it.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -27,7 +27,7 @@ pub enum Error {
     TooFewPorts { first: u16, nodes: u16 },
     #[error("cannot launch a node: {0}. Try fewer nodes, or raise the limits on processes and files (ulimit -a)")]
     Launch(io::Error),
-    /// In the node's own words.
+    /// A launched node failed to start, and sent this message.
     #[error("{0}")]
     NodeRefused(String),
     #[error("the launcher has been told why")]

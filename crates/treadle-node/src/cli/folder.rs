@@ -1,4 +1,4 @@
-//! A node's folder: its socket, its copy of the key, its logs and what it spills.
+//! A node's folder, which holds its socket, its copy of the key, its logs and its spill files.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -12,25 +12,28 @@ use super::Error;
 pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
 pub const SPILL: &str = "spill";
-/// Where workers unpack the code that drivers send. It is emptied unasked, so it has a name that no user would choose.
+/// The subfolder in which workers unpack the code that drivers send. It is emptied without asking, so it has a name
+/// that no user would choose.
 const CODE: &str = "treadle-code";
 
-/// Names the folder in the environment of all that a node starts, so that `treadle down` can find stragglers.
+/// Every process that a node starts has the node's folder in this environment variable, so that `treadle down` can find
+/// leftover processes.
 pub const MARK: &str = "TREADLE_NODE_DIR";
 
 const PREFIX: &str = "node-";
 
-/// The sole right to a folder, held by its node or by whoever cleans up after it. Dropping it removes the node's files.
+/// An exclusive lock on a folder, held by its node or by the command that cleans up after the node. Dropping the lock
+/// removes the node's files.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
-    /// Otherwise the user chose it, and may keep other things there.
+    /// If this is false, the user chose the folder and may keep other files in it.
     made_by_us: bool,
     _lock: File,
 }
 
 impl Folder {
-    /// Takes `chosen`, making it if need be, or else a new folder in `home`.
+    /// Locks the folder `chosen`, and creates it if necessary. Without `chosen`, creates a new folder in `home`.
     pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
         let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
         let path = private_folder(chosen.unwrap_or(&fresh))?;
@@ -43,7 +46,7 @@ impl Folder {
         Ok(folder)
     }
 
-    /// None if someone else has it.
+    /// Locks an existing folder, or returns `None` if another process has the lock.
     pub fn claim(home: &Home, path: &Path) -> io::Result<Option<Self>> {
         let lock = File::open(path)?;
         match lock.try_lock() {
@@ -53,7 +56,8 @@ impl Folder {
         }
     }
 
-    /// Every folder that was made in `home`, including those of nodes killed before they had an entry.
+    /// Lists every node folder in `home`, including those of nodes that were killed before they had written a discovery
+    /// entry.
     pub fn all_in(home: &Home) -> Result<Vec<PathBuf>, Error> {
         let paths = fs::read_dir(home.path()).map_err(Error::file(home.path()))?.flatten().map(|file| file.path());
         Ok(paths.filter(|path| is_made_by_us(home, path)).collect())

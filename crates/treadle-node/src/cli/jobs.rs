@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use treadle_node::overview::{JobRow, Overview};
 
-use super::cluster::{ClusterOptions, PATIENCE};
+use super::cluster::{ClusterOptions, TIMEOUT};
 use super::{Error, count_nodes, say, text};
 
 const HEADINGS: [&str; 10] =
@@ -23,7 +23,7 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn run(self) -> Result<(), Error> {
-        let overview = self.cluster.survey(&mut self.cluster.connect(&self.cluster.address)?)?;
+        let overview = self.cluster.overview(&mut self.cluster.connect(&self.cluster.address)?)?;
         warn_of_silence(&overview);
         match &overview.jobs[..] {
             jobs if self.json => say(format_args!("{:#}", serde_json::json!({ "jobs": jobs }))),
@@ -71,11 +71,11 @@ pub struct Stop {
 impl Stop {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let job = self.choose(self.cluster.survey(&mut node)?.jobs)?;
+        let job = self.choose(self.cluster.overview(&mut node)?.jobs)?;
         node.stop_job(job.id)?;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
-            let overview = self.cluster.survey(&mut node)?;
+            let overview = self.cluster.overview(&mut node)?;
             if overview.jobs.iter().all(|other| other.id != job.id) {
                 warn_of_silence(&overview);
                 break;
@@ -91,7 +91,8 @@ impl Stop {
     }
 
     fn choose(&self, mut jobs: Vec<JobRow>) -> Result<JobRow, Error> {
-        // A driver chooses its own name, and must not get to shield another job by taking its id for one.
+        // Ids are matched before names. A driver chooses its own name, and must not be able to shield another job by
+        // using that job's id as a name.
         if let Some(place) = jobs.iter().position(|job| job.job_id == self.job) {
             return Ok(jobs.swap_remove(place));
         }

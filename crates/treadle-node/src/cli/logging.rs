@@ -1,5 +1,5 @@
-//! Where a node's words go. A thread does the writing and lines are dropped if it falls behind, because a disk that
-//! stalls must not stall the node.
+//! Sets up a node's logging. A background thread does the writing, and lines are dropped if that thread falls behind,
+//! because a stalled disk must not stall the node.
 
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::Path;
@@ -17,13 +17,14 @@ use treadle_node::logs::{Log, Rotating};
 
 const MOST_WAITING_LINES: usize = 512;
 
-/// Dropping it writes what is waiting.
+/// Dropping this guard writes the lines that are still queued.
 #[derive(Debug)]
 pub struct Logging {
     _writers: Vec<WorkerGuard>,
 }
 
-/// A node in the foreground also logs to standard error: in prose to a terminal, and as JSON to a supervisor.
+/// Starts logging to the node's folder. A node in the foreground also logs to standard error: as text to a terminal,
+/// and as JSON to a supervisor.
 pub fn start(folder: &Path, foreground: bool) -> io::Result<Logging> {
     let (file, guard) = in_background(Rotating::open(Log::Events, folder)?);
     let (mut layers, mut writers) = (vec![json(file)], vec![guard]);
@@ -50,7 +51,8 @@ where
     fmt::layer().json().flatten_event(true).with_target(false).with_writer(writer).boxed()
 }
 
-/// A panic ends the process at once, so it cannot be left to a thread.
+/// Logs a panic from the panicking thread. A panic ends the process at once, so the background thread would not get to
+/// write it.
 fn log_panics(folder: &Path) {
     let (report, folder) = (panic::take_hook(), folder.to_owned());
     panic::set_hook(Box::new(move |panic| {
@@ -62,20 +64,21 @@ fn log_panics(folder: &Path) {
     }));
 }
 
-/// Workers copy what they print to the node's standard output, which from now on is the output log.
+/// Redirects this process's standard output to the output log. Workers copy what they print to the node's standard
+/// output.
 pub fn capture_output(folder: &Path) -> io::Result<()> {
     let (mut log, (mut pipe, far_end)) = (Rotating::open(Log::Output, folder)?, io::pipe()?);
     thread::Builder::new().name("output".into()).spawn(move || {
         let mut buffer = [0; 4096];
         while let Ok(count @ 1..) = pipe.read(&mut buffer) {
-            // With the disk full, the pipe must still be emptied, or a task that prints would hang.
+            // Even when the disk is full the pipe must be emptied, or a task that prints would hang.
             let _ = log.write(&buffer[..count]);
         }
     })?;
     Ok(rustix::stdio::dup2_stdout(&far_end)?)
 }
 
-/// Leaves the terminal.
+/// Detaches this process from its terminal, and redirects standard error to standard output.
 pub fn detach() -> io::Result<()> {
     rustix::process::setsid()?;
     Ok(rustix::stdio::dup2_stderr(io::stdout())?)

@@ -1,4 +1,4 @@
-//! `treadle logs`: the end of one node's log, or of them all in order of time.
+//! `treadle logs`: prints the end of one node's log, or of all nodes' logs merged by time.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -8,14 +8,14 @@ use std::time::Duration;
 use serde_json::{Map, Value};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_net::discovery::Home;
-use treadle_node::logs::{Log, Mark, Tail};
+use treadle_node::logs::{Log, LogCursor, Tail};
 
-use super::cluster::{Admin, ClusterOptions, Directory, PATIENCE_FOR_EACH, in_parallel};
+use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
 use super::{Error, say, text};
 
 const POLL: Duration = Duration::from_secs(1);
 
-/// One line of a log, and "node".
+/// The fields of one log line, with an added field "node".
 type Line = Map<String, Value>;
 
 #[derive(Debug, clap::Args)]
@@ -45,20 +45,20 @@ pub struct Logs {
 struct Source {
     node_id: String,
     address: String,
-    place: Place,
+    location: LogLocation,
     reader: Mutex<Reader>,
 }
 
 #[derive(Debug)]
-enum Place {
+enum LogLocation {
     Running(Arc<Directory>),
     /// The folder of a node that was killed on this machine.
-    Remains(PathBuf),
+    KilledNodeFolder(PathBuf),
 }
 
 impl Source {
-    fn new(node_id: String, address: String, place: Place) -> Self {
-        Self { node_id, address, place, reader: Mutex::default() }
+    fn new(node_id: String, address: String, location: LogLocation) -> Self {
+        Self { node_id, address, location, reader: Mutex::default() }
     }
 
     fn is_called(&self, name: &str) -> bool {
@@ -69,7 +69,7 @@ impl Source {
 #[derive(Debug, Default)]
 struct Reader {
     link: Option<Admin>,
-    mark: Option<Mark>,
+    cursor: Option<LogCursor>,
     failing: bool,
 }
 
@@ -100,14 +100,16 @@ impl Logs {
         }
     }
 
-    /// The node that was named, if it was killed here and no other has taken its address.
+    /// Returns the node that the user named, if it was killed on this machine and no other node has taken its address.
     fn killed_node(&self) -> Result<Option<Source>, Error> {
         let (home, Some(name)) = (Home::open()?, &self.node) else { return Ok(None) };
         if home.live()?.iter().any(|entry| entry.address == *name) {
             return Ok(None);
         }
-        let mut killed =
-            home.stale()?.into_iter().map(|it| Source::new(it.node_id, it.address, Place::Remains(it.folder)));
+        let mut killed = home
+            .stale()?
+            .into_iter()
+            .map(|it| Source::new(it.node_id, it.address, LogLocation::KilledNodeFolder(it.folder)));
         Ok(killed.find(|source| source.is_called(name)))
     }
 
@@ -118,7 +120,8 @@ impl Logs {
             .iter()
             .filter(|member_state| member_state.status != MemberStatus::Dead)
             .map(|member_state| &member_state.member);
-        let all = members.map(|it| Source::new(it.id.to_string(), it.address(), Place::Running(directory.clone())));
+        let all =
+            members.map(|it| Source::new(it.id.to_string(), it.address(), LogLocation::Running(directory.clone())));
         let chosen: Vec<_> =
             all.filter(|source| self.node.as_ref().is_none_or(|name| source.is_called(name))).collect();
         match &self.node {
@@ -127,13 +130,13 @@ impl Logs {
         }
     }
 
-    /// The last `most` of the new lines. Of several failures in a row, only the first is reported.
+    /// Returns the last `most` of the source's new lines. Of several failures in a row, only the first is reported.
     fn read(&self, source: &Source, most: usize) -> Result<Vec<Line>, Error> {
         let mut reader = source.reader.lock().expect("reading a log does not panic");
         let tail = self.fetch(source, &mut reader);
         let was_failing = std::mem::replace(&mut reader.failing, tail.is_err());
-        let Tail { text, mark } = tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
-        reader.mark = mark.or(reader.mark);
+        let Tail { text, cursor } = tail.or_else(|error| if was_failing { Ok(Tail::default()) } else { Err(error) })?;
+        reader.cursor = cursor.or(reader.cursor);
 
         let parse = |text: &str| {
             let event = if self.output { None } else { serde_json::from_str(text).ok() };
@@ -149,14 +152,16 @@ impl Logs {
 
     fn fetch(&self, source: &Source, reader: &mut Reader) -> Result<Tail, Error> {
         let log = if self.output { Log::Output } else { Log::Events };
-        let mut link = match (&source.place, reader.link.take()) {
-            (Place::Remains(folder), _) => return Tail::read(log, folder, reader.mark).map_err(Error::file(folder)),
-            (Place::Running(_), Some(link)) => link,
-            (Place::Running(directory), None) => {
-                directory.connect(&source.node_id, &source.address, PATIENCE_FOR_EACH)?
+        let mut link = match (&source.location, reader.link.take()) {
+            (LogLocation::KilledNodeFolder(folder), _) => {
+                return Tail::read(log, folder, reader.cursor).map_err(Error::file(folder));
+            }
+            (LogLocation::Running(_), Some(link)) => link,
+            (LogLocation::Running(directory), None) => {
+                directory.connect(&source.node_id, &source.address, TIMEOUT_FOR_EACH_NODE)?
             }
         };
-        let tail = link.log(log, reader.mark)?;
+        let tail = link.log(log, reader.cursor)?;
         reader.link = self.follow.then_some(link);
         Ok(tail)
     }
@@ -168,7 +173,7 @@ impl Logs {
         let words = |value: Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
         let leading = ["timestamp", "level", "node", "message"].map(|name| line.remove(name).map(words));
         let rest = line.into_iter().map(|(name, value)| format!("{name}={}", words(value)));
-        say(text::harmless(&leading.into_iter().flatten().chain(rest).collect::<Vec<_>>().join("  ")))
+        say(text::escape_controls(&leading.into_iter().flatten().chain(rest).collect::<Vec<_>>().join("  ")))
     }
 }
 

@@ -1,4 +1,4 @@
-//! What this machine has to offer, within the limits of the container that we may be in.
+//! Finds this machine's CPUs, GPUs and address, within the limits of any container that the process runs in.
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
@@ -13,7 +13,7 @@ pub fn gpus() -> u32 {
     installed.min(visible) as u32
 }
 
-/// Our address on the way to `peer`. Connecting a UDP socket picks a route, and sends nothing.
+/// Returns the local address that the route to `peer` uses. Connecting a UDP socket picks a route, and sends nothing.
 pub fn address_facing(peer: &str) -> Option<IpAddr> {
     let peer = peer.to_socket_addrs().ok()?.min_by_key(|address| address.is_ipv6())?;
     let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };

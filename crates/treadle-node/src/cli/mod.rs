@@ -6,17 +6,17 @@ mod drain;
 mod error;
 mod folder;
 mod jobs;
+mod launcher_socket;
 mod logging;
 mod logs;
 mod machine;
+mod monitoring;
 mod node;
 mod options;
 mod processes;
 mod status;
-mod tether;
 mod text;
 mod up;
-mod viewers;
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -66,9 +66,9 @@ pub enum Command {
     /// Print the nodes' logs
     Logs(logs::Logs),
     /// Print a link to a live page of the cluster, which any node serves
-    Dashboard(viewers::Dashboard),
+    Dashboard(monitoring::Dashboard),
     /// Print the configuration with which Prometheus finds and scrapes every node
-    Prometheus(viewers::Prometheus),
+    Prometheus(monitoring::Prometheus),
     /// Have a node take no more work, move its objects to others, and leave
     Drain(drain::Drain),
     /// Stop your nodes on this machine, and remove their files
@@ -84,7 +84,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<(), Error> {
-        // The usual limit of 1,024 is too few for a tether to each of a thousand nodes.
+        // The usual limit of 1,024 descriptors is too low for a launcher socket to each of a thousand nodes.
         treadle_net::memory::raise_descriptor_limit();
         match self {
             Self::Up(up) => up.run(),
@@ -110,7 +110,7 @@ impl Command {
     }
 }
 
-/// Unlike `println!`, does not panic when nobody is reading.
+/// Prints a line. Unlike `println!`, this function does not panic when standard output is closed.
 fn say(line: impl std::fmt::Display) -> Result<(), Error> {
     writeln!(stdout(), "{line}").map_err(Error::Output)
 }

@@ -1,4 +1,5 @@
-//! `treadle node`: gives a daemon its folder, key, log and entry, and takes them away when it has left.
+//! `treadle node`: sets up a daemon's folder, key, logs and discovery entry, runs the daemon, and removes them when it
+//! has left.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -12,9 +13,9 @@ use treadle_net::discovery::{self, AUTO, Entry, Home, Registration};
 use treadle_node::daemon::{Config, Daemon};
 
 use super::folder::{self, Folder};
+use super::launcher_socket::LauncherSocket;
 use super::logging::{self, Logging};
 use super::options::NodeOptions;
-use super::tether::Tether;
 use super::{Error, say};
 
 #[derive(Debug, clap::Args)]
@@ -25,7 +26,7 @@ pub struct Node {
     /// emptied [default: a new one in TREADLE_HOME]
     #[arg(long, value_name = "FOLDER")]
     dir: Option<PathBuf>,
-    /// Who holds the other end of the tether on standard input.
+    /// The kind of process that holds the other end of the launcher socket on standard input.
     #[arg(long, hide = true)]
     launcher: Option<Launcher>,
 }
@@ -37,7 +38,7 @@ enum Launcher {
     Driver,
 }
 
-/// The fields drop in this order, so nobody finds an entry whose files have gone.
+/// The fields are dropped in this order, so no process finds a discovery entry whose files have been removed.
 struct Started {
     daemon: Daemon,
     entry: Entry,
@@ -48,7 +49,7 @@ struct Started {
 
 impl Node {
     pub fn run(self) -> Result<(), Error> {
-        let started = if self.launcher.is_some() { self.start_tethered()? } else { self.start()? };
+        let started = if self.launcher.is_some() { self.start_for_launcher()? } else { self.start()? };
         if self.launcher.is_none() {
             say(&started.entry.address)?;
         }
@@ -56,11 +57,11 @@ impl Node {
         Ok(())
     }
 
-    fn start_tethered(&self) -> Result<Started, Error> {
-        let tether = Tether::from_stdin().map_err(Error::Launch)?;
-        tether.watch().map_err(Error::Launch)?;
+    fn start_for_launcher(&self) -> Result<Started, Error> {
+        let launcher_socket = LauncherSocket::from_stdin().map_err(Error::Launch)?;
+        launcher_socket.watch().map_err(Error::Launch)?;
         let started = self.start();
-        tether.report(&started.as_ref().map(|started| started.entry.clone()).map_err(Error::to_string));
+        launcher_socket.report(&started.as_ref().map(|started| started.entry.clone()).map_err(Error::to_string));
         started.map_err(|_| Error::Reported)
     }
 
@@ -99,7 +100,8 @@ impl Node {
         let (socket, key_file) = (folder.join(folder::SOCKET), folder.join(folder::KEY));
         SocketAddr::from_pathname(&socket).map_err(|_| Error::FolderTooLong(folder.to_owned()))?;
         let (join, seed_key) = match &options.join[..] {
-            // With a key in hand there is no need to search the state folder, which a thousand nodes would each do.
+            // If a key file was given, the state folder is not searched. A thousand nodes starting together would each
+            // search it.
             [address] if options.key_file.is_none() || address == AUTO => {
                 home.locate(address, None).map(|seed| (vec![seed.address], Some(seed.key_file)))?
             }
@@ -127,21 +129,24 @@ impl Node {
     }
 }
 
-/// Removes the entries of dead nodes that had this folder. Others stay, for `treadle logs` and `treadle down`.
+/// Removes the discovery entries of dead nodes that used this folder. Other dead nodes' entries stay, for `treadle
+/// logs` and `treadle down`.
 fn forget_predecessors(home: &Home, folder: &Path) -> Result<(), Error> {
     let folder = folder.canonicalize().map_err(Error::file(folder))?;
     let had_it = |entry: &&Entry| entry.folder.canonicalize().is_ok_and(|theirs| theirs == folder);
     Ok(home.stale()?.iter().filter(had_it).try_for_each(|entry| home.forget(entry))?)
 }
 
-/// Every node keeps its own copy, so the cluster stays joinable whichever nodes leave, and nobody's original is touched.
+/// Copies the cluster key into the node's folder, or creates a new key there. Every node keeps its own copy, so the
+/// cluster stays joinable whichever nodes leave, and the original file is never touched.
 fn install_key(source: Option<&Path>, path: &Path) -> Result<(), Error> {
     let read = |source: &Path| {
         ClusterKey::load(source)?;
         fs::read(source).map_err(Error::file(source))
     };
     let secret = source.map(read).transpose()?;
-    // An old one may be left from a node that was killed. If it cannot be removed, creating the new one says so.
+    // A node that was killed may have left its key here. If that file cannot be removed, creating the new one reports
+    // the error.
     let _ = fs::remove_file(path);
     let Some(secret) = secret else { return Ok(ClusterKey::create(path).map(drop)?) };
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);

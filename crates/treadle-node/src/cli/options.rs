@@ -1,4 +1,4 @@
-//! The options that `up` and `node` share, and what each defaults to.
+//! The options that `treadle up` and `treadle node` share, and their defaults.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
@@ -10,10 +10,10 @@ use treadle_node::memory_limits;
 
 use super::machine;
 
-/// Leaves the larger part of the memory to the workers.
+/// The store's default share leaves the larger part of the memory to the workers.
 const STORE_PERCENT: u64 = 40;
 const SMALLEST_STORE: ByteSize = ByteSize::mib(1);
-/// Far beyond any real amount, and small enough that a whole cluster's add up without overflow.
+/// This limit is far beyond any real amount, and small enough that a whole cluster's amounts add up without overflow.
 const LARGEST_AMOUNT: f64 = 1e12;
 
 type Amounts = BTreeMap<String, f64>;
@@ -58,7 +58,7 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
-    /// Settles the defaults for one of `nodes` nodes that share the machine.
+    /// Fills in the defaults for one of `nodes` nodes that share the machine.
     pub fn shared_among(self, nodes: u16) -> Self {
         Self {
             cpus: self.cpus.or(Some((machine::cpus() / u32::from(nodes)).max(1).into())),
@@ -91,7 +91,7 @@ impl NodeOptions {
         }
     }
 
-    /// The arguments that give `treadle node` these same options.
+    /// Returns the arguments that give `treadle node` these same options.
     pub fn arguments(&self) -> impl Iterator<Item = String> {
         fn flag(name: &str, value: Option<impl ToString>) -> Option<String> {
             value.map(|value| format!("--{name}={}", value.to_string()))

@@ -1,4 +1,4 @@
-//! Processes that are not our children: finding them, signalling them and waiting for them to end.
+//! Finds, signals and waits for processes that are not children of this one.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 const POLL: Duration = Duration::from_millis(2);
 
-/// Ids are reused, so a process is known by its id and the time at which it started.
+/// The kernel reuses process ids, so a process is identified by its id and the time at which it started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Process {
     pub pid: u32,
@@ -20,7 +20,7 @@ pub struct Process {
 }
 
 impl Process {
-    /// None if it has ended, even if nobody has reaped it yet.
+    /// Returns `None` if the process has ended, even if it has not been reaped yet.
     pub fn running(pid: u32) -> Option<Self> {
         let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
         let stat = String::from_utf8_lossy(&stat);
@@ -31,7 +31,7 @@ impl Process {
         (!ended).then_some(Self { pid, started })
     }
 
-    /// Every other process that started with `variable` set to one of `values`.
+    /// Finds every other process that started with the environment variable `variable` set to one of `values`.
     pub fn marked(variable: &str, values: &HashSet<&Path>) -> Vec<Self> {
         let prefix = format!("{variable}=");
         let is_mark = |pair: &[u8]| {
@@ -51,14 +51,15 @@ impl Process {
     }
 }
 
-/// Sends `signal`, and returns those that are still running after `patience`.
-pub fn end(mut processes: Vec<Process>, signal: Signal, patience: Duration) -> Vec<Process> {
+/// Sends `signal` to the processes, and returns those that are still running after `time_limit`.
+pub fn end(mut processes: Vec<Process>, signal: Signal, time_limit: Duration) -> Vec<Process> {
     let running = processes.iter().filter(|process| process.is_running());
     for pid in running.filter_map(|process| Pid::from_raw(process.pid as i32)) {
-        // A paused process must be woken to act on it. One that we may not signal shows as a survivor.
+        // A stopped process must be continued before it acts on the signal. A process that this user may not signal is
+        // returned as a survivor.
         let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
     }
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + time_limit;
     while let Some(last) = processes.last().filter(|_| Instant::now() < deadline) {
         if last.is_running() {
             sleep(POLL);

@@ -1,4 +1,5 @@
-//! `treadle status`: one node's roster, with each listed node's own account.
+//! `treadle status`: prints one node's view of the membership, with the status that each listed node reports about
+//! itself.
 
 use bytesize::ByteSize;
 use treadle_core::protocol::member::MemberStatus;
@@ -39,8 +40,11 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let Overview { nodes, failures, .. } =
-            if self.brief { self.cluster.survey_restarted(&mut node)? } else { self.cluster.survey(&mut node)? };
+        let Overview { nodes, failures, .. } = if self.brief {
+            self.cluster.overview_of_restarted(&mut node)?
+        } else {
+            self.cluster.overview(&mut node)?
+        };
         if self.json {
             let address = node.member().address();
             return say(format_args!(

@@ -1,9 +1,10 @@
-//! Putting things into words for a terminal.
+//! Formats tables, durations and amounts for a terminal.
 
 use std::fmt::Write;
 
-/// Names and logs are written by others, who must not get to send commands to the reader's terminal.
-pub fn harmless(text: &str) -> String {
+/// Escapes control characters. Other users write job names and logs, and must not be able to send commands to the
+/// reader's terminal.
+pub fn escape_controls(text: &str) -> String {
     let mut shown = String::new();
     for character in text.chars() {
         if character.is_control() && character != '\t' {
@@ -16,7 +17,7 @@ pub fn harmless(text: &str) -> String {
 }
 
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let rows = rows.into_iter().map(|cells| cells.map(|cell| harmless(&cell)));
+    let rows = rows.into_iter().map(|cells| cells.map(|cell| escape_controls(&cell)));
     let lines: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| lines.iter().map(|cells| cells[column].chars().count()).max().unwrap_or(0));

@@ -1,5 +1,5 @@
-//! `treadle up`: starts nodes side by side, and lets go of them only once they all know each other. It then waits until
-//! they have caught up, so that a script which restarts machines one after another loses nothing.
+//! `treadle up`: starts nodes in the background, and releases them only once they all know each other. The command then
+//! waits until the nodes have caught up, so a script that restarts machines one after another loses nothing.
 
 use std::collections::HashSet;
 use std::process::{Child, Command, Stdio};
@@ -13,11 +13,11 @@ use treadle_net::discovery::{Entry, Home};
 
 use super::cluster::{Directory, in_parallel};
 use super::folder::Folder;
+use super::launcher_socket::LauncherSocket;
 use super::options::NodeOptions;
-use super::tether::Tether;
 use super::{Error, count_nodes, down, say};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -54,7 +54,7 @@ impl Up {
     }
 }
 
-/// The others join through the first node that is returned.
+/// Starts the nodes and returns their entries. The other nodes join through the node of the first entry.
 fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<Vec<Entry>, Error> {
     launched.push(Launched::spawn(options)?);
     let first = launched[0].await_start()?;
@@ -74,18 +74,18 @@ fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) ->
         entries.push(node.await_start()?);
     }
     await_memberships(&entries)?;
-    launched.iter().try_for_each(|node| node.tether.release()).map_err(|_| Error::NodeSilent)?;
+    launched.iter().try_for_each(|node| node.launcher_socket.release()).map_err(|_| Error::NodeSilent)?;
     Ok(entries)
 }
 
-/// This has no time limit, since the nodes wait only for copies that can be replaced. They stay up if it is
-/// interrupted.
+/// Waits until the nodes have caught up. There is no time limit, since the nodes wait only for replicas that can be
+/// replaced. The nodes keep running if the wait is interrupted.
 fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
     let mut explain_at = Some(Instant::now() + EXPLAIN_WAIT_AFTER);
     for node in nodes {
-        let mut admin = directory.connect(&node.node_id, &node.address, PATIENCE)?;
-        while admin.account()?.report.is_catching_up {
+        let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
+        while admin.node_status()?.report.is_catching_up {
             if explain_at.take_if(|at| *at <= Instant::now()).is_some() {
                 say("Waiting until the copies that a lost node held are replaced. `treadle status` shows how many.")?;
             }
@@ -98,9 +98,9 @@ fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
 fn await_memberships(nodes: &[Entry]) -> Result<(), Error> {
     let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
     let ours: HashSet<&String> = nodes.iter().map(|node| &node.node_id).collect();
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let await_membership = |node: &Entry| {
-        let mut admin = directory.connect(&node.node_id, &node.address, PATIENCE)?;
+        let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
         loop {
             let alive =
                 admin.membership()?.into_iter().filter(|member_state| member_state.status == MemberStatus::Alive);
@@ -114,9 +114,9 @@ fn await_memberships(nodes: &[Entry]) -> Result<(), Error> {
     in_parallel(nodes, await_membership).into_iter().collect()
 }
 
-/// Leaves nothing of a start that has failed, some of whose nodes may still be trying to join.
+/// Stops and cleans up the nodes of a start that has failed. Some of those nodes may still be trying to join.
 fn abandon(home: &Home, launched: &[Launched]) {
-    launched.iter().for_each(|node| node.tether.cut());
+    launched.iter().for_each(|node| node.launcher_socket.close());
     let pids: HashSet<u32> = launched.iter().map(|node| node.process.id()).collect();
     let stopped = down::interrupt(pids.iter().copied())
         .and_then(|()| down::sweep(home, |entry| pids.contains(&entry.pid), Folder::all_in(home)?));
@@ -128,22 +128,22 @@ fn abandon(home: &Home, launched: &[Launched]) {
 #[derive(Debug)]
 struct Launched {
     process: Child,
-    tether: Tether,
+    launcher_socket: LauncherSocket,
 }
 
 impl Launched {
     fn spawn(options: &NodeOptions) -> Result<Self, Error> {
         let spawn = || {
-            let (tether, stdin) = Tether::pair()?;
+            let (launcher_socket, stdin) = LauncherSocket::pair()?;
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "--launcher=up"]).args(options.arguments());
             command.stdin(stdin).stdout(Stdio::null()).stderr(Stdio::null());
-            Ok(Self { process: command.spawn()?, tether })
+            Ok(Self { process: command.spawn()?, launcher_socket })
         };
         spawn().map_err(Error::Launch)
     }
 
     fn await_start(&self) -> Result<Entry, Error> {
-        self.tether.await_report(PATIENCE).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
+        self.launcher_socket.await_report(TIMEOUT).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
     }
 }

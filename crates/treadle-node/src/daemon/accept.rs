@@ -1,4 +1,5 @@
-//! Answering callers. Until one has proved the key it has a bounded time, and a place in a bounded line.
+//! Accepts connections, runs their handshakes, and hands the resulting links to the core loop. Until a caller has
+//! proved that it has the cluster key, it is subject to a timeout and counts against a [`ConnectionLimiter`].
 
 use std::io;
 use std::net::IpAddr;
@@ -11,42 +12,43 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::OwnerId;
-use treadle_net::{Arrival, Error, Hello, Welcome, now};
+use treadle_net::{AuthenticatedCaller, Error, Hello, Welcome, now};
 
+use super::connection_limiter::ConnectionLimiter;
 use super::inbox::Input;
-use super::line::Line;
 use super::{Context, admin};
 
-/// Generous, because giving up on a handshake that is merely slow only adds another to the load.
+/// The timeout is generous, because abandoning a handshake that is merely slow makes the caller start another, which
+/// adds to the load.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const MOST_HANDSHAKES: usize = 2048;
-/// Accepting fails when descriptors or memory have run out, and would fail again at once.
+/// Accepting fails when descriptors or memory have run out, and without a pause it would fail again at once.
 pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-/// Or else a stranger could push everything else out of the log.
+/// Warnings about refused callers are rate-limited, so that an attacker cannot push everything else out of the log.
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
-pub async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+pub async fn with_handshake_timeout<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     timeout(HANDSHAKE_LIMIT, handshake).await.unwrap_or(Err(Error::TimedOut))
 }
 
 pub fn start(tcp: TcpListener, unix: UnixListener, context: Arc<Context>) {
-    let door = Arc::new(Door { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) });
-    tokio::spawn(door.run(tcp, unix));
+    let acceptor = Arc::new(Acceptor { context, drivers: AtomicU32::new(0), next_warning: AtomicU64::new(0) });
+    tokio::spawn(acceptor.run(tcp, unix));
 }
 
-struct Door {
+struct Acceptor {
     context: Arc<Context>,
-    /// How many have been given an id.
+    /// The number of drivers that have been given an id.
     drivers: AtomicU32,
     next_warning: AtomicU64,
 }
 
-impl Door {
+impl Acceptor {
     async fn run(self: Arc<Self>, tcp: TcpListener, unix: UnixListener) {
-        let mut handshakes = Line::new(MOST_HANDSHAKES);
+        let mut handshakes = ConnectionLimiter::new(MOST_HANDSHAKES);
         loop {
             match self.clone().accept(&tcp, &unix).await {
-                Ok((from, handshake)) => handshakes.join(from, handshake),
+                Ok((from, handshake)) => handshakes.add(from, handshake),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a caller");
                     sleep(PAUSE_AFTER_FAILURE).await;
@@ -75,9 +77,9 @@ impl Door {
         Ok((from, handshake.abort_handle()))
     }
 
-    async fn greet(&self, handshake: impl Future<Output = Result<Arrival, Error>>) {
+    async fn greet(&self, handshake: impl Future<Output = Result<AuthenticatedCaller, Error>>) {
         let called_at = Instant::now();
-        match async { self.admit(in_time(handshake).await?, called_at).await }.await {
+        match async { self.admit(with_handshake_timeout(handshake).await?, called_at).await }.await {
             Ok(()) => {}
             Err(error @ (Error::WrongKey | Error::WrongVersion { .. })) if self.may_warn() => {
                 tracing::warn!(%error, "refused a caller");
@@ -92,18 +94,18 @@ impl Door {
         self.next_warning.fetch_update(Ordering::Relaxed, Ordering::Relaxed, postpone).is_ok()
     }
 
-    async fn admit(&self, arrival: Arrival, called_at: Instant) -> Result<(), Error> {
+    async fn admit(&self, caller: AuthenticatedCaller, called_at: Instant) -> Result<(), Error> {
         let Context { member: us, inbox, .. } = &*self.context;
-        let (hello, pid) = (arrival.hello.clone(), arrival.pid);
-        let attachment = self.attachment(&hello);
-        let welcome = Welcome { member: us.clone(), owner: attachment.map(|(owner, _)| owner) };
-        let link = Box::new(arrival.welcome(&welcome).await?);
-        match (hello, attachment) {
+        let (hello, pid) = (caller.hello.clone(), caller.pid);
+        let owner_identity = self.owner_identity(&hello);
+        let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
+        let link = Box::new(caller.welcome(&welcome).await?);
+        match (hello, owner_identity) {
             (_, Some((owner, moves))) => inbox.send(Input::OwnerLinked { owner, moves, pid, link }).await,
             (Hello::Node { member, lane, to }, _) if to.is_none_or(|to| to == us.id) && member.id != us.id => {
                 inbox.send(Input::PeerLinked { member: Arc::new(member), lane, called_at, link }).await;
             }
-            // It was looking for another node, and our welcome has told it so.
+            // The caller was looking for another node. It learns of its mistake from the id in this node's `Welcome`.
             (Hello::Node { member, to: Some(wanted), .. }, _) => {
                 inbox.send(Event::MisdirectedDial { caller: Arc::new(member), wanted }).await;
             }
@@ -113,8 +115,8 @@ impl Door {
         Ok(())
     }
 
-    /// The caller's id and count of earlier attachments, if it is an owner.
-    fn attachment(&self, hello: &Hello) -> Option<(OwnerId, u32)> {
+    /// If the caller is a driver or a worker, returns its id and the number of times that it has attached before.
+    fn owner_identity(&self, hello: &Hello) -> Option<(OwnerId, u32)> {
         let home = self.context.member.id;
         let new_driver = || (OwnerId::driver(home, self.drivers.fetch_add(1, Ordering::Relaxed)), 0);
         match *hello {

@@ -1,4 +1,5 @@
-//! What a holder of the key may ask of a node: connect with `Hello::Admin`, then call `Connection::request`.
+//! The administrative requests that the command line and the dashboard send to a node. A client that has the cluster
+//! key connects with `Hello::Admin`, and then calls `Connection::request`.
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -14,51 +15,53 @@ use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::Link;
 
 use super::Context;
-use crate::logs::{Log, Mark, Tail};
+use crate::logs::{Log, LogCursor, Tail};
 
 const BETWEEN_DRAIN_REPORTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     Membership,
-    Account,
-    /// The end of this log, or what follows the mark.
-    Log(Log, Option<Mark>),
-    /// Any node will do: it tells the others.
+    NodeStatus,
+    /// Asks for the end of a log, or for the lines that follow the cursor.
+    Log(Log, Option<LogCursor>),
+    /// Stops a job on every node. The node that receives this request tells the others.
     StopJob(JobId),
-    /// Give the work that is here this long, move the copies away, and then leave.
+    /// Makes the node give its running work this long to finish, move its replicas to other nodes, and then leave.
     Drain(Duration),
-    /// Answered by `Left` as soon as the node has left, or else after a second by its `Account`. A node that was asked
-    /// this does not exit until it has said `Left` on the same link, so a link that just closes means a crash.
+    /// The node answers with `Left` as soon as it has left, or else with its `NodeStatus` after a second. A node that
+    /// has received this request does not exit until it has sent `Left` on the same link, so a link that closes without
+    /// that reply means a crash.
     AwaitDeparture,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Membership(Vec<MemberState>),
-    Account(Box<Account>),
+    NodeStatus(Box<NodeStatus>),
     Log(Result<Tail, String>),
-    /// The node has begun to do it.
+    /// The node has begun to carry out the request.
     Accepted,
-    /// What ended with the node.
+    /// The node has left, and the report lists the work and data that ended with it.
     Left(DrainReport),
 }
 
-/// All that a node can say of itself.
+/// Everything that a node reports about itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Account {
+pub struct NodeStatus {
     pub report: NodeReport,
-    pub shares: Vec<JobStats>,
-    pub incidents: Vec<Recent>,
-    /// Of the last few seconds.
+    pub job_stats: Vec<JobStats>,
+    pub incidents: Vec<RecentIncident>,
+    /// The slowest heartbeat round trip of the last few seconds.
     pub slowest_heartbeat: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recent {
+pub struct RecentIncident {
     pub incident: Incident,
     pub count: u64,
-    /// Since it last happened. Unlike a time of day, that means the same on a machine whose clock is wrong.
+    /// The time since the incident last happened. Unlike a time of day, an age stays correct when a machine's clock is
+    /// wrong.
     pub age: Duration,
 }
 
@@ -78,7 +81,8 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
                 let report = departure.borrow().clone()?;
                 send(&mut link, &Reply::Left(report)).await?;
                 drop(departure);
-                // The link stays open until the daemon ends, so that the caller can tell when its ports are free.
+                // The link stays open until the daemon exits, so that the caller can tell when the daemon's ports are
+                // free.
                 return pending().await;
             };
             send(&mut link, &reply).await?;
@@ -86,7 +90,7 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
     }
 }
 
-/// As `Connection::request`, for one node that asks another.
+/// Sends one request to another node and waits for the reply. It is the asynchronous form of `Connection::request`.
 pub(super) async fn ask(link: &mut Link, request: Request) -> Option<Reply> {
     send(link, &request).await?;
     let mut replies = Vec::new();

@@ -1,4 +1,4 @@
-//! What a daemon is told, and why it may fail to start.
+//! The daemon's configuration, and the errors that can keep it from starting.
 
 use std::io;
 use std::net::SocketAddr;
@@ -6,29 +6,30 @@ use std::path::PathBuf;
 
 use treadle_core::protocol::resources::Resources;
 
-/// Whoever starts the daemon provides the folder for its files, and clears it afterwards.
+/// The caller that starts the daemon provides the folders for its files, and clears them afterwards.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// For TCP and UDP alike. Port 0 picks a free one.
+    /// The address for both links (TCP) and heartbeats (UDP). Port 0 picks a free port.
     pub listen: SocketAddr,
-    /// For metrics and the dashboard, on the same address.
+    /// The port for metrics and the dashboard, which are served on the same IP address as `listen`.
     pub http_port: u16,
     /// The name or address by which other nodes reach this one.
     pub advertise: String,
-    /// Nodes of the cluster to join, as `HOST:PORT`. One that answers is enough. With none, this is a new cluster.
+    /// The `HOST:PORT` of nodes of the cluster to join. One node that answers is enough. An empty list starts a new
+    /// cluster.
     pub join: Vec<String>,
-    /// Workers read it too, so it must stay for as long as the node runs.
+    /// Workers read the key file too, so the file must exist for as long as the node runs.
     pub key_file: PathBuf,
     pub resources: Resources,
     pub store_bytes: u64,
-    /// Where to make the Unix socket.
+    /// The path at which the daemon creates its Unix socket.
     pub socket: PathBuf,
-    /// A folder for spill files. Whatever is in it is deleted.
+    /// The folder for spill files. The daemon deletes its contents at start.
     pub spill: PathBuf,
-    /// The folder of the logs that it may be asked for.
+    /// The folder from which the daemon serves requests for its logs.
     pub logs: PathBuf,
     pub python: PathBuf,
-    /// Added to the workers' environment.
+    /// Variables to add to the workers' environment.
     pub environment: Vec<(String, PathBuf)>,
 }
 

@@ -1,4 +1,5 @@
-//! The one task that owns the node: a batch of inputs, one poll, and then the effects.
+//! The one task that owns the [`Node`]. On each turn it gives the node a batch of inputs, polls the node once, and
+//! carries out the resulting effects. It makes no decisions of its own.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,25 +12,25 @@ use treadle_core::node::{Effect, Event, Node};
 use treadle_core::protocol::ids::Endpoint;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::time::Time;
-use treadle_net::heartbeat::Slowest;
+use treadle_net::heartbeat::SlowestRoundTrip;
 use treadle_net::{now, random};
 
-use super::admin::{Account, Reply, Request};
+use super::admin::{NodeStatus, Reply, Request};
+use super::heartbeat_targets::HeartbeatTargets;
 use super::housekeeping::Housekeeping;
+use super::idle_wait::IdleWait;
 use super::inbox::Input;
 use super::incidents::{self, Incidents};
 use super::io_pool::IoPool;
 use super::owners::Owners;
 use super::peers::Peers;
-use super::rest::Rest;
 use super::speed_test::SpeedTest;
-use super::watch::Watch;
 use super::zygotes::Zygotes;
 use super::{Config, Context, Error};
 use crate::logs::Tail;
 
-/// Even an idle loop turns this often, because its turns are what heartbeats vouch for.
-const LONGEST_REST: Duration = Duration::from_secs(1);
+/// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
+const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(1);
 const TIME_FOR_GOODBYES: Duration = Duration::from_secs(1);
 
 pub struct CoreLoop {
@@ -38,11 +39,11 @@ pub struct CoreLoop {
     owners: Owners,
     zygotes: Zygotes,
     io_pool: IoPool,
-    watch: Watch,
+    heartbeat_targets: HeartbeatTargets,
     speed_test: SpeedTest,
     housekeeping: Housekeeping,
     incidents: Incidents,
-    slowest_heartbeat: Slowest,
+    slowest_heartbeat: SlowestRoundTrip,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
@@ -50,8 +51,12 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
-    /// Also returns what tells of the node's having joined.
-    pub fn new(config: &Config, context: &Arc<Context>, watch: Watch) -> Result<(Self, oneshot::Receiver<()>), Error> {
+    /// Also returns a receiver that completes when the node has joined its cluster.
+    pub fn new(
+        config: &Config,
+        context: &Arc<Context>,
+        heartbeat_targets: HeartbeatTargets,
+    ) -> Result<(Self, oneshot::Receiver<()>), Error> {
         let (joined, has_joined) = oneshot::channel();
         let core_loop = Self {
             io_pool: IoPool::new(&config.spill, context.inbox.clone())?,
@@ -59,7 +64,7 @@ impl CoreLoop {
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone()),
-            watch,
+            heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::default(),
             incidents: Incidents::default(),
@@ -73,17 +78,17 @@ impl CoreLoop {
     }
 
     pub async fn run(mut self, inputs: mpsc::Receiver<Input>) {
-        let (mut rest, mut batch, mut effects) = (Rest::new(inputs), Vec::new(), Vec::new());
+        let (mut idle_wait, mut batch, mut effects) = (IdleWait::new(inputs), Vec::new(), Vec::new());
         loop {
             let longest = self.turn(&mut batch, &mut effects);
             if self.left {
                 break;
             }
-            rest.until_inputs(longest, &mut batch).await;
+            idle_wait.until_inputs(longest, &mut batch).await;
         }
         self.departure.send_replace(self.node.report().drain);
-        drop(rest); // Or whoever waits for room in the inbox would never finish.
-        // Those who do not get their goodbye in time will find out from the silence.
+        drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
+        // A peer that does not get its goodbye in time learns of the departure from its failure detector.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async {
             tokio::join!(self.peers.close(), self.owners.close(), self.departure.closed())
         });
@@ -91,10 +96,10 @@ impl CoreLoop {
         tracing::info!("left");
     }
 
-    /// Says how long the node can rest if nothing happens.
+    /// Runs one turn, and returns how long the loop may sleep if no input arrives.
     fn turn(&mut self, batch: &mut Vec<Input>, effects: &mut Vec<Effect>) -> Duration {
         let now = now();
-        self.watch.note_progress(now);
+        self.heartbeat_targets.note_progress(now);
         if let Some(event) = self.housekeeping.turn(now, batch.len(), self.owners.has_workers()) {
             self.node.handle(now, event);
         }
@@ -102,7 +107,7 @@ impl CoreLoop {
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
-        (wake - now).min(LONGEST_REST)
+        (wake - now).min(LONGEST_IDLE_WAIT)
     }
 
     fn take(&mut self, now: Time, input: Input) {
@@ -132,7 +137,7 @@ impl CoreLoop {
     fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
         let (reply, event) = match request {
             Request::Membership => (Reply::Membership(self.node.membership()), None),
-            Request::Account | Request::AwaitDeparture => (Reply::Account(Box::new(self.account(now))), None),
+            Request::NodeStatus | Request::AwaitDeparture => (Reply::NodeStatus(Box::new(self.node_status(now))), None),
             Request::Log(log, after) => {
                 let folder = self.logs.clone();
                 let read = move || Tail::read(log, &folder, after).map_err(|error| error.to_string());
@@ -146,10 +151,10 @@ impl CoreLoop {
         event
     }
 
-    fn account(&self, now: Time) -> Account {
-        Account {
+    fn node_status(&self, now: Time) -> NodeStatus {
+        NodeStatus {
             report: self.node.report(),
-            shares: self.node.job_stats(),
+            job_stats: self.node.job_stats(),
             incidents: self.incidents.recent(now),
             slowest_heartbeat: self.slowest_heartbeat.get(now),
         }
@@ -162,8 +167,8 @@ impl CoreLoop {
             }
             Effect::Send { link: Endpoint::Owner(owner), frame } => self.owners.send(owner, frame),
             Effect::Forget(node) | Effect::Disconnect(node) => self.peers.forget(node),
-            Effect::Watch(members) => self.watch.set(members),
-            Effect::StallNotices(notices) => self.watch.set_notices(notices),
+            Effect::Watch(members) => self.heartbeat_targets.set(members),
+            Effect::StallNotices(notices) => self.heartbeat_targets.set_notices(notices),
             Effect::TestSpeed { enough } => self.speed_test.start(enough),
             Effect::StartWorker { worker, preload } => {
                 self.owners.expect(worker);

@@ -1,4 +1,5 @@
-//! Writing a file past the kernel's cache, which would need a fresh page for every page that a spill sets free.
+//! Writes a spill file with direct I/O. A write through the kernel's page cache would need a fresh page for every page
+//! that the spill is meant to free.
 
 use std::fs::File;
 use std::io;
@@ -6,11 +7,12 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-/// Direct I/O needs addresses, offsets and lengths to be multiples of the disk's block, and no common disk's is larger.
+/// Direct I/O needs addresses, offsets and lengths to be multiples of the disk's block size, and no common disk has
+/// larger blocks than this.
 const BLOCK_BYTES: usize = 4096;
 
-/// Writes `bytes` to a new file in steps, and leaves little more than the range `cached` in the cache. Whatever the file
-/// system will not take directly goes through the cache too.
+/// Writes `bytes` to a new file in steps, and leaves little more than the range `cached` in the page cache. Any step
+/// that the file system refuses to write directly goes through the page cache instead.
 pub fn write(
     path: &Path,
     bytes: &[u8],

@@ -1,4 +1,5 @@
-//! The spill folder. Its files are never synced: no later run of a node believes them.
+//! Performs the store's blocking I/O jobs in the spill folder. The files are never synced, because a restarted node
+//! never reads the files of an earlier run.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -18,7 +19,7 @@ const MOST_OPEN_FILES: usize = 256;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
-/// A larger buffer is nearly always for a local process, so the node does not keep its pages mapped.
+/// A buffer larger than this is nearly always for a local process, so the daemon does not keep its pages mapped.
 const MOST_MAPPED_BYTES: usize = 16 << 20;
 
 pub struct Disk {
@@ -35,7 +36,7 @@ impl Disk {
         Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
     }
 
-    /// Calls `on_progress` after each step that it reads or writes.
+    /// Performs the job, and calls `on_progress` after each step that it reads or writes.
     pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
         match job {
             IoJob::Spill { file, extents, caching } => {
@@ -62,11 +63,12 @@ impl Disk {
         Ok(())
     }
 
-    /// Small pieces share a buffer from the pool. Each thread's own heap would stay as large as it had ever been.
+    /// Loads several small extents into one pooled buffer. Separate heap allocations would leave each I/O thread's heap
+    /// as large as it had ever been.
     fn load_together(&self, extents: &[Extent], on_progress: &dyn Fn()) -> Vec<IoResult> {
         match self.pack(extents.to_vec(), on_progress) {
             Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
-            // Only the copy that is damaged may be condemned, so each is read again alone.
+            // Only the replica that is damaged may be reported as lost, so each extent is read again alone.
             Err(IoError::Damaged) if extents.len() > 1 => {
                 extents.chunks(1).flat_map(|it| self.load_together(it, on_progress)).collect()
             }
@@ -74,7 +76,8 @@ impl Disk {
         }
     }
 
-    /// Each extent is dropped as soon as it has been copied, so joining buffers does not need twice their memory.
+    /// Copies the extents into one buffer. Each extent is dropped as soon as it has been copied, so joining buffers
+    /// does not need twice their memory.
     fn pack(&self, extents: Vec<Extent>, on_progress: &dyn Fn()) -> IoResult {
         let total = extents.iter().map(length).sum();
         let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
@@ -114,7 +117,7 @@ impl Disk {
         }
         let opened = Arc::new(File::open(self.path(file))?);
         self.keep_open(file, opened.clone());
-        // If it was deleted meanwhile, nothing else would close it, and its blocks would stay taken.
+        // If the file was deleted meanwhile, nothing else would close it, and its blocks would stay allocated.
         if opened.metadata()?.nlink() == 0 {
             self.open_files().remove(&file);
         }
@@ -124,15 +127,17 @@ impl Disk {
     fn keep_open(&self, file: FileId, opened: Arc<File>) {
         let mut open = self.open_files();
         if open.len() >= MOST_OPEN_FILES {
-            // Any one will do. A shuffle reads its files in cycles, and for those, evicting by age is the worst choice.
+            // An arbitrary file is evicted. A shuffle reads its files in cycles, for which evicting the oldest is the
+            // worst policy.
             open.extract_if(|_, _| true).next();
         }
         open.insert(file, opened);
     }
 
-    /// In this order, so that either we find it open, or whoever opens it finds it deleted.
+    /// Unlinks the file before closing it. If another thread opens the file at the same time, then either this function
+    /// finds the file in the table of open files, or that thread finds the file unlinked.
     pub fn delete(&self, file: FileId) {
-        // What cannot be removed now goes with the folder.
+        // A file that cannot be removed now is removed with the folder when the node exits.
         let _ = fs::remove_file(self.path(file));
         let _closed_with_the_rest_unlocked = self.open_files().remove(&file);
     }
@@ -146,7 +151,8 @@ impl Disk {
     }
 }
 
-/// Neighbours that together are not too large to keep for the sake of any one of them.
+/// Groups neighbouring extents that may share a buffer. Each group is small, because a reader of any one extent keeps
+/// the whole buffer alive.
 fn runs(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
     let mut before_last = 0;
     extents.chunk_by(move |last, next| {
@@ -157,7 +163,7 @@ fn runs(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
     })
 }
 
-/// The same bytes, in extents of at most [`STEP_BYTES`].
+/// Splits an extent into extents of at most [`STEP_BYTES`].
 fn steps(extent: &Extent) -> impl Iterator<Item = Extent> {
     (0..length(extent)).step_by(STEP_BYTES).map(move |start| {
         let end = length(extent).min(start + STEP_BYTES);

@@ -1,4 +1,5 @@
-//! What the core loop does now and then about memory: the machine's, and its own.
+//! The core loop's periodic checks on memory. They return the daemon's free heap pages to the kernel, and tell the node
+//! when the machine is short of memory.
 
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use treadle_net::memory;
 use crate::memory_limits;
 
 const PERIOD: Duration = Duration::from_secs(2);
-/// A period with fewer inputs is a quiet one.
+/// A period with fewer inputs than this counts as quiet.
 const BUSY_INPUTS: usize = 200;
-/// A trim can take milliseconds, so a node that stays quiet trims only once in this many periods.
+/// Trimming the heap can take milliseconds, so a node that stays quiet trims only once in this many periods.
 const QUIET_PERIODS_A_TRIM: u32 = 3;
 
 #[derive(Debug, Default)]
@@ -31,7 +32,7 @@ impl Housekeeping {
         self.quiet_periods = if self.inputs < BUSY_INPUTS { self.quiet_periods + 1 } else { 0 };
         (self.period_ends, self.inputs) = (now + PERIOD, 0);
         if self.quiet_periods % QUIET_PERIODS_A_TRIM == 1 {
-            mimalloc::collect(true); // It keeps free pages until it is next busy, or is asked for them.
+            mimalloc::collect(true); // An idle mimalloc keeps its free pages until it is asked for them.
         }
         let is_short = (has_workers || memory::has_freed_pages()) && memory_limits::any_is_near();
         memory::keep_freed_pages_for(if is_short { Duration::ZERO } else { NODE_KEEPS_FREED_PAGES_FOR });

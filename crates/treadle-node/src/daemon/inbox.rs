@@ -1,4 +1,5 @@
-//! How the rest of the daemon speaks to the core loop. Senders that find the inbox full wait their turn, in order.
+//! The bounded queue through which the rest of the daemon sends inputs to the core loop. Senders that find the queue
+//! full wait in the order of their arrival.
 
 use std::sync::Arc;
 
@@ -11,21 +12,22 @@ use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Link;
 
-use super::admin::{Account, Reply, Request};
+use super::admin::{NodeStatus, Reply, Request};
 
-/// Small, so that a link that floods cannot get far ahead of the others.
+/// The queue is short, so that a link which floods the node cannot get far ahead of the other links.
 pub const CAPACITY: usize = 64;
 
 #[derive(Debug)]
 pub enum Input {
     Event(Event),
-    /// What one read of a link brought.
+    /// The frames that one read of a link produced.
     Frames(Endpoint, Vec<Frame>),
-    /// A link to a node that we did not dial for its own sake: it called us, or we joined through it.
+    /// A link to a node that `Peers` did not dial. Either that node dialled this one, or this node joined the cluster
+    /// through it.
     PeerLinked {
         member: Arc<Member>,
         lane: Lane,
-        /// When the handshake began.
+        /// The time at which the handshake began.
         called_at: Instant,
         link: Box<Link>,
     },
@@ -35,12 +37,12 @@ pub enum Input {
         pid: Option<Pid>,
         link: Box<Link>,
     },
-    /// The link of a driver's attachment number `moves` has ended.
+    /// A driver's link has closed. `moves` identifies which of the driver's attachments the link belonged to.
     DriverUnlinked {
         owner: OwnerId,
         moves: u32,
     },
-    /// From the zygote. The worker's last frames may still be in its link.
+    /// The zygote reports that a worker has exited. The worker's last frames may still be in its link.
     WorkerEnded {
         owner: OwnerId,
         reason: String,
@@ -54,7 +56,7 @@ impl From<Event> for Input {
     }
 }
 
-/// Once the node has left, whatever is sent here is dropped.
+/// The sending end of the queue. Once the node has left, inputs are dropped.
 #[derive(Clone, Debug)]
 pub struct Inbox(mpsc::Sender<Input>);
 
@@ -68,7 +70,7 @@ impl Inbox {
         self.send_with(|| input.into()).await;
     }
 
-    /// Makes the input only once there is room, so nothing is lost if the wait is cancelled.
+    /// Calls `make` only once the queue has room, so no input is lost if the wait is cancelled.
     pub async fn send_with(&self, make: impl FnOnce() -> Input) {
         let room = self.0.reserve().await;
         let input = make();
@@ -87,7 +89,11 @@ impl Inbox {
         if let Reply::Membership(membership) = self.ask(Request::Membership).await? { Some(membership) } else { None }
     }
 
-    pub async fn account(&self) -> Option<Account> {
-        if let Reply::Account(account) = self.ask(Request::Account).await? { Some(*account) } else { None }
+    pub async fn node_status(&self) -> Option<NodeStatus> {
+        if let Reply::NodeStatus(node_status) = self.ask(Request::NodeStatus).await? {
+            Some(*node_status)
+        } else {
+            None
+        }
     }
 }

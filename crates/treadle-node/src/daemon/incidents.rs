@@ -1,4 +1,5 @@
-//! The node's latest incidents. Each is logged once a second at most, however often it happens.
+//! Keeps the node's latest incidents for `treadle status`, and logs them. Each incident is logged at most once a
+//! second, however often it happens.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,7 +7,7 @@ use std::time::Duration;
 use treadle_core::node::{Event, Incident, Node};
 use treadle_core::protocol::time::Time;
 
-use super::admin::Recent;
+use super::admin::RecentIncident;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const MOST_KEPT: usize = 16;
@@ -14,7 +15,7 @@ const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub struct Incidents {
-    /// With its count and its last time, the latest first.
+    /// Each incident with its count and the time of its last occurrence. The most recent incident comes first.
     latest: VecDeque<(Incident, u64, Time)>,
     next_turn: Time,
 }
@@ -35,8 +36,8 @@ impl Incidents {
         }
     }
 
-    pub fn recent(&self, now: Time) -> Vec<Recent> {
-        let recent = |(incident, count, at)| Recent { incident, count, age: now - at };
+    pub fn recent(&self, now: Time) -> Vec<RecentIncident> {
+        let recent = |(incident, count, at)| RecentIncident { incident, count, age: now - at };
         self.latest.iter().cloned().map(recent).collect()
     }
 }

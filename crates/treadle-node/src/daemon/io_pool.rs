@@ -1,4 +1,4 @@
-//! Gives the store's work on bytes and files to threads that may block, and tells the core loop of their progress.
+//! Runs the store's I/O jobs on threads that may block, and reports their progress and results to the core loop.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -28,7 +28,8 @@ impl IoPool {
         Ok(Self { disk: Arc::new(disk), deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 
-    /// The job starts at once. The core bounds how many run, and would take a wait for a thread for a stalled disk.
+    /// Starts the job at once. The core limits how many jobs run, and it would mistake a wait for a thread for a
+    /// stalled disk.
     pub fn start(&self, id: IoJobId, job: IoJob) {
         let (disk, inbox, has_moved) = (self.disk.clone(), self.inbox.clone(), Arc::new(AtomicBool::new(false)));
         let progress = has_moved.clone();

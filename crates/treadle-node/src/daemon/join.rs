@@ -1,4 +1,4 @@
-//! Joining a cluster through any of its members.
+//! Joins a cluster through any one of its members.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use treadle_core::node::Event;
 use treadle_core::protocol::frame::Lane;
 use treadle_net::Hello;
 
-use super::accept::in_time;
+use super::accept::with_handshake_timeout;
 use super::inbox::Input;
 use super::{Context, Error};
 
-/// Long enough for machines that were all started at the same moment.
+/// Joining is retried for long enough that machines which were all started at the same moment find each other.
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
@@ -31,14 +31,14 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
     }
 }
 
-/// Says which address answered, or `None` if there is none but our own.
+/// Returns the address that answered, or `None` if the list has no address other than this node's own.
 async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
     let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
     let give_up = Instant::now() + KEEP_TRYING_FOR;
     let mut failure = None;
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        match in_time(context.connector.dial(&address, &hello)).await {
+        match with_handshake_timeout(context.connector.dial(&address, &hello)).await {
             Ok((_, welcome)) if welcome.member.id == context.member.id => {}
             Ok((link, welcome)) => {
                 let (member, link) = (Arc::new(welcome.member), Box::new(link));
@@ -55,7 +55,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 return Ok(Some(address));
             }
             Err(cause) if cause.is_mismatch() => return Err(Error::Join { address, cause }),
-            // One that swallows calls can use up all the time, and the others must still get their turn.
+            // An address that drops packets can use up all the time, so each remaining address still gets one try.
             Err(cause) if Instant::now() > give_up => failure = Some(Error::Join { address, cause }),
             Err(_) => {
                 addresses.push(address);

@@ -1,32 +1,32 @@
-//! The shell around [`treadle_core::node::Node`]. One task, the core loop, owns the node: everything else tells it
-//! things through one bounded inbox, and it never waits for any of them.
+//! The I/O shell around [`treadle_core::node::Node`]. One task, the core loop, owns the node. Every other task sends
+//! its inputs to the core loop through one bounded inbox, and the core loop never waits for any of those tasks.
 //!
-//! SIGTERM drains the node. SIGINT, or a second SIGTERM, makes it leave at once.
+//! SIGTERM drains the node. SIGINT, or a second SIGTERM, makes the node leave at once.
 
 mod accept;
 pub mod admin;
-mod attachment;
 mod config;
+mod connection_limiter;
 mod core_loop;
 mod direct_io;
 mod disk;
+mod heartbeat_targets;
 mod housekeeping;
 mod http;
+mod idle_wait;
 mod inbox;
 mod incidents;
 mod io_pool;
 mod join;
-mod line;
+mod link_io;
 mod owners;
 mod peers;
-mod pump;
+mod process_link;
 mod readiness;
-mod rest;
 mod sampler;
 mod sockets;
 mod speed_test;
 mod threads;
-mod watch;
 mod zygote;
 mod zygotes;
 
@@ -48,10 +48,10 @@ use treadle_net::{ClusterKey, Connector, heartbeat, host_name, memory, random};
 
 pub use self::config::{Config, Error};
 use self::core_loop::CoreLoop;
+use self::heartbeat_targets::HeartbeatTargets;
 use self::inbox::Inbox;
 use self::sockets::Sockets;
 use self::threads::Threads;
-use self::watch::Watch;
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -60,7 +60,7 @@ pub struct Daemon {
     core_loop: JoinHandle<()>,
 }
 
-/// What every task of the daemon may use.
+/// The state that all of the daemon's tasks share.
 #[derive(Debug)]
 struct Context {
     member: Member,
@@ -70,7 +70,7 @@ struct Context {
     inbox: Inbox,
     threads: Threads,
     has_joined: AtomicBool,
-    /// What ended with the node, once it has left.
+    /// Once the node has left, this holds the report of the work and data that ended with it.
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
 }
 
@@ -91,7 +91,7 @@ impl Daemon {
     /// Returns once the node has left, and its workers are gone.
     pub fn run(self) {
         self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
-        // A job that is stuck on a bad disk must not keep the process.
+        // An I/O job that is stuck on a bad disk must not keep the process alive.
         self.runtime.shutdown_timeout(Duration::from_secs(1));
     }
 }
@@ -114,8 +114,8 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     let (connector, heartbeats) = (Connector::new(key.clone()), heartbeat::Metrics::default());
     let (has_joined, departure) = Default::default();
     let context = Arc::new(Context { member, key, connector, heartbeats, inbox, has_joined, departure, threads });
-    let watch = Watch::start(sockets.udp, &context)?;
-    let (core_loop, joined) = CoreLoop::new(&config, &context, watch)?;
+    let heartbeat_targets = HeartbeatTargets::start(sockets.udp, &context)?;
+    let (core_loop, joined) = CoreLoop::new(&config, &context, heartbeat_targets)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
     obey_signals(context.inbox.clone())?;
     accept::start(sockets.tcp, sockets.unix, context.clone());
@@ -147,7 +147,8 @@ fn obey_signals(inbox: Inbox) -> io::Result<()> {
     Ok(())
 }
 
-/// The cluster copes with a dead node far better than with one that has lost a task and limps on.
+/// Makes any panic end the process. The cluster copes with a dead node far better than with a node that keeps running
+/// after one of its tokio tasks has died.
 fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {

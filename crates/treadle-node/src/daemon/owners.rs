@@ -9,14 +9,14 @@ use treadle_core::protocol::ids::OwnerId;
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 
-use super::attachment::Attachment;
 use super::inbox::Inbox;
-use super::pump::{self, Outbox, Pump};
+use super::link_io::{self, LinkIo, Outbox};
+use super::process_link::ProcessLink;
 
 pub struct Owners {
     inbox: Inbox,
     handles: Map<OwnerId, Handle>,
-    /// Workers that have been asked for, and have neither called nor ended.
+    /// The workers that the zygote has been told to fork, and that have neither connected nor exited.
     expected: Set<OwnerId>,
 }
 
@@ -41,7 +41,8 @@ impl Owners {
         self.expected.insert(worker);
     }
 
-    /// Closes the link of a worker that we did not ask for, or of a driver that has since made a newer one.
+    /// Starts serving a new link. The link is closed instead if it is from a worker that this node did not start, or
+    /// from a driver that has since made a newer link.
     pub fn attach(&mut self, owner: OwnerId, moves: u32, pid: Option<Pid>, link: Link) -> Option<Event> {
         let is_wanted = if owner.is_driver() {
             self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
@@ -51,14 +52,14 @@ impl Owners {
         if !is_wanted {
             return None;
         }
-        let (outbox, outgoing) = pump::outbox();
-        let pump = Pump::new(link, owner.into(), self.inbox.clone());
-        let attachment = Attachment { owner, moves, pump, outgoing, inbox: self.inbox.clone() };
+        let (outbox, outgoing) = link_io::outbox();
+        let link_io = LinkIo::new(link, owner.into(), self.inbox.clone());
+        let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {
-            (None, tokio::spawn(attachment.serve_driver(pid)))
+            (None, tokio::spawn(process_link.serve_driver(pid)))
         } else {
             let (ended, reason) = oneshot::channel();
-            (Some(ended), tokio::spawn(attachment.serve_worker(reason)))
+            (Some(ended), tokio::spawn(process_link.serve_worker(reason)))
         };
         self.handles.insert(owner, Handle { outbox, moves, ended, task });
         Some(Event::Attached { owner, moves })
@@ -76,7 +77,8 @@ impl Owners {
         Some(Event::Detached(owner))
     }
 
-    /// If the worker has a link, its task passes the news on once that is empty.
+    /// Returns the `Exited` event for a worker that has no link. Otherwise the link's task reports the exit, after it
+    /// has read the worker's last frames.
     pub fn worker_ended(&mut self, owner: OwnerId, reason: String) -> Option<Event> {
         let reason = match self.handles.get_mut(&owner).and_then(|handle| handle.ended.take()) {
             Some(ended) => ended.send(reason).err()?,
@@ -90,7 +92,7 @@ impl Owners {
         self.expected.remove(&owner);
     }
 
-    /// Returns when all that was queued has been sent.
+    /// Returns when every queued frame has been sent.
     pub async fn close(self) {
         let tasks: Vec<_> = self.handles.into_values().map(|handle| handle.task).collect();
         for task in tasks {

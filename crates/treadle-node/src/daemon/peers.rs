@@ -1,6 +1,7 @@
-//! Links to other nodes: a task for each node and lane, which dials when there is something to send.
+//! Manages the links to other nodes. Each pair of a node and a lane has one task, which dials when there is a frame to
+//! send and redials with backoff. Frames may be dropped while a link is down, and the core's channels retransmit them.
 //!
-//! When both sides dial at once, each sends on the link that it had first, and reads both.
+//! When both sides dial at once, each side sends on the link that it had first, and reads from both links.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -18,19 +19,21 @@ use treadle_core::protocol::member::Member;
 use treadle_net::{Error, Hello, Link, random};
 
 use super::Context;
-use super::accept::in_time;
-use super::pump::{self, Outbox, Outgoing, Pump};
-use super::sampler::Sampler;
+use super::accept::with_handshake_timeout;
+use super::link_io::{self, LinkIo, Outbox, Outgoing};
+use super::sampler::LinkSampler;
 
-/// The pause before each try of the first attempt to reach a node. They are quick, because a process that is being
-/// killed still accepts calls for a moment after its links have closed.
+/// The pauses before the dials of the first attempt to reach a node. The dials follow each other quickly, because a
+/// process that is being killed still accepts connections for a moment after its links have closed.
 const FIRST_PAUSES_MS: [u64; 5] = [0, 5, 50, 250, 500];
-/// Each later attempt is one try, after this pause. A longer one would delay the news of a heal.
+/// Each later attempt is a single dial after this pause. A longer pause would delay noticing that a partition has
+/// healed.
 const LATER_PAUSE_MS: u64 = 1500;
-/// A call from a node whose link was older than this when the call began means that it has given that link up. On a
-/// starved machine the handshake itself can take longer.
-const SETTLED_AFTER: Duration = Duration::from_secs(3);
-const MOST_LINKS_ON_OFFER: usize = 4;
+/// If a peer begins to dial when the current link is older than this, the peer must have given that link up, and the
+/// new link replaces it. The age is taken at the start of the handshake, which can itself take longer on a starved
+/// machine.
+const LINK_ESTABLISHED_AFTER: Duration = Duration::from_secs(3);
+const MOST_WAITING_LINKS: usize = 4;
 
 pub struct Peers {
     context: Arc<Context>,
@@ -39,12 +42,12 @@ pub struct Peers {
 
 struct Handle {
     outbox: Outbox,
-    offers: mpsc::Sender<Offer>,
+    new_links: mpsc::Sender<NewLink>,
     task: JoinHandle<()>,
 }
 
-enum Offer {
-    Called(Box<Link>, Instant),
+enum NewLink {
+    Accepted(Box<Link>, Instant),
     Dialled(Option<Box<Link>>),
 }
 
@@ -64,9 +67,9 @@ impl Peers {
     pub fn adopt(&mut self, member: &Arc<Member>, lane: Lane, called_at: Instant, link: Link) {
         let runtime = self.context.threads.of(lane);
         let _entered = runtime.enter();
-        // If it is dropped, the other side dials again.
+        // If the link is dropped here, the other side dials again.
         if let Ok(link) = link.adopted() {
-            let _ = self.handle(member, lane).offers.try_send(Offer::Called(Box::new(link), called_at));
+            let _ = self.handle(member, lane).new_links.try_send(NewLink::Accepted(Box::new(link), called_at));
         }
     }
 
@@ -76,7 +79,7 @@ impl Peers {
         }
     }
 
-    /// Returns when all that was queued has been sent.
+    /// Returns when every queued frame has been sent.
     pub async fn close(self) {
         let tasks: Vec<_> = self.handles.into_values().map(|handle| handle.task).collect();
         for task in tasks {
@@ -86,12 +89,12 @@ impl Peers {
 
     fn handle(&mut self, member: &Arc<Member>, lane: Lane) -> &Handle {
         self.handles.entry((member.id, lane)).or_insert_with(|| {
-            let (outbox, outgoing) = pump::outbox();
-            let (offers, offered) = mpsc::channel(MOST_LINKS_ON_OFFER);
+            let (outbox, outgoing) = link_io::outbox();
+            let (new_links, arriving_links) = mpsc::channel(MOST_WAITING_LINKS);
             let dialler =
-                Dialler { context: self.context.clone(), member: member.clone(), lane, offers: offers.clone() };
-            let peer = Peer { dialler, outgoing, offered, errands: JoinSet::new() };
-            Handle { outbox, offers, task: self.context.threads.of(lane).spawn(peer.run()) }
+                Dialler { context: self.context.clone(), member: member.clone(), lane, new_links: new_links.clone() };
+            let peer = Peer { dialler, outgoing, arriving_links, background_tasks: JoinSet::new() };
+            Handle { outbox, new_links, task: self.context.threads.of(lane).spawn(peer.run()) }
         })
     }
 }
@@ -99,22 +102,23 @@ impl Peers {
 struct Peer {
     dialler: Dialler,
     outgoing: Outgoing,
-    offered: mpsc::Receiver<Offer>,
-    /// Dials, and links that are only read. They end with the peer.
-    errands: JoinSet<()>,
+    arriving_links: mpsc::Receiver<NewLink>,
+    /// The tasks that dial, and the tasks that read from duplicate links. They are aborted when the peer is dropped.
+    background_tasks: JoinSet<()>,
 }
 
 impl Peer {
     async fn run(mut self) {
         let mut redialled: Option<Instant> = None;
         let mut next = self.connect_on_demand().await;
-        while let Some(pump) = next {
-            if self.carry(pump).await.is_ok() {
+        while let Some(link_io) = next {
+            if self.carry(link_io).await.is_ok() {
                 return;
             }
-            // Dialling at once is what turns a death into news, but it must not become a spin.
+            // Redialling at once detects a dead node quickly, because its port refuses the connection. The rate is
+            // limited so that a link which keeps breaking cannot cause a busy loop.
             next = None;
-            if redialled.is_none_or(|when| when.elapsed() > SETTLED_AFTER) {
+            if redialled.is_none_or(|when| when.elapsed() > LINK_ESTABLISHED_AFTER) {
                 redialled = Some(Instant::now());
                 next = self.connect(FIRST_PAUSES_MS.into()).await;
             }
@@ -124,61 +128,63 @@ impl Peer {
         }
     }
 
-    /// `None` when the node is leaving.
-    async fn connect_on_demand(&mut self) -> Option<Pump> {
+    /// Waits until there is a link, and dials only while there are frames to send. Returns `None` when this node is
+    /// leaving.
+    async fn connect_on_demand(&mut self) -> Option<LinkIo> {
         let mut pauses = Vec::from(FIRST_PAUSES_MS);
         loop {
             let first = tokio::select! {
                 biased;
-                Some(offer) = self.offered.recv() => match offer {
-                    Offer::Called(link, _) | Offer::Dialled(Some(link)) => return Some(self.pump(*link)),
-                    Offer::Dialled(None) => continue,
+                Some(new_link) = self.arriving_links.recv() => match new_link {
+                    NewLink::Accepted(link, _) | NewLink::Dialled(Some(link)) => return Some(self.link_io(*link)),
+                    NewLink::Dialled(None) => continue,
                 },
                 frame = self.outgoing.recv() => frame?,
             };
-            if let Some(mut pump) = self.connect(pauses).await {
-                pump.queue(&first);
-                return Some(pump);
+            if let Some(mut link_io) = self.connect(pauses).await {
+                link_io.queue(&first);
+                return Some(link_io);
             }
             (0..self.outgoing.len()).for_each(|_| drop(self.outgoing.try_recv()));
             pauses = vec![LATER_PAUSE_MS];
         }
     }
 
-    /// Takes whichever link comes first. Our dial goes on, because the other side may have chosen to send on it.
-    async fn connect(&mut self, pauses_ms: Vec<u64>) -> Option<Pump> {
-        while self.errands.try_join_next().is_some() {}
-        self.errands.spawn(self.dialler.clone().run(pauses_ms));
-        match self.offered.recv().await? {
-            Offer::Called(link, _) | Offer::Dialled(Some(link)) => Some(self.pump(*link)),
-            Offer::Dialled(None) => None,
+    /// Dials, and returns the first link that is made in either direction. This node's dial continues even if the
+    /// peer's link comes first, because the peer may have chosen to send on the link that this node dialled.
+    async fn connect(&mut self, pauses_ms: Vec<u64>) -> Option<LinkIo> {
+        while self.background_tasks.try_join_next().is_some() {}
+        self.background_tasks.spawn(self.dialler.clone().run(pauses_ms));
+        match self.arriving_links.recv().await? {
+            NewLink::Accepted(link, _) | NewLink::Dialled(Some(link)) => Some(self.link_io(*link)),
+            NewLink::Dialled(None) => None,
         }
     }
 
-    async fn carry(&mut self, mut pump: Pump) -> Result<(), Error> {
+    async fn carry(&mut self, mut link_io: LinkIo) -> Result<(), Error> {
         let mut since = Instant::now();
         loop {
-            let offer = tokio::select! {
+            let new_link = tokio::select! {
                 biased;
-                ending = pump.run(Some(&mut self.outgoing)) => return ending,
-                Some(offer) = self.offered.recv() => offer,
+                ending = link_io.run(Some(&mut self.outgoing)) => return ending,
+                Some(new_link) = self.arriving_links.recv() => new_link,
             };
-            match offer {
-                Offer::Called(link, at) if at > since + SETTLED_AFTER => {
-                    (pump, since) = (self.pump(*link), Instant::now())
+            match new_link {
+                NewLink::Accepted(link, at) if at > since + LINK_ESTABLISHED_AFTER => {
+                    (link_io, since) = (self.link_io(*link), Instant::now())
                 }
-                Offer::Called(link, _) | Offer::Dialled(Some(link)) => {
-                    let mut spare = self.pump(*link);
-                    self.errands.spawn(async move { drop(spare.run(None).await) });
+                NewLink::Accepted(link, _) | NewLink::Dialled(Some(link)) => {
+                    let mut spare = self.link_io(*link);
+                    self.background_tasks.spawn(async move { drop(spare.run(None).await) });
                 }
-                Offer::Dialled(None) => {}
+                NewLink::Dialled(None) => {}
             }
         }
     }
 
-    fn pump(&self, link: Link) -> Pump {
+    fn link_io(&self, link: Link) -> LinkIo {
         let Dialler { context, member, lane, .. } = &self.dialler;
-        Pump::new(link, member.id.into(), context.inbox.clone()).with_sampler(Sampler::new(member.id, *lane))
+        LinkIo::new(link, member.id.into(), context.inbox.clone()).with_sampler(LinkSampler::new(member.id, *lane))
     }
 }
 
@@ -187,13 +193,13 @@ struct Dialler {
     context: Arc<Context>,
     member: Arc<Member>,
     lane: Lane,
-    offers: mpsc::Sender<Offer>,
+    new_links: mpsc::Sender<NewLink>,
 }
 
 impl Dialler {
     async fn run(self, pauses_ms: Vec<u64>) {
         let link = self.dial(pauses_ms).await;
-        let _ = self.offers.send(Offer::Dialled(link.map(Box::new))).await;
+        let _ = self.new_links.send(NewLink::Dialled(link.map(Box::new))).await;
     }
 
     async fn dial(&self, pauses_ms: Vec<u64>) -> Option<Link> {
@@ -204,12 +210,13 @@ impl Dialler {
             if pause > 0 {
                 sleep(with_jitter(Duration::from_millis(pause))).await;
             }
-            match in_time(self.context.connector.dial(&self.member.address(), &hello)).await {
+            match with_handshake_timeout(self.context.connector.dial(&self.member.address(), &hello)).await {
                 Ok((link, welcome)) if welcome.member.id == node => {
                     inbox.send(Event::HandshakeCompleted(self.member.clone())).await;
                     return Some(link);
                 }
-                // Anyone on the path can lead a call astray, so a successor must itself lay claim to the address.
+                // An attacker on the path can redirect a connection to another node. So the answer proves a death only
+                // if the node that answered advertises the same address.
                 Ok((_, welcome)) if welcome.member.address() == self.member.address() => {
                     inbox.send(Event::ProvedDead(node)).await;
                 }
@@ -229,7 +236,7 @@ impl Dialler {
         if self.is_local() { Event::ProvedDead(self.member.id) } else { Event::Refused(self.member.id) }
     }
 
-    /// No firewall stands between us and such a node.
+    /// Whether the peer is on loopback, where no firewall can fake a refused connection.
     fn is_local(&self) -> bool {
         self.member.host == "localhost" || self.member.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
@@ -250,20 +257,21 @@ mod tests {
     use super::super::threads::Threads;
     use super::*;
 
-    /// Our end of a new call. The far end says something at once, and passes what it hears to `heard`, as from `name`.
+    /// Returns this node's end of a new connection. The far end sends a frame at once, and forwards the frames that it
+    /// receives to `heard`, labelled as coming from `name`.
     async fn call(context: &Context, name: Endpoint, heard: Inbox) -> Link {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let answer = async {
-            let arrival = context.connector.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
-            arrival.welcome(&Welcome { member: context.member.clone(), owner: None }).await.unwrap()
+            let caller = context.connector.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
+            caller.welcome(&Welcome { member: context.member.clone(), owner: None }).await.unwrap()
         };
         let hello = Hello::Node { member: context.member.clone(), lane: Lane::Main, to: None };
         let (ours, theirs) = tokio::join!(answer, context.connector.dial(&address, &hello));
-        let mut far_end = Pump::new(theirs.unwrap().0, name, heard);
+        let mut far_end = LinkIo::new(theirs.unwrap().0, name, heard);
         far_end.queue(&Frame::KeepAlive);
         tokio::spawn(async move {
-            let (_kept_open, mut outgoing) = pump::outbox();
+            let (_kept_open, mut outgoing) = link_io::outbox();
             far_end.run(Some(&mut outgoing)).await
         });
         ours
@@ -289,7 +297,7 @@ mod tests {
         runtime.block_on(async {
             let began = Instant::now();
             assert_eq!(link_in_use_after(first, began).await, first.into());
-            sleep(SETTLED_AFTER).await;
+            sleep(LINK_ESTABLISHED_AFTER).await;
             assert_eq!(link_in_use_after(slow, began).await, first.into());
             assert_eq!(link_in_use_after(later, Instant::now()).await, later.into());
         });

@@ -1,7 +1,8 @@
-//! Telling whatever restarts nodes one by one, such as Kubernetes or systemd, when it may go on to the next.
+//! Tells a supervisor that restarts nodes one by one, such as Kubernetes or systemd, when it may go on to the next
+//! node.
 //!
-//! A node is ready once it has joined its cluster and the copies that were lost with its predecessor have been
-//! replaced. It runs tasks and accepts copies before that, so nothing but a restart should wait for it.
+//! A node is ready once it has joined its cluster and the replicas that were lost with its predecessor have been
+//! replaced. The node runs tasks and accepts replicas before that, so only a rolling restart should wait for readiness.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -28,7 +29,7 @@ async fn readiness(context: &Context) -> Readiness {
     if !context.has_joined.load(Ordering::Acquire) {
         return Readiness::Joining;
     }
-    match context.inbox.account().await.map(|account| account.report) {
+    match context.inbox.node_status().await.map(|node_status| node_status.report) {
         Some(report) if report.drain.is_none() && report.is_catching_up => Readiness::CatchingUp,
         Some(report) if report.drain.is_none() => Readiness::Ready,
         _ => Readiness::Leaving,

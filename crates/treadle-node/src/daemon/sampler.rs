@@ -1,7 +1,7 @@
-//! Decides when the progress of a link to another node is sampled, and which samples the core hears of.
+//! Decides when the progress of a link to another node is sampled, and which samples the core is given.
 //!
-//! A link is sampled only while it has data to deliver. The core hears of bad samples, and of all samples while a test
-//! transfer is under way, so a healthy link never wakes it.
+//! A link is sampled only while it has data to deliver. The core is given bad samples, and all samples while a test
+//! transfer is under way, so a healthy link never wakes the core loop.
 
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -15,7 +15,7 @@ use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 use treadle_net::{Link, ProgressMeter};
 
 #[derive(Debug)]
-pub struct Sampler {
+pub struct LinkSampler {
     node: NodeId,
     lane: Lane,
     meter: ProgressMeter,
@@ -24,7 +24,7 @@ pub struct Sampler {
     is_under_test: bool,
 }
 
-impl Sampler {
+impl LinkSampler {
     pub fn new(node: NodeId, lane: Lane) -> Self {
         let (meter, timer) = (ProgressMeter::default(), Box::pin(sleep(LINK_SAMPLE_PERIOD)));
         Self { node, lane, meter, timer, is_running: false, is_under_test: false }

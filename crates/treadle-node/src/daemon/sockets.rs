@@ -1,4 +1,4 @@
-//! Everything that a node listens on.
+//! Binds all the sockets that a node listens on.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::{fs, io};
@@ -7,7 +7,8 @@ use tokio::net::{TcpListener, UnixListener};
 
 use super::{Config, Error};
 
-/// A port that is free for TCP is nearly always free for UDP.
+/// A node needs the same port for TCP and UDP. A port that is free for TCP is nearly always free for UDP, so a few
+/// tries suffice.
 const MOST_TRIES_AT_A_PORT: usize = 32;
 
 pub struct Sockets {
@@ -31,7 +32,8 @@ impl Sockets {
         let (tcp, udp) = pair.map_err(cannot_listen(address))?;
         let http = SocketAddr::new(address.ip(), config.http_port);
         let http = treadle_net::listen(http).map_err(cannot_listen(http))?;
-        // An earlier node may have left its socket here. If it cannot be removed, binding says so.
+        // An earlier node may have left its socket here. If that socket cannot be removed, the bind below reports the
+        // error.
         let _ = fs::remove_file(&config.socket);
         let unix =
             UnixListener::bind(&config.socket).map_err(|cause| Error::File { path: config.socket.clone(), cause })?;

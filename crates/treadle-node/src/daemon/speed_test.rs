@@ -22,7 +22,7 @@ use super::inbox::Inbox;
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 pub struct SpeedTest {
-    /// How many CPUs the node's workers and its daemon could keep busy, if the machine has so many.
+    /// The number of CPUs that the node's workers and its daemon could keep busy, if the machine has that many.
     cpus: u32,
     inbox: Inbox,
 }
@@ -32,7 +32,8 @@ impl SpeedTest {
         Self { cpus: (member.resources.cpu / UNIT) as u32 + 1, inbox }
     }
 
-    /// The result comes through the inbox. A test that cannot be made finds nothing wrong.
+    /// Starts a test, whose result arrives through the inbox. If the test cannot be made, it reports that the speed is
+    /// enough.
     pub fn start(&self, enough: Speed) {
         let (cpus, inbox) = (self.cpus, self.inbox.clone());
         tokio::spawn(async move {
@@ -62,8 +63,9 @@ fn measure(enough: Speed, cpus: u32) -> Option<(Speed, Duration)> {
     Some((speed, thread_cpu_time() - before))
 }
 
-/// What this thread gets, or what the node's own work gets of each CPU, whichever is more. A crowded machine shares its
-/// time between threads, so the sum of the two would make a busy node seem several times as fast as an idle one.
+/// Returns the larger of two speeds: this thread's, and that of the node's own work for each CPU. An overloaded machine
+/// divides its time between threads, so the sum of the two would make a busy node seem several times as fast as an idle
+/// one.
 fn speed_during(cpus: u32, activity: impl FnOnce()) -> Speed {
     let (started_at, thread_before, before) = (Instant::now(), thread_cpu_time(), cpu_times_of_descendants());
     activity();
@@ -73,7 +75,8 @@ fn speed_during(cpus: u32, activity: impl FnOnce()) -> Speed {
     Speed::of(own.max(all.saturating_sub(own) / cpus), started_at.elapsed())
 }
 
-/// This process and its descendants, each with its own CPU time and that of the children which it has reaped.
+/// Returns the CPU time of this process and of each descendant, including the time of the children that each has
+/// reaped.
 fn cpu_times_of_descendants() -> HashMap<u32, Duration> {
     let (mut times, mut unvisited) = (HashMap::new(), vec![std::process::id()]);
     while let Some(pid) = unvisited.pop() {
@@ -105,7 +108,7 @@ fn thread_cpu_time() -> Duration {
     read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("every thread has a CPU clock")
 }
 
-/// This is `None` if the clock's process has ended.
+/// Returns `None` if the clock's process has ended.
 fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call only writes the time to a place that is valid for it.

@@ -1,5 +1,6 @@
-//! The daemon's threads. Encrypting and copying between nodes is nearly all of its work, and none of that is urgent,
-//! so it has threads of its own. The core loop and the small messages then never wait behind it, here or in the kernel.
+//! The daemon's tokio runtimes. Encrypting and copying data between nodes is nearly all of the daemon's work and is not
+//! urgent, so the bulk lane has threads of its own. The core loop and small messages then never wait behind bulk data,
+//! either in the daemon or in the kernel.
 
 use std::io;
 use std::sync::OnceLock;
@@ -10,7 +11,8 @@ use treadle_core::protocol::frame::Lane;
 
 const MOST_THREADS: u64 = 8;
 const CPUS_A_THREAD: u64 = 4;
-/// How many tasks may run between looks at the sockets. Some of ours copy half a megabyte a turn.
+/// The number of tasks that may run between two polls of the sockets. It is low because some tasks copy half a megabyte
+/// in one turn.
 const TASKS_BETWEEN_POLLS: u32 = 15;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(2);
 
@@ -21,7 +23,8 @@ pub struct Threads {
 }
 
 impl Threads {
-    /// A hand-off between threads costs more than a small node's whole turn, so only large nodes have several.
+    /// Starts the main runtime. A hand-off between threads costs more than a small node's whole turn, so only large
+    /// nodes get several threads.
     pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
         let cores = treadle_net::cores() as u64;
         let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
@@ -36,7 +39,8 @@ impl Threads {
         Ok((runtime, Self { main, count }))
     }
 
-    /// The bulk lane's threads start when it is first used, and last as long as the process.
+    /// Returns the runtime for a lane. The bulk lane's threads start when that lane is first used, and last as long as
+    /// the process.
     pub fn of(&self, lane: Lane) -> Handle {
         static BULK: OnceLock<io::Result<Runtime>> = OnceLock::new();
         let start = || {
@@ -51,8 +55,9 @@ impl Threads {
     }
 }
 
-/// The thread keeps its share of the processor, but waits its turn when it wakes, and so finds more to do at once.
+/// Gives the calling thread the batch scheduling policy. The thread keeps its share of the processor, but does not
+/// preempt others when it wakes, so it finds more work to do each time that it runs.
 fn never_preempt() {
-    // SAFETY: the parameters are plain data, which the kernel only reads. If it refuses, the thread is merely eager.
+    // SAFETY: the parameters are plain data, which the kernel only reads. A refusal leaves the default policy in place.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }

@@ -1,6 +1,9 @@
-//! The Python process that workers are forked from. It is started when first needed, and ended when long unused.
+//! Supervises a zygote, which is a Python process that workers are forked from. The process is started when it is first
+//! needed, and is ended after a long time without workers. Every requested worker is reported as ended exactly once,
+//! whatever happens to the zygote.
 //!
-//! We write `fork N` and `kill N` to its standard input, and it writes `exit N REASON` to its descriptor 3.
+//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `exit N REASON` and
+//! `stopped N` to its descriptor 3.
 
 use std::ffi::OsStr;
 use std::io;
@@ -31,19 +34,19 @@ const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
 const IDLE_LIFE: Duration = Duration::from_secs(60);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 const TIME_TO_EXIT: Duration = Duration::from_secs(5);
-/// Keeps a Python that cannot start from being tried in a tight loop.
+/// This pause keeps a Python that cannot start from being tried in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
-/// Dropping it ends the process and its workers, without waiting for them.
+/// A handle to one zygote. Dropping the handle ends the zygote and its workers, without waiting for them.
 pub struct Zygote {
-    /// Holds two orders for each worker at most.
-    orders: mpsc::UnboundedSender<Order>,
-    /// How many workers were ordered, and have not been reported as ended.
+    /// The queue is bounded in practice, because it holds at most two commands for each worker.
+    commands: mpsc::UnboundedSender<ZygoteCommand>,
+    /// The number of workers that were requested and have not been reported as ended.
     unreported: Arc<AtomicUsize>,
     task: JoinHandle<()>,
 }
 
-enum Order {
+enum ZygoteCommand {
     Fork(u32),
     Kill(u32),
 }
@@ -51,15 +54,23 @@ enum Order {
 impl Zygote {
     /// `preload` is a request from [`treadle_core::protocol::task::Template::preload`], which only Python reads.
     pub fn start(config: &Config, node: NodeId, inbox: Inbox, preload: Blob) -> Self {
-        let ((orders, ordered), unreported) = (mpsc::unbounded_channel(), Arc::default());
+        let ((commands, received_commands), unreported) = (mpsc::unbounded_channel(), Arc::default());
         let (config, workers) = (config.clone(), Set::default());
-        let keeper = Keeper { config, node, preload, inbox, ordered, workers, unreported: Arc::clone(&unreported) };
-        Self { orders, unreported, task: tokio::spawn(keeper.run()) }
+        let supervisor = Supervisor {
+            config,
+            node,
+            preload,
+            inbox,
+            received_commands,
+            workers,
+            unreported: Arc::clone(&unreported),
+        };
+        Self { commands, unreported, task: tokio::spawn(supervisor.run()) }
     }
 
     pub fn fork(&self, worker: OwnerId) {
         self.unreported.fetch_add(1, Ordering::Relaxed);
-        self.order(Order::Fork(worker.number));
+        self.send(ZygoteCommand::Fork(worker.number));
     }
 
     pub fn has_workers(&self) -> bool {
@@ -67,36 +78,36 @@ impl Zygote {
     }
 
     pub fn kill(&self, worker: OwnerId) {
-        self.order(Order::Kill(worker.number));
+        self.send(ZygoteCommand::Kill(worker.number));
     }
 
-    fn order(&self, order: Order) {
-        self.orders.send(order).expect("the keeper runs until we stop it");
+    fn send(&self, command: ZygoteCommand) {
+        self.commands.send(command).expect("the supervisor runs until we stop it");
     }
 
     /// Returns when the zygote and its workers are gone.
     pub async fn stop(self) {
-        drop(self.orders);
+        drop(self.commands);
         let _ = self.task.await;
     }
 }
 
-struct Keeper {
+struct Supervisor {
     config: Config,
     node: NodeId,
     preload: Blob,
     inbox: Inbox,
-    ordered: mpsc::UnboundedReceiver<Order>,
-    /// Those that were ordered, and have not been reported as ended.
+    received_commands: mpsc::UnboundedReceiver<ZygoteCommand>,
+    /// The numbers of the workers that were requested and have not been reported as ended.
     workers: Set<u32>,
-    /// Shared with the [`Zygote`], which counts a worker before its order has arrived here.
+    /// This count is shared with the [`Zygote`], which counts a worker before the command to fork it has arrived here.
     unreported: Arc<AtomicUsize>,
 }
 
-impl Keeper {
+impl Supervisor {
     async fn run(mut self) {
-        while let Some(order) = self.ordered.recv().await {
-            let Some(first) = self.line_for(order) else { continue };
+        while let Some(command) = self.received_commands.recv().await {
+            let Some(first) = self.line_for(command) else { continue };
             let python = self.config.python.display().to_string();
             let reason = match self.spawn() {
                 Ok((mut child, reports)) => {
@@ -108,7 +119,7 @@ impl Keeper {
                 }
                 Err(error) => format!("cannot run {python}: {error}. Start the node with --python"),
             };
-            if !self.workers.is_empty() && !self.ordered.is_closed() {
+            if !self.workers.is_empty() && !self.received_commands.is_closed() {
                 tracing::error!(reason, "lost the workers");
                 sleep(PAUSE_AFTER_FAILURE).await;
                 for number in self.workers.clone() {
@@ -125,7 +136,8 @@ impl Keeper {
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
         let hand_over = move || {
-            // SAFETY: both calls may be made between fork and exec. The second matters if the pipe was 3 already.
+            // SAFETY: both calls may be made between fork and exec. The second call clears close-on-exec in case the
+            // pipe was descriptor 3 already.
             let failed =
                 unsafe { libc::dup2(far_end.as_raw_fd(), REPORTS) < 0 || libc::fcntl(REPORTS, libc::F_SETFD, 0) < 0 };
             if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -136,13 +148,14 @@ impl Keeper {
         Ok((command.spawn()?, reports))
     }
 
-    /// Returns, having closed its standard input, when the zygote has ended or is no longer wanted.
+    /// Passes commands to the zygote and reports from it. When the zygote has ended or is no longer wanted, this closes
+    /// its standard input and returns.
     async fn relay(&mut self, child: &mut Child, reports: pipe::Receiver, first: String) -> Option<()> {
         let (mut stdin, mut reports) = (child.stdin.take()?, BufReader::new(reports).lines());
         let mut unsent = first.into_bytes();
         loop {
             tokio::select! {
-                order = self.ordered.recv() => unsent.extend(self.line_for(order?).unwrap_or_default().bytes()),
+                command = self.received_commands.recv() => unsent.extend(self.line_for(command?).unwrap_or_default().bytes()),
                 count = stdin.write(&unsent), if !unsent.is_empty() => drop(unsent.drain(..count.ok()?)),
                 line = reports.next_line() => {
                     let line = line.ok()??;
@@ -159,11 +172,11 @@ impl Keeper {
         }
     }
 
-    /// `None` for an order to kill a worker that has already ended.
-    fn line_for(&mut self, order: Order) -> Option<String> {
-        match order {
-            Order::Fork(number) => self.workers.insert(number).then(|| format!("fork {number}\n")),
-            Order::Kill(number) => self.workers.contains(&number).then(|| format!("kill {number}\n")),
+    /// Returns the line to write to the zygote, or `None` for a command to kill a worker that has already ended.
+    fn line_for(&mut self, command: ZygoteCommand) -> Option<String> {
+        match command {
+            ZygoteCommand::Fork(number) => self.workers.insert(number).then(|| format!("fork {number}\n")),
+            ZygoteCommand::Kill(number) => self.workers.contains(&number).then(|| format!("kill {number}\n")),
         }
     }
 
@@ -176,7 +189,8 @@ impl Keeper {
     }
 }
 
-/// Asks without starting an interpreter. A Python that cannot say is left to fail when a worker is needed.
+/// Asks Python for its version with `-V`, which does not start the interpreter. If Python cannot answer, the error is
+/// reported later, when a worker is needed.
 pub async fn python_version(python: &Path) -> Option<(u8, u8)> {
     let asked = Command::new(python).arg("-V").stdin(Stdio::null()).kill_on_drop(true).output();
     let answer = String::from_utf8(timeout(TIME_TO_ANSWER, asked).await.ok()?.ok()?.stdout).ok()?;
@@ -184,7 +198,7 @@ pub async fn python_version(python: &Path) -> Option<(u8, u8)> {
     Some((numbers.next()??, numbers.next()??))
 }
 
-/// Says how it ended.
+/// Waits for the zygote to exit, kills it if it does not, and describes its exit status.
 async fn end(mut child: Child) -> String {
     if timeout(TIME_TO_EXIT, child.wait()).await.is_err() {
         let _ = child.start_kill();
@@ -200,7 +214,7 @@ pub(super) mod tests {
     use super::super::inbox;
     use super::*;
 
-    /// Dies when asked for worker 4.
+    /// A shell script that stands in for the zygote. It dies when it is asked to fork worker 4.
     const FAKE_ZYGOTE: &str = r#"#!/bin/sh
         while read order; do
             case "$order" in

@@ -1,6 +1,7 @@
 //! A node's zygotes: one that preloads nothing, and one for each of the few distinct requests to preload libraries.
 //!
-//! Each is a process of its own, so that one which is importing, or has crashed, delays no other's workers.
+//! Each zygote is a separate process, so a zygote that is still importing, or has crashed, does not delay the workers
+//! of another.
 
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::wire::Blob;
@@ -9,7 +10,7 @@ use super::Config;
 use super::inbox::Inbox;
 use super::zygote::Zygote;
 
-/// Each holds about 60 MB, which its workers share.
+/// Each preloading zygote holds about 60 MB, which its workers share.
 const MOST_PRELOADING: usize = 4;
 
 pub struct Zygotes {
@@ -17,7 +18,7 @@ pub struct Zygotes {
     node: NodeId,
     inbox: Inbox,
     plain: Zygote,
-    /// Each with its request, which no other has. The one that was asked for a worker longest ago comes first.
+    /// Each preloading zygote with its distinct request. The least recently used zygote comes first.
     preloading: Vec<(Blob, Zygote)>,
 }
 
@@ -27,7 +28,8 @@ impl Zygotes {
         Self { config: config.clone(), node, inbox, plain, preloading: Vec::new() }
     }
 
-    /// A request is only a way to save time, so the plain zygote serves one for which there is no room.
+    /// Forks a worker. Preloading only saves time, so the plain zygote serves a request when there is no room for
+    /// another zygote.
     pub fn fork(&mut self, worker: OwnerId, preload: Blob) {
         match self.take_or_start(&preload) {
             Some(zygote) => {
@@ -52,7 +54,7 @@ impl Zygotes {
         Some(Zygote::start(&self.config, self.node, self.inbox.clone(), preload.clone()))
     }
 
-    /// Each zygote ignores a worker that is not its own.
+    /// Sends the command to every zygote. A zygote ignores a worker that is not its own.
     pub fn kill(&self, worker: OwnerId) {
         self.plain.kill(worker);
         self.preloading.iter().for_each(|(_, zygote)| zygote.kill(worker));

@@ -1,4 +1,5 @@
-//! Writing a log that rotates by size. Whatever becomes of its files, the worst that follows is an error.
+//! Writes a log that rotates by size. If its files are deleted or the disk fills up, a write returns an error and never
+//! panics.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -32,7 +33,7 @@ impl Rotating {
     }
 }
 
-/// What one call writes is never split between files.
+/// The bytes of one call to `write` are never split between two files.
 impl Write for Rotating {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.size >= ROTATE_AT {

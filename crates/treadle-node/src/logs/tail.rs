@@ -1,4 +1,4 @@
-//! Reading the end of a log, and then what has been added to it.
+//! Reads the end of a log, and on later calls the lines that have been added since.
 
 use std::fs::File;
 use std::io;
@@ -12,24 +12,24 @@ use super::Log;
 /// A reader that is further behind than this skips ahead.
 const MOST_BYTES: u64 = 256 << 10;
 
-/// A place in a log, which keeps its meaning when the file is renamed.
+/// A position in a log. It names the file by its inode, so it stays valid when the file is rotated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct LogCursor {
     inode: u64,
     offset: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
-    /// Whole lines.
+    /// The text consists of whole lines only.
     pub text: String,
-    /// Where to go on from.
-    pub mark: Option<Mark>,
+    /// The position to pass to the next read.
+    pub cursor: Option<LogCursor>,
 }
 
 impl Tail {
-    pub fn read(log: Log, folder: &Path, after: Option<Mark>) -> io::Result<Self> {
-        let (mut bytes, mut mark, mut skipped) = (Vec::new(), None, false);
+    pub fn read(log: Log, folder: &Path, after: Option<LogCursor>) -> io::Result<Self> {
+        let (mut bytes, mut cursor, mut skipped) = (Vec::new(), None, false);
         for path in log.files(folder).iter().rev() {
             let file = match File::open(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
@@ -41,9 +41,9 @@ impl Tail {
             let start = wanted.max(end.saturating_sub(MOST_BYTES - bytes.len() as u64));
             let mut earlier = vec![0; (end - start) as usize];
             file.read_exact_at(&mut earlier, start)?;
-            if mark.is_none() {
+            if cursor.is_none() {
                 earlier.truncate(earlier.iter().rposition(is_newline).map_or(0, |last| last + 1));
-                mark = Some(Mark { inode, offset: start + earlier.len() as u64 });
+                cursor = Some(LogCursor { inode, offset: start + earlier.len() as u64 });
             }
             bytes.splice(..0, earlier);
             skipped = start > wanted;
@@ -52,7 +52,7 @@ impl Tail {
             }
         }
         let first_whole = bytes.iter().position(is_newline).filter(|_| skipped).map_or(0, |first| first + 1);
-        Ok(Self { text: String::from_utf8_lossy(&bytes[first_whole..]).into_owned(), mark })
+        Ok(Self { text: String::from_utf8_lossy(&bytes[first_whole..]).into_owned(), cursor })
     }
 }
 

@@ -101,7 +101,7 @@ fn start(
     let ledger = Arc::new(Ledger::open()?);
     let is_worker = !owner.id().is_driver();
     let session = Arc::new(Session {
-        hatch: sender.hatch(),
+        arena: sender.arena(),
         link: Link::new(sender, receiver, &ledger.alarm)?,
         ledger,
         cluster: key.fingerprint(),

@@ -22,7 +22,7 @@ use pyo3::prelude::*;
 use treadle_core::owner::{Hints, Owner};
 use treadle_core::protocol::ids::Span;
 use treadle_core::protocol::message::PrintedLines;
-use treadle_net::memory::Hatch;
+use treadle_net::memory::SharedArena;
 
 use self::intake::Intake;
 use self::link::Link;
@@ -45,7 +45,7 @@ pub struct Session {
     pub cluster: ClusterId,
     pub is_worker: bool,
     /// Where a worker makes its results.
-    pub hatch: Option<Hatch>,
+    pub arena: Option<SharedArena>,
     state: Turnstile<State>,
     intake: Intake,
     /// Rung when there are lines to show. Not a bell: its one waiter waits for ever, and must never take the lead.

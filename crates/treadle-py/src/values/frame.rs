@@ -55,7 +55,7 @@ pub(super) fn encode(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResul
 pub(super) fn decode<'py>(py: Python<'py>, session: &Session, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
     static ASSEMBLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     // Otherwise each column would be copied by itself.
-    let body = treadle_net::memory::to_keep(body.clone())?;
+    let body = treadle_net::memory::copy_out_of_arena(body.clone())?;
     let [count, words @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no items")) };
     let count = u64::from_le_bytes(*count) as usize;
     let (mut items, mut end) = (Vec::with_capacity(count), 8 * (1 + count));

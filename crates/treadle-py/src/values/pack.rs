@@ -9,7 +9,7 @@ use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
-use treadle_net::memory::{self, Buffer, Hatch};
+use treadle_net::memory::{self, Buffer, SharedArena};
 
 use super::DETACH_FROM_BYTES;
 use super::encode::Encoded;
@@ -25,15 +25,15 @@ pub enum Unfrozen {
 }
 
 impl Unfrozen {
-    pub fn write(py: Python<'_>, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Self> {
+    pub fn write(py: Python<'_>, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Self> {
         Ok(match values.iter().map(piece_bytes).sum() {
             total @ ..BARE_UNDER_BYTES => {
                 let mut bytes = BytesMut::zeroed(total);
                 write_each(values, &mut bytes);
                 Self::Bare(bytes)
             }
-            total @ ..DETACH_FROM_BYTES => Self::Buffer(write_all(values, total, hatch)?),
-            total => Self::Buffer(py.detach(|| write_all(values, total, hatch))?),
+            total @ ..DETACH_FROM_BYTES => Self::Buffer(write_all(values, total, arena)?),
+            total => Self::Buffer(py.detach(|| write_all(values, total, arena))?),
         })
     }
 
@@ -64,8 +64,8 @@ pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
 }
 
 /// A task's returns, as the objects of `record`. Only its node keeps them, so they are made where that can read them.
-pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], hatch: Option<&Hatch>) -> PyResult<Segment> {
-    let (mut pieces, first) = (Unfrozen::write(py, values, hatch)?, IdHash::of(record.object(0)));
+pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Segment> {
+    let (mut pieces, first) = (Unfrozen::write(py, values, arena)?, IdHash::of(record.object(0)));
     let (mut ends, mut start) = (SmallVec::<[u64; 1]>::with_capacity(values.len()), 0);
     for (index, value) in (0..).zip(values) {
         piece::bind(&mut pieces.bytes()[start..], first.later(index));
@@ -79,9 +79,9 @@ pub fn piece_bytes(value: &Encoded) -> usize {
     piece::padded_len(value.body_bytes())
 }
 
-fn write_all(values: &[Encoded], total: usize, hatch: Option<&Hatch>) -> io::Result<Buffer> {
+fn write_all(values: &[Encoded], total: usize, arena: Option<&SharedArena>) -> io::Result<Buffer> {
     let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
-    let unshared = || hatch.and_then(|hatch| hatch.buffer(total)).map_or_else(|| Buffer::private(total), Ok);
+    let unshared = || arena.and_then(|arena| arena.buffer(total)).map_or_else(|| Buffer::private(total), Ok);
     let mut buffer = if shared { Buffer::recycled(total)? } else { unshared()? };
     // A longer body is filled by several threads, which between them get its pages sooner.
     if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {

@@ -18,7 +18,7 @@ pub struct View(Bytes);
 impl View {
     /// For a value that goes on using these bytes.
     pub fn lasting(bytes: Bytes) -> PyResult<Self> {
-        Ok(Self(memory::to_keep(bytes)?))
+        Ok(Self(memory::copy_out_of_arena(bytes)?))
     }
 
     /// For a pickle, which is only read while it is loaded.

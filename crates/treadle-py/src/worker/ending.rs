@@ -150,7 +150,7 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
 }
 
 fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded]) -> PyResult<Output> {
-    let segment = pack::segment(py, record, values, task.session.hatch.as_ref())?;
+    let segment = pack::segment(py, record, values, task.session.arena.as_ref())?;
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
     Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
 }

@@ -1,4 +1,5 @@
-//! The dashboard: a page that is built into the program, and the overview that it asks for every second or so.
+//! Serves the dashboard: a page that is built into the program, and the overview that the page requests about once a
+//! second.
 
 use std::sync::Arc;
 
@@ -11,15 +12,15 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use treadle_net::token::Scope;
 
-use super::survey::Surveyor;
+use super::overview_poller::OverviewPoller;
 use super::{Context, Denial, admit};
 
-/// The browser loads nothing from elsewhere, and lets no script turn a string into markup.
+/// This policy makes the browser load nothing from other hosts, and lets no script turn a string into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const PAGE: &str = include_str!("../../../web/index.html");
-/// These are the same for every cluster, so they need no token.
+/// These files are the same for every cluster, so they need no token.
 const FILES: [(&str, &str, &str); 7] = [
     ("/style.css", "text/css; charset=utf-8", include_str!("../../../web/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../../../web/icon.svg")),
@@ -31,7 +32,7 @@ const FILES: [(&str, &str, &str); 7] = [
 ];
 
 pub fn routes(context: Arc<Context>) -> Router {
-    let surveyor = Surveyor::start(context.clone());
+    let poller = OverviewPoller::start(context.clone());
     let admit = move |uri: Uri, headers: HeaderMap| admit(&context, Scope::Dashboard, &uri, &headers);
     let page = {
         let admit = admit.clone();
@@ -39,7 +40,7 @@ pub fn routes(context: Arc<Context>) -> Router {
     };
     let overview = async move |uri, headers| {
         admit(uri, headers)?;
-        surveyor.overview().await.map(|json| respond("application/json", json)).ok_or(Denial::Leaving)
+        poller.overview().await.map(|json| respond("application/json", json)).ok_or(Denial::Leaving)
     };
     let routes = Router::new().route("/", get(page)).route("/overview", get(overview));
     FILES

@@ -1,4 +1,4 @@
-//! `/metrics`, in Prometheus's text format. It needs no key, so it tells only amounts.
+//! Serves `/metrics` in Prometheus's text format. The endpoint needs no key, so it reveals only amounts and no names.
 
 use std::sync::Arc;
 
@@ -19,8 +19,8 @@ use super::{Context, Denial};
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub async fn scrape(State(context): State<Arc<Context>>) -> Result<impl IntoResponse, Denial> {
-    let account = context.inbox.account().await.ok_or(Denial::Leaving)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(context.heartbeats.clone(), &account.report)))
+    let node_status = context.inbox.node_status().await.ok_or(Denial::Leaving)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], render(context.heartbeats.clone(), &node_status.report)))
 }
 
 fn render(heartbeats: heartbeat::Metrics, report: &NodeReport) -> String {

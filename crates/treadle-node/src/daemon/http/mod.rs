@@ -1,11 +1,12 @@
-//! What a node serves over HTTP: its metrics, its readiness, the list of nodes for Prometheus, and the dashboard. It
-//! only reads.
+//! A node's HTTP server, which serves its metrics, its readiness, the list of nodes for Prometheus, and the dashboard.
+//! No request changes anything.
 //!
-//! Anyone may connect, so each caller has a bounded time, a bounded buffer and a place in a bounded line.
+//! Anyone may connect, so each connection has a timeout and a bounded buffer, and counts against a
+//! [`ConnectionLimiter`].
 
 mod dashboard;
 mod metrics;
-mod survey;
+mod overview_poller;
 mod targets;
 
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use treadle_net::token::{Refusal, Scope};
 
 use super::Context;
 use super::accept::PAUSE_AFTER_FAILURE;
-use super::line::Line;
+use super::connection_limiter::ConnectionLimiter;
 
 const MOST_CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 16 << 10;
@@ -41,14 +42,14 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
         .fallback((StatusCode::NOT_FOUND, "Nothing is here. `treadle dashboard` prints a link to the dashboard.\n"));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(TIME_FOR_A_REQUEST).max_buf_size(LONGEST_REQUEST);
-    let mut connections = Line::new(MOST_CONNECTIONS);
+    let mut connections = ConnectionLimiter::new(MOST_CONNECTIONS);
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             sleep(PAUSE_AFTER_FAILURE).await;
             continue;
         };
         let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes.clone()));
-        connections.join(Some(from.ip()), tokio::spawn(connection).abort_handle());
+        connections.add(Some(from.ip()), tokio::spawn(connection).abort_handle());
     }
 }
 
@@ -71,7 +72,7 @@ impl IntoResponse for Denial {
     }
 }
 
-/// The token is a bearer's, or else in the query.
+/// Checks the request's token, which is taken from a bearer header if there is one, and otherwise from the query.
 fn admit(context: &Context, scope: Scope, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
     let borne = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let token = borne.or_else(|| uri.query()?.split('&').find_map(|pair| pair.strip_prefix("token=")));

@@ -1,4 +1,4 @@
-//! `/targets`: every node's metrics address, as Prometheus's HTTP service discovery wants it.
+//! Serves `/targets`, which lists every node's metrics address in the format of Prometheus's HTTP service discovery.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ pub async fn list(
 ) -> Result<impl IntoResponse, Denial> {
     admit(&context, Scope::Targets, &uri, &headers)?;
     let membership = context.inbox.membership().await.ok_or(Denial::Leaving)?;
-    // A silent node stays, so that Prometheus finds it down and raises the alarm.
+    // A silent node stays in the list, so that Prometheus finds it down and raises an alert.
     let staying = membership.iter().filter(|member_state| member_state.status != MemberStatus::Dead);
     Ok(([(CONTENT_TYPE, "application/json")], staying.map(group).collect::<Value>().to_string()))
 }

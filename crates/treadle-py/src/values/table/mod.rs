@@ -112,7 +112,7 @@ pub(super) fn encode(value: &Bound<'_, PyAny>, last: &mut LastSchema) -> PyResul
 }
 
 pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
-    assemble(py, Arc::new([View::aligned(memory::to_keep(body.clone())?)]))
+    assemble(py, Arc::new([View::aligned(memory::copy_out_of_arena(body.clone())?)]))
 }
 
 fn assemble(py: Python<'_>, parts: Arc<[Bytes]>) -> PyResult<Bound<'_, PyAny>> {

@@ -1,4 +1,5 @@
-//! `treadle dashboard` and `treadle prometheus`: a way in for those who should see the cluster and not hold its key.
+//! `treadle dashboard` and `treadle prometheus`: issue tokens for people and tools that should see the cluster without
+//! having its key.
 
 use treadle_core::protocol::member::MemberStatus;
 use treadle_net::token::Scope;
@@ -6,7 +7,7 @@ use treadle_net::token::Scope;
 use super::cluster::ClusterOptions;
 use super::{Error, say};
 
-/// Prometheus asks each for the list of nodes, so that it needs no particular one.
+/// Prometheus asks this many nodes for the list of targets, so that it does not depend on any one node.
 const SOURCES: usize = 3;
 
 #[derive(Debug, clap::Args)]
@@ -40,7 +41,7 @@ impl Prometheus {
         membership.sort_by_key(|member_state| member_state.member.address());
         let token = Scope::Targets.issue(&self.cluster.key()?, u64::MAX);
         say("scrape_configs:\n  - job_name: treadle\n    http_sd_configs:")?;
-        // Far apart in the list, and so on different machines if there are several.
+        // The chosen nodes are far apart in the sorted list, and so on different machines if there are several.
         for member_state in membership.iter().step_by(membership.len().div_ceil(SOURCES).max(1)) {
             say(format_args!("      - url: http://{}/targets", member_state.member.http_address()))?;
             say(format_args!(

@@ -1,4 +1,4 @@
-//! Who is due a heartbeat, and who has answered.
+//! Tracks which nodes are due a ping and which have answered. It does no I/O, and takes the time as an argument.
 
 use std::mem;
 use std::net::SocketAddr;
@@ -11,17 +11,17 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::Metrics;
 
-/// How long answers wait for the rest of their round, so that the core is woken once for all of them.
+/// Answers wait this long for the rest of their round, so that the core loop is woken once for all of them.
 const GATHER_FOR: Duration = Duration::from_millis(50);
-/// An answer that was held up for longer says too little about the present.
+/// An answer that took longer than this says too little about the node's present health, and is not reported.
 const STALE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
-pub(super) struct Ledger {
+pub(super) struct PingTable {
     watched: Map<NodeId, Watched>,
     newcomers: Vec<(NodeId, Time)>,
     next_round: Time,
-    /// How many of the watched have not answered their latest ping.
+    /// The number of watched nodes that have not answered their latest ping.
     awaited: usize,
     answered: Vec<(NodeId, Duration)>,
     report_by: Option<Time>,
@@ -32,12 +32,12 @@ pub(super) struct Ledger {
 struct Watched {
     address: SocketAddr,
     /// The stamp of the latest ping.
-    asked: Time,
-    /// Only answers with later stamps count.
-    settled: Time,
+    last_pinged: Time,
+    /// The stamp of the latest answer. Only answers with later stamps count.
+    last_answered: Time,
 }
 
-impl Ledger {
+impl PingTable {
     pub fn new(metrics: Metrics) -> Self {
         let (watched, newcomers, answered) = Default::default();
         Self { watched, newcomers, next_round: Time(0), awaited: 0, answered, report_by: None, metrics }
@@ -51,11 +51,11 @@ impl Ledger {
         for (node, address) in nodes {
             let watched = before.remove(&node).unwrap_or_else(|| {
                 self.newcomers.push((node, now));
-                Watched { address, asked: now, settled: Time(now.0 - 1) }
+                Watched { address, last_pinged: now, last_answered: Time(now.0 - 1) }
             });
             self.watched.insert(node, watched);
         }
-        self.awaited = self.watched.values().filter(|watched| watched.settled < watched.asked).count();
+        self.awaited = self.watched.values().filter(|watched| watched.last_answered < watched.last_pinged).count();
     }
 
     pub fn next_turn(&self) -> Option<Time> {
@@ -63,7 +63,7 @@ impl Ledger {
         round.into_iter().chain(self.report_by).min()
     }
 
-    /// The pings to send now, with their stamps.
+    /// Returns the pings to send now, with their stamps.
     pub fn take_due(&mut self, now: Time) -> Vec<(NodeId, SocketAddr, Time)> {
         let ping = |(node, stamp)| Some((node, self.watched.get(&node)?.address, stamp));
         let mut pings: Vec<_> = self.newcomers.drain(..).filter_map(ping).collect();
@@ -73,23 +73,23 @@ impl Ledger {
         // After a pause, rounds are skipped rather than sent in a burst.
         let due = if now - self.next_round < HEARTBEAT_INTERVAL { self.next_round } else { now };
         self.next_round = due + HEARTBEAT_INTERVAL;
-        for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.asked < due) {
-            if watched.settled == watched.asked {
+        for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.last_pinged < due) {
+            if watched.last_answered == watched.last_pinged {
                 self.awaited += 1;
-            } else if due - watched.asked >= HEARTBEAT_INTERVAL {
+            } else if due - watched.last_pinged >= HEARTBEAT_INTERVAL {
                 self.metrics.missed.inc();
             }
-            watched.asked = due;
+            watched.last_pinged = due;
             pings.push((node, watched.address, due));
         }
         pings
     }
 
     pub fn answered(&mut self, node: NodeId, stamp: Time, now: Time) {
-        let is_news = |watched: &&mut Watched| watched.settled < stamp && stamp <= watched.asked;
+        let is_news = |watched: &&mut Watched| watched.last_answered < stamp && stamp <= watched.last_pinged;
         let Some(watched) = self.watched.get_mut(&node).filter(is_news) else { return };
-        watched.settled = stamp;
-        self.awaited -= usize::from(stamp == watched.asked);
+        watched.last_answered = stamp;
+        self.awaited -= usize::from(stamp == watched.last_pinged);
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
         if now - stamp < STALE_AFTER {
@@ -109,42 +109,42 @@ mod tests {
 
     const START: Time = Time(1_000_000);
 
-    fn watching<const N: usize>() -> (Ledger, [NodeId; N]) {
+    fn watching<const N: usize>() -> (PingTable, [NodeId; N]) {
         let nodes = std::array::from_fn(|nth| NodeId::from_bits(nth as u64));
-        let mut ledger = Ledger::new(Metrics::default());
-        ledger.watch(nodes.map(|node| (node, ([127, 0, 0, 1], 1).into())).into(), START);
-        assert_eq!(ledger.take_due(START).len(), N, "newcomers are asked at once");
-        (ledger, nodes)
+        let mut ping_table = PingTable::new(Metrics::default());
+        ping_table.watch(nodes.map(|node| (node, ([127, 0, 0, 1], 1).into())).into(), START);
+        assert_eq!(ping_table.take_due(START).len(), N, "newcomers are asked at once");
+        (ping_table, nodes)
     }
 
     #[test]
     fn an_answer_counts_once() {
-        let (mut ledger, [node]) = watching();
-        ledger.answered(node, START, START);
-        assert_eq!(ledger.take_answered(START), Some(vec![(node, Duration::ZERO)]));
-        ledger.take_due(START + HEARTBEAT_INTERVAL);
-        ledger.answered(node, START, START + HEARTBEAT_INTERVAL);
-        assert_eq!(ledger.take_answered(START + HEARTBEAT_INTERVAL * 2), None);
+        let (mut ping_table, [node]) = watching();
+        ping_table.answered(node, START, START);
+        assert_eq!(ping_table.take_answered(START), Some(vec![(node, Duration::ZERO)]));
+        ping_table.take_due(START + HEARTBEAT_INTERVAL);
+        ping_table.answered(node, START, START + HEARTBEAT_INTERVAL);
+        assert_eq!(ping_table.take_answered(START + HEARTBEAT_INTERVAL * 2), None);
     }
 
     #[test]
     fn answers_wait_a_little_for_the_silent_who_are_then_missed() {
-        let (mut ledger, [prompt, _]) = watching();
-        ledger.answered(prompt, START, START);
-        assert_eq!(ledger.take_answered(START), None);
-        assert_eq!(ledger.next_turn(), Some(START + GATHER_FOR));
-        assert_eq!(ledger.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
-        assert_eq!(ledger.take_due(START + HEARTBEAT_INTERVAL).len(), 2);
-        assert_eq!(ledger.metrics.missed.get(), 1);
+        let (mut ping_table, [prompt, _]) = watching();
+        ping_table.answered(prompt, START, START);
+        assert_eq!(ping_table.take_answered(START), None);
+        assert_eq!(ping_table.next_turn(), Some(START + GATHER_FOR));
+        assert_eq!(ping_table.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
+        assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL).len(), 2);
+        assert_eq!(ping_table.metrics.missed.get(), 1);
     }
 
     #[test]
     fn a_pause_is_followed_by_one_round() {
-        let (mut ledger, [node]) = watching();
+        let (mut ping_table, [node]) = watching();
         let later = START + HEARTBEAT_INTERVAL * 20;
-        assert_eq!(ledger.take_due(later).len(), 1);
-        assert_eq!(ledger.take_due(later), []);
-        ledger.answered(node, START, later);
-        assert_eq!(ledger.take_answered(later + HEARTBEAT_INTERVAL), None, "that answer is stale");
+        assert_eq!(ping_table.take_due(later).len(), 1);
+        assert_eq!(ping_table.take_due(later), []);
+        ping_table.answered(node, START, later);
+        assert_eq!(ping_table.take_answered(later + HEARTBEAT_INTERVAL), None, "that answer is stale");
     }
 }

@@ -1,5 +1,7 @@
-//! Asking every node for its account, for as long as someone is looking. All viewers share one survey, each node is
-//! asked by a task of its own so that none holds up another, and the links close soon after the last look.
+//! Polls every node for its status while someone has the dashboard open, and builds the overview from the answers.
+//!
+//! All viewers share one polling session. Each node is polled by its own task, so a slow node delays no other. The
+//! links close soon after the last viewer's request.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,37 +16,38 @@ use treadle_core::protocol::member::{Member, MemberState};
 use treadle_net::Hello;
 
 use super::Context;
-use crate::daemon::admin::{self, Account, Reply, Request};
+use crate::daemon::admin::{self, NodeStatus, Reply, Request};
 use crate::overview::Overview;
 
-/// How long after the last look the survey ends.
-const LINGER: Duration = Duration::from_secs(6);
-/// Between questions to one node, and between overviews.
+/// A session ends this long after the last overview was built.
+const SESSION_LINGERS_FOR: Duration = Duration::from_secs(6);
+/// The least time between two requests to one node, and between two overviews.
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
-/// Between questions to any nodes, so a larger cluster is asked less often, and costs this node no more.
+/// The least time between two requests to any nodes. Each node of a larger cluster is therefore polled less often, and
+/// the cost to this node stays the same.
 const SPACING: Duration = Duration::from_millis(2);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const QUEUE: usize = 64;
 
 type Viewer = oneshot::Sender<Bytes>;
-/// `None` from a node that did not answer.
-type Answer = (NodeId, Option<Account>);
+/// A node's id and its status, which is `None` if the node did not answer.
+type Answer = (NodeId, Option<NodeStatus>);
 
 #[derive(Clone, Debug)]
-pub struct Surveyor(mpsc::Sender<Viewer>);
+pub struct OverviewPoller(mpsc::Sender<Viewer>);
 
-impl Surveyor {
+impl OverviewPoller {
     pub fn start(context: Arc<Context>) -> Self {
         let (sender, mut viewers) = mpsc::channel(QUEUE);
         tokio::spawn(async move {
             while let Some(first) = viewers.recv().await {
-                Survey::new(context.clone()).run(first, &mut viewers).await;
+                PollingSession::new(context.clone()).run(first, &mut viewers).await;
             }
         });
         Self(sender)
     }
 
-    /// An [`Overview`] as JSON, or `None` if this node is leaving.
+    /// Returns an [`Overview`] as JSON, or `None` if this node is leaving.
     pub async fn overview(&self) -> Option<Bytes> {
         let (viewer, seen) = oneshot::channel();
         self.0.send(viewer).await.ok()?;
@@ -52,19 +55,19 @@ impl Surveyor {
     }
 }
 
-struct Survey {
+struct PollingSession {
     context: Arc<Context>,
-    /// Dropping these ends them, and closes their links.
+    /// Dropping the set aborts the polling tasks, which closes their links.
     tasks: JoinSet<()>,
-    askers: Map<NodeId, AbortHandle>,
+    pollers: Map<NodeId, AbortHandle>,
     answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
-    accounts: Map<NodeId, Account>,
+    node_statuses: Map<NodeId, NodeStatus>,
 }
 
-impl Survey {
+impl PollingSession {
     fn new(context: Arc<Context>) -> Self {
-        let (tasks, askers, accounts) = Default::default();
-        Self { context, tasks, askers, answers: mpsc::channel(QUEUE), accounts }
+        let (tasks, pollers, node_statuses) = Default::default();
+        Self { context, tasks, pollers, answers: mpsc::channel(QUEUE), node_statuses }
     }
 
     async fn run(mut self, first: Viewer, viewers: &mut mpsc::Receiver<Viewer>) -> Option<()> {
@@ -79,70 +82,72 @@ impl Survey {
                     }
                     let _ = viewer?.send(latest.0.clone());
                 }
-                () = sleep_until(latest.1 + LINGER) => return Some(()),
+                () = sleep_until(latest.1 + SESSION_LINGERS_FOR) => return Some(()),
             }
         }
     }
 
     async fn overview(&mut self) -> Option<Bytes> {
         let membership = self.context.inbox.membership().await?;
-        // A node that is new to the survey is waited for, or it would be shown as one that does not answer.
+        // The first answer of a newly polled node is awaited. Otherwise the node would be shown as not answering.
         let mut newcomers = self.follow(&membership);
         while !newcomers.is_empty() {
             let answer = self.answers.1.recv().await?;
             newcomers.retain(|&node| node != answer.0);
             self.take(answer);
         }
-        Some(serde_json::to_vec(&Overview::new(membership, &self.accounts)).expect("it is plain data").into())
+        Some(serde_json::to_vec(&Overview::new(membership, &self.node_statuses)).expect("it is plain data").into())
     }
 
-    /// Asks exactly the nodes that should answer, and returns those that it was not asking before.
+    /// Starts and stops tasks so that exactly the running nodes are polled, and returns the nodes that were not polled
+    /// before.
     fn follow(&mut self, membership: &[MemberState]) -> Vec<NodeId> {
         let living = membership.iter().filter(|member_state| member_state.status.is_running());
         let living: Map<_, _> = living.map(|member_state| (member_state.member.id, &member_state.member)).collect();
-        self.askers.extract_if(|node, _| !living.contains_key(node)).for_each(|(_, asker)| asker.abort());
-        self.accounts.retain(|node, _| living.contains_key(node));
+        self.pollers.extract_if(|node, _| !living.contains_key(node)).for_each(|(_, poller)| poller.abort());
+        self.node_statuses.retain(|node, _| living.contains_key(node));
         while self.tasks.try_join_next().is_some() {}
 
         let period = SHORTEST_PERIOD.max(SPACING * living.len() as u32);
-        let newcomers: Vec<_> = living.keys().copied().filter(|node| !self.askers.contains_key(node)).collect();
+        let newcomers: Vec<_> = living.keys().copied().filter(|node| !self.pollers.contains_key(node)).collect();
         for (nth, node) in newcomers.iter().enumerate() {
             let (context, member, answers) = (self.context.clone(), living[node].clone(), self.answers.0.clone());
-            let asker = Asker { context, member, answers, link: None };
-            self.askers.insert(*node, self.tasks.spawn(asker.run(SPACING * nth as u32, period)));
+            let poller = NodePoller { context, member, answers, link: None };
+            self.pollers.insert(*node, self.tasks.spawn(poller.run(SPACING * nth as u32, period)));
         }
         newcomers
     }
 
-    fn take(&mut self, (node, account): Answer) {
-        match account {
-            Some(account) => self.accounts.insert(node, account),
-            None => self.accounts.remove(&node),
+    fn take(&mut self, (node, node_status): Answer) {
+        match node_status {
+            Some(node_status) => self.node_statuses.insert(node, node_status),
+            None => self.node_statuses.remove(&node),
         };
     }
 }
 
-struct Asker {
+struct NodePoller {
     context: Arc<Context>,
     member: Arc<Member>,
     answers: mpsc::Sender<Answer>,
     link: Option<treadle_net::Link>,
 }
 
-impl Asker {
+impl NodePoller {
     async fn run(mut self, delay: Duration, period: Duration) {
         sleep(delay).await;
         loop {
-            let account = timeout(PATIENCE, self.ask()).await.ok().flatten();
-            let _ = self.answers.send((self.member.id, account)).await;
+            let node_status = timeout(TIMEOUT, self.ask()).await.ok().flatten();
+            let _ = self.answers.send((self.member.id, node_status)).await;
             sleep(period).await;
         }
     }
 
-    /// The link is kept only if this succeeds, so a late answer is never taken for the next.
-    async fn ask(&mut self) -> Option<Account> {
+    /// Requests the node's status. The link is kept only if the request succeeds, so a late reply is never taken for
+    /// the reply to the next request.
+    async fn ask(&mut self) -> Option<NodeStatus> {
         if self.member.id == self.context.member.id {
-            return self.context.inbox.account().await;
+            return self.context.inbox.node_status().await;
         }
         let mut link = match self.link.take() {
             Some(link) => link,
@@ -151,8 +156,8 @@ impl Asker {
                 dialled.ok().filter(|(_, welcome)| welcome.member.id == self.member.id)?.0
             }
         };
-        let Reply::Account(account) = admin::ask(&mut link, Request::Account).await? else { return None };
+        let Reply::NodeStatus(node_status) = admin::ask(&mut link, Request::NodeStatus).await? else { return None };
         self.link = Some(link);
-        Some(*account)
+        Some(*node_status)
     }
 }

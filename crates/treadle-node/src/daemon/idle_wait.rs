@@ -1,4 +1,4 @@
-//! What the core loop does between two turns: it waits for inputs, at as little cost as it can.
+//! Makes the core loop wait for inputs between two turns, with as few system calls and wake-ups as possible.
 
 use std::iter;
 use std::pin::Pin;
@@ -14,45 +14,48 @@ use treadle_net::{Spin, now};
 
 use super::inbox::{CAPACITY, Input};
 
-pub struct Rest {
+pub struct IdleWait {
     inputs: mpsc::Receiver<Input>,
-    alarm: Pin<Box<Sleep>>,
-    /// `None` with several threads: another is asleep on the sockets, and must be woken whatever this one does.
+    timer: Pin<Box<Sleep>>,
+    /// This is `None` if the runtime has several threads. Another thread is then asleep on the sockets and has to be
+    /// woken anyway, so spinning would save nothing.
     spin: Option<Spin>,
 }
 
-impl Rest {
+impl IdleWait {
     pub fn new(inputs: mpsc::Receiver<Input>) -> Self {
         let spin = (Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread).then(Spin::default);
-        Self { inputs, alarm: Box::pin(sleep(Duration::ZERO)), spin }
+        Self { inputs, timer: Box::pin(sleep(Duration::ZERO)), spin }
     }
 
-    /// Adds those that come to `batch`. It may return early, with none.
+    /// Waits for at most `longest`, and adds the inputs that arrive to `batch`. It may return early with no input.
     pub async fn until_inputs(&mut self, longest: Duration, batch: &mut Vec<Input>) {
         if longest.is_zero() {
             yield_now().await;
             return batch.extend(iter::from_fn(|| self.inputs.try_recv().ok()).take(CAPACITY));
         }
-        self.ring_within(longest);
+        self.arm_timer_within(longest);
         let awake_until = self.spin.as_mut().map_or(Time(0), |spin| spin.begin(now()));
         while self.inputs.is_empty() && now() < awake_until {
-            yield_now().await; // The runtime looks at its sockets meanwhile.
+            yield_now().await; // Yielding lets the runtime poll its sockets.
         }
         tokio::select! {
             biased;
             _ = self.inputs.recv_many(batch, CAPACITY) => {}
-            () = &mut self.alarm => {}
+            () = &mut self.timer => {}
         }
         if let Some(spin) = &mut self.spin {
             spin.end(now());
         }
     }
 
-    /// Setting a timer can cost a system call, and a turn that comes early costs less, unless the node is idle.
-    fn ring_within(&mut self, longest: Duration) {
+    /// Makes sure that the timer fires within `longest`. A timer that would fire too early is left alone, because
+    /// resetting it can cost a system call and an early turn costs less. An idle node does reset it, to avoid needless
+    /// wake-ups.
+    fn arm_timer_within(&mut self, longest: Duration) {
         let wake = Instant::now() + longest;
-        if self.alarm.is_elapsed() || wake < self.alarm.deadline() || longest > TICK {
-            self.alarm.as_mut().reset(wake);
+        if self.timer.is_elapsed() || wake < self.timer.deadline() || longest > TICK {
+            self.timer.as_mut().reset(wake);
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Moves frames between one link and the core loop. Encoding, decoding, encrypting and copying all happen here.
+//! Moves frames between one link and the core loop. All encoding, decoding, encrypting and copying happens here, so
+//! that the core loop does none of it.
 
 use std::future::poll_fn;
 use std::mem;
@@ -14,19 +15,20 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
-use super::sampler::Sampler;
+use super::sampler::LinkSampler;
 
-/// Credit keeps a link that works far below this.
+/// The channels' flow control keeps the outbox of a working link far below this limit.
 const OUTBOX_FRAMES: usize = 1 << 16;
 /// Frames are encoded only this far ahead of the socket.
 const ENCODE_AHEAD_BYTES: usize = 1 << 20;
-/// After this many reads and writes, other tasks get a turn.
+/// After this many rounds of reading and writing, the task yields to other tasks.
 const ROUNDS_A_TURN: u32 = 2;
-/// In one round, for as long as each read ends a frame and there are not yet enough.
+/// One round reads an owner's link up to this many times, for as long as each read completes a frame and there are
+/// fewer than [`ENOUGH_FRAMES`].
 const READS_FROM_AN_OWNER: usize = 48;
 const ENOUGH_FRAMES: usize = 512;
 
-/// The core loop's end of a link. Once it is dropped, the pump sends what is queued and stops.
+/// The core loop's end of a link. Once the outbox is dropped, [`LinkIo`] sends the queued frames and stops.
 #[derive(Debug)]
 pub struct Outbox(mpsc::Sender<Frame>);
 pub type Outgoing = mpsc::Receiver<Frame>;
@@ -37,39 +39,41 @@ pub fn outbox() -> (Outbox, Outgoing) {
 }
 
 impl Outbox {
-    /// Drops the frame if the link is stuck or gone. Channels make up for that.
+    /// Queues a frame, or drops it if the link is stuck or closed. The core's channels retransmit dropped packets.
     pub fn send(&self, frame: Frame) {
         let _ = self.0.try_send(frame);
     }
 }
 
-/// What is left in an outbox.
+/// Whether an outbox has more frames to encode.
 #[derive(PartialEq, Eq)]
-enum Supply {
+enum OutboxState {
     MayHaveMore,
     Empty,
     Ended,
 }
 
 #[derive(Debug)]
-pub struct Pump {
+pub struct LinkIo {
     link: Link,
     endpoint: Endpoint,
     inbox: Inbox,
     received: Vec<Frame>,
-    /// A driver that is in the middle of a frame, which the core has yet to hear; and when it last heard that.
+    /// Set when the core must be told that this driver is partway through sending a frame. `mid_frame_at` is when the
+    /// core was last told so.
     mid_frame: Option<OwnerId>,
     mid_frame_at: Instant,
-    /// Only a link that carries frames to another node is sampled. The core has yet to hear of `sample`.
-    sampler: Option<Sampler>,
+    /// Only a link that sends frames to another node has a sampler. `sample` is a sample that the core has not yet been
+    /// given.
+    sampler: Option<LinkSampler>,
     sample: Option<Event>,
-    /// Why sending stopped. What the other side had already sent is still read.
+    /// The error that stopped sending. The frames that the other side had already sent are still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
     rounds: u32,
 }
 
-impl Pump {
+impl LinkIo {
     pub fn new(link: Link, endpoint: Endpoint, inbox: Inbox) -> Self {
         let (received, mid_frame, sampler, sample, send_failure, ending) = Default::default();
         Self {
@@ -87,7 +91,7 @@ impl Pump {
         }
     }
 
-    pub fn with_sampler(self, sampler: Sampler) -> Self {
+    pub fn with_sampler(self, sampler: LinkSampler) -> Self {
         Self { sampler: Some(sampler), ..self }
     }
 
@@ -96,13 +100,14 @@ impl Pump {
         self.link.queue(frame);
     }
 
-    /// Makes the link end after what it holds now, even if another process keeps its far end open.
+    /// Makes the link end after the bytes that it holds now, even if another process keeps the far end open.
     pub fn read_to_end(&self) {
-        // It fails only if the link has already ended.
+        // The shutdown fails only if the link has already ended.
         let _ = shutdown(&self.link, Shutdown::Read);
     }
 
-    /// Runs until the link breaks, or the outbox is dropped and all of it is sent. Nothing is lost if it is cancelled.
+    /// Runs until the link breaks, or until the outbox has been dropped and all its frames have been sent. No frame is
+    /// lost if this future is cancelled.
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
         loop {
             if !self.received.is_empty() {
@@ -117,12 +122,12 @@ impl Pump {
             if let Some(ending) = self.ending.take() {
                 return ending;
             }
-            poll_fn(|cx| self.poll_news(cx, outgoing.as_deref_mut())).await;
+            poll_fn(|cx| self.poll_for_input(cx, outgoing.as_deref_mut())).await;
         }
     }
 
-    /// Ready when there is something to hand over, or the link has ended.
-    fn poll_news(&mut self, cx: &mut Context<'_>, mut outgoing: Option<&mut Outgoing>) -> Poll<()> {
+    /// Is ready when there is an input for the core loop, or the link has ended.
+    fn poll_for_input(&mut self, cx: &mut Context<'_>, mut outgoing: Option<&mut Outgoing>) -> Poll<()> {
         while self.rounds < ROUNDS_A_TURN {
             self.rounds += 1;
             let more_to_send = outgoing.as_deref_mut().is_some_and(|outgoing| self.send(cx, outgoing));
@@ -143,12 +148,12 @@ impl Pump {
         Poll::Pending
     }
 
-    /// Says whether it could do more at once.
+    /// Writes once, and returns whether more could be written at once.
     fn send(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> bool {
         if self.send_failure.is_some() {
             return false;
         }
-        let supply = self.encode_ahead(cx, outgoing);
+        let outbox_state = self.encode_ahead(cx, outgoing);
         if !self.link.is_flushed() {
             match self.link.poll_send(cx) {
                 Poll::Pending => return false,
@@ -160,25 +165,27 @@ impl Pump {
                 }
             }
         }
-        if self.link.is_flushed() && supply == Supply::Ended {
+        if self.link.is_flushed() && outbox_state == OutboxState::Ended {
             self.ending = Some(Ok(()));
         }
-        supply == Supply::MayHaveMore || !self.link.is_flushed()
+        outbox_state == OutboxState::MayHaveMore || !self.link.is_flushed()
     }
 
-    fn encode_ahead(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> Supply {
+    fn encode_ahead(&mut self, cx: &mut Context<'_>, outgoing: &mut Outgoing) -> OutboxState {
         while self.link.queued_bytes() < ENCODE_AHEAD_BYTES {
-            // Each poll is charged to the task's turn. A long queue would use it all up, and leave none for the socket.
+            // tokio charges each poll to the task's budget. Polling a long queue would use up the budget and leave none
+            // for the socket, so `try_recv` is tried first.
             match outgoing.try_recv().map_or_else(|_| outgoing.poll_recv(cx), |frame| Poll::Ready(Some(frame))) {
                 Poll::Ready(Some(frame)) => self.queue(&frame),
-                Poll::Ready(None) => return Supply::Ended,
-                Poll::Pending => return Supply::Empty,
+                Poll::Ready(None) => return OutboxState::Ended,
+                Poll::Pending => return OutboxState::Empty,
             }
         }
-        Supply::MayHaveMore
+        OutboxState::MayHaveMore
     }
 
-    /// A read stops at each attachment. One frame a turn would leave an owner that hundreds read from ever further behind.
+    /// Reads an owner's link several times, and a node's link once. A read stops at each attachment, and at one frame a
+    /// turn an owner that serves hundreds of readers would fall ever further behind.
     fn receive_some(&mut self, cx: &mut Context<'_>) -> bool {
         let reads = if matches!(self.endpoint, Endpoint::Owner(_)) { READS_FROM_AN_OWNER } else { 1 };
         for _ in 0..reads {
@@ -192,7 +199,7 @@ impl Pump {
         true
     }
 
-    /// Says whether it could do more at once.
+    /// Reads once, and returns whether more could be read at once.
     fn receive(&mut self, cx: &mut Context<'_>) -> bool {
         let Poll::Ready(result) = self.link.poll_receive(cx, &mut self.received) else { return false };
         if let Err(error) = result {
@@ -234,13 +241,13 @@ mod tests {
         let far_end = spawn_blocking(move || connect_unix(&path, &key, Hello::Admin, Duration::from_secs(60)).unwrap());
         let id = NodeId::from_bits(1);
         let member = Member::clone(&Member::sample(id));
-        let arrival = connector.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
-        let link = arrival.welcome(&Welcome { member, owner: None }).await.unwrap();
+        let caller = connector.answer_unix(listener.accept().await.unwrap().0).await.unwrap();
+        let link = caller.welcome(&Welcome { member, owner: None }).await.unwrap();
         let mut far_end = far_end.await.unwrap();
 
         let ((outbox, mut outgoing), (inbox, _inputs)) = (outbox(), inbox::channel());
-        let (mut pump, mut arrived) = (Pump::new(link, id.into(), inbox), Vec::<Frame>::new());
-        let mut run = pin!(pump.run(Some(&mut outgoing)));
+        let (mut link_io, mut arrived) = (LinkIo::new(link, id.into(), inbox), Vec::<Frame>::new());
+        let mut run = pin!(link_io.run(Some(&mut outgoing)));
         for _turn in 0..10 {
             (0..1000).for_each(|_| outbox.send(Frame::KeepAlive));
             poll_fn(|cx| Poll::Ready(run.as_mut().poll(cx).is_pending())).await;

@@ -1,6 +1,7 @@
-//! A bounded line of callers who have not proved the key.
+//! Limits the number of connections whose callers have not proved that they have the cluster key.
 //!
-//! When it is full, the oldest caller from the busiest source is dropped, so a flood pushes out its own.
+//! At the limit, the oldest connection from the source address with the most connections is dropped. A flood from one
+//! machine therefore evicts only that machine's own connections.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -10,26 +11,28 @@ use std::time::Instant;
 use rustix::process::{Resource, getrlimit};
 use tokio::task::AbortHandle;
 
-/// A line may use no more than one in this many of the process's descriptors.
+/// A limiter's connections may use no more than one in this many of the process's descriptors.
 const DESCRIPTOR_SHARE: u64 = 4;
-/// One machine commonly has all the IPv6 addresses that share these bits.
+/// One machine commonly has all the IPv6 addresses that share these bits, so such addresses count as one source.
 const IPV6_NETWORK: u128 = u128::MAX << 64;
 
-pub struct Line {
+pub struct ConnectionLimiter {
     most: usize,
-    /// Counts some that have finished. Each keeps its task's memory, so they are forgotten whenever this has doubled.
+    /// The number of tracked connections, including some that have finished. Each finished connection keeps its task's
+    /// memory, so finished ones are removed whenever this number has doubled.
     len: usize,
     forget_at_len: usize,
     sources: HashMap<Option<IpAddr>, VecDeque<(Instant, AbortHandle)>>,
 }
 
-impl Line {
+impl ConnectionLimiter {
     pub fn new(most: usize) -> Self {
         Self { most, len: 0, forget_at_len: 0, sources: HashMap::new() }
     }
 
-    /// `from` is `None` for a caller on the Unix socket.
-    pub fn join(&mut self, from: Option<IpAddr>, caller: AbortHandle) {
+    /// Tracks a new connection, and evicts others if the limit is exceeded. `from` is `None` for a caller on the Unix
+    /// socket.
+    pub fn add(&mut self, from: Option<IpAddr>, caller: AbortHandle) {
         self.sources.entry(from.map(source)).or_default().push_back((Instant::now(), caller));
         self.len += 1;
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -72,26 +75,26 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn callers_who_have_finished_are_let_go_long_before_the_line_is_full() {
-        let mut line = Line::new(200);
+    async fn finished_connections_are_forgotten_long_before_the_limit_is_reached() {
+        let mut limiter = ConnectionLimiter::new(200);
         for _ in 0..100 {
             let caller = tokio::spawn(async {});
-            line.join(None, caller.abort_handle());
+            limiter.add(None, caller.abort_handle());
             caller.await.unwrap();
         }
-        assert!(line.len < 20, "{}", line.len);
+        assert!(limiter.len < 20, "{}", limiter.len);
     }
 
     #[tokio::test]
     async fn a_flood_pushes_out_only_its_own_oldest() {
-        let mut line = Line::new(4);
-        let mut join = |from: &str| {
+        let mut limiter = ConnectionLimiter::new(4);
+        let mut add = |from: &str| {
             let caller = tokio::spawn(pending::<()>());
-            line.join(Some(from.parse().unwrap()), caller.abort_handle());
+            limiter.add(Some(from.parse().unwrap()), caller.abort_handle());
             caller
         };
-        let honest = join("192.0.2.1");
-        let mut flood: Vec<_> = (0..20).map(|host| join(&format!("2001:db8::{host}"))).collect();
+        let honest = add("192.0.2.1");
+        let mut flood: Vec<_> = (0..20).map(|host| add(&format!("2001:db8::{host}"))).collect();
         let newest = flood.split_off(17);
         for caller in flood {
             assert!(caller.await.unwrap_err().is_cancelled());

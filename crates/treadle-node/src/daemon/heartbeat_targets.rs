@@ -1,4 +1,5 @@
-//! Between the core loop and the heartbeat thread, neither of which may wait for a name to be looked up.
+//! Tells the heartbeat thread which nodes to ping, and forwards the thread's events to the core loop. Host names are
+//! resolved here, because neither the core loop nor the heartbeat thread may wait for DNS.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -18,18 +19,19 @@ use treadle_net::heartbeat::Heartbeats;
 
 use super::Context;
 
-/// Batches of answers that may wait for room in the inbox. Any more are dropped: newer ones will follow.
+/// The number of the heartbeat thread's events that may wait for room in the inbox. Further events are dropped, since
+/// newer ones will follow.
 const MOST_BATCHES: usize = 64;
-/// Past this many, the addresses of nodes that are no longer watched are forgotten.
+/// When more addresses than this are cached, those of the nodes that are no longer pinged are forgotten.
 const MOST_REMEMBERED: usize = 4096;
 const PAUSE_AFTER_FAILED_LOOKUP: Duration = Duration::from_secs(1);
 
-pub struct Watch {
+pub struct HeartbeatTargets {
     heartbeats: Arc<Heartbeats>,
     members: watch::Sender<Vec<Arc<Member>>>,
 }
 
-impl Watch {
+impl HeartbeatTargets {
     pub fn start(socket: UdpSocket, context: &Context) -> io::Result<Self> {
         let local = socket.local_addr()?;
         let (answers, mut answered) = mpsc::channel(MOST_BATCHES);
@@ -60,7 +62,8 @@ impl Watch {
     }
 }
 
-/// Has each node watched as soon as its address is known, whatever becomes of the others' lookups.
+/// Gives each node to the heartbeat thread as soon as its address is known, without waiting for the other nodes'
+/// lookups.
 async fn resolve(mut members: watch::Receiver<Vec<Arc<Member>>>, heartbeats: Arc<Heartbeats>, local: SocketAddr) {
     let mut addresses: Map<NodeId, Option<SocketAddr>> = Map::default();
     let mut lookups = JoinSet::new();

@@ -1,7 +1,7 @@
-//! The socket between a node and the process that launched it, which the node has as its standard input.
+//! The socket between a node and the process that launched it. The node has the socket as its standard input.
 //!
-//! The node writes one [`Report`]. It leaves when the launcher goes, unless it has been released first, so a launcher
-//! that fails or is killed leaves nothing behind.
+//! The node writes one [`StartReport`]. The node leaves when the launcher exits, unless the launcher has released it
+//! first, so a launcher that fails or is killed leaves no node behind.
 
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -13,66 +13,67 @@ use std::time::Duration;
 use rustix::process::{Signal, getpid, kill_process};
 use treadle_net::discovery::Entry;
 
-/// A forked child of the launcher keeps the socket open, so the node also looks at who its parent is.
+/// A forked child of the launcher keeps the socket open, so the node also checks this often whether its parent has
+/// changed.
 const PARENT_CHECK: Duration = Duration::from_millis(500);
 const REPEAT: Duration = Duration::from_millis(100);
 const RELEASE: &[u8] = b"\n";
 
-/// The node's entry, or why it could not start. One line of JSON.
-pub type Report = Result<Entry, String>;
+/// The node's discovery entry, or the reason why the node could not start. It is sent as one line of JSON.
+pub type StartReport = Result<Entry, String>;
 
 #[derive(Debug)]
-pub struct Tether {
+pub struct LauncherSocket {
     socket: UnixStream,
-    /// As it was when the tether was made.
+    /// The id of this process's parent at the time when the socket was opened.
     parent: u32,
 }
 
-impl Tether {
+impl LauncherSocket {
     fn new(socket: UnixStream) -> Self {
         Self { socket, parent: parent_id() }
     }
 
-    /// The launcher's end, and the standard input for the node.
+    /// Returns the launcher's end of a new socket, and the standard input to give to the node.
     pub fn pair() -> io::Result<(Self, Stdio)> {
         UnixStream::pair().map(|(near, far)| (Self::new(near), OwnedFd::from(far).into()))
     }
 
-    /// None if the node ended without a word, or said nothing in time.
-    pub fn await_report(&self, patience: Duration) -> Option<Report> {
+    /// Waits for the node's report. Returns `None` if the node exited without sending one, or sent none in time.
+    pub fn await_report(&self, time_limit: Duration) -> Option<StartReport> {
         let mut line = String::new();
-        self.socket.set_read_timeout(Some(patience)).ok()?;
+        self.socket.set_read_timeout(Some(time_limit)).ok()?;
         BufReader::new(&self.socket).read_line(&mut line).ok()?;
         serde_json::from_str(&line).ok()
     }
 
-    /// Has the node leave.
-    pub fn cut(&self) {
-        // It fails only if the node has gone already.
+    /// Closes the socket, which makes the node leave.
+    pub fn close(&self) {
+        // The shutdown fails only if the node has already exited.
         let _ = self.socket.shutdown(std::net::Shutdown::Both);
     }
 
-    /// Lets the node outlive us.
+    /// Lets the node outlive the launcher.
     pub fn release(&self) -> io::Result<()> {
         (&self.socket).write_all(RELEASE)
     }
 
-    /// The node's end. Takes it off standard input, so that workers do not inherit it.
+    /// Returns the node's end of the socket, and replaces standard input so that workers do not inherit the socket.
     pub fn from_stdin() -> io::Result<Self> {
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
         rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
         Ok(Self::new(socket.into()))
     }
 
-    pub fn report(&self, report: &Report) {
-        // This fails if the launcher has gone, which `watch` deals with.
+    pub fn report(&self, report: &StartReport) {
+        // The write fails if the launcher has exited, which `watch` deals with.
         let _ = serde_json::to_string(report).map(|line| (&self.socket).write_all((line + "\n").as_bytes()));
     }
 
-    /// Interrupts this process when the launcher goes without having released it.
+    /// Sends SIGINT to this process when the launcher exits without having released it.
     ///
-    /// Until the daemon handles SIGINT, the signal would end the process before it had removed its files. So it is
-    /// ignored until then, and sent again and again.
+    /// Until the daemon has installed its handler, SIGINT would end the process before it had removed its files. So the
+    /// signal is ignored until then, and is sent repeatedly.
     pub fn watch(&self) -> io::Result<()> {
         // SAFETY: ignoring a signal installs no code.
         unsafe { libc::signal(libc::SIGINT, libc::SIG_IGN) };
@@ -84,13 +85,13 @@ impl Tether {
                 std::thread::sleep(REPEAT);
             }
         };
-        std::thread::Builder::new().name("tether".into()).spawn(watch).map(drop)
+        std::thread::Builder::new().name("launcher-watch".into()).spawn(watch).map(drop)
     }
 }
 
 fn is_released(mut socket: &UnixStream, launcher: u32) -> bool {
     loop {
-        // Looked at before reading, because a launcher releases us just before it exits.
+        // The parent is checked before the read, because a launcher releases the node just before it exits.
         let orphaned = parent_id() != launcher;
         match socket.read(&mut [0]) {
             Err(error) if !orphaned && matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}

@@ -1,5 +1,5 @@
-//! The task that serves one driver's or worker's link. The node hears that a process has exited only after the last
-//! frame that it sent.
+//! The task that serves the link of one driver or worker. It guarantees that the node hears of a process's exit only
+//! after the last frame that the process sent.
 
 use std::future::pending;
 use std::pin::{Pin, pin};
@@ -14,37 +14,37 @@ use treadle_core::protocol::ids::OwnerId;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
 use super::inbox::{Inbox, Input};
-use super::pump::{Outgoing, Pump};
+use super::link_io::{LinkIo, Outgoing};
 
-pub struct Attachment {
+pub struct ProcessLink {
     pub owner: OwnerId,
     pub moves: u32,
-    pub pump: Pump,
+    pub link_io: LinkIo,
     pub outgoing: Outgoing,
     pub inbox: Inbox,
 }
 
-enum Ending {
-    /// The node has let go of the link.
+enum LinkEnd {
+    /// The core loop dropped its end of the link.
     Dropped,
     /// The process exited, for this reason, and the link has been read to its end.
     Exited(String),
-    /// The link ended first.
+    /// The link closed before the process was known to have exited.
     Broke,
 }
 
-impl Attachment {
-    /// `pid` is known if the driver is on this machine.
+impl ProcessLink {
+    /// Serves a driver's link. `pid` is known only if the driver runs on this machine.
     pub async fn serve_driver(self, pid: Option<Pid>) {
         let (owner, moves, inbox) = (self.owner, self.moves, self.inbox.clone());
         let mut exit = pin!(or_never(exit_of(pid)));
         let reason = match self.carry(exit.as_mut()).await {
-            Ending::Dropped => return,
-            Ending::Exited(reason) => reason,
-            Ending::Broke => {
+            LinkEnd::Dropped => return,
+            LinkEnd::Exited(reason) => reason,
+            LinkEnd::Broke => {
                 inbox.send(Input::DriverUnlinked { owner, moves }).await;
-                // A link ends a moment before its process does. A process that lives on may start any number of other
-                // jobs, so it is not watched for ever.
+                // A link closes a moment before its process exits. A process that lives on may start any number of
+                // other jobs, so its exit is awaited only for a limited time.
                 let Ok(reason) = timeout(GIVE_UP_AFTER, exit).await else { return };
                 reason
             }
@@ -52,33 +52,34 @@ impl Attachment {
         inbox.send(Event::Exited { owner, reason }).await;
     }
 
-    /// `ended` is the zygote's word. Closing the link is what ends a worker that is still running.
+    /// Serves a worker's link. `ended` delivers the zygote's report of why the worker exited. A worker that is still
+    /// running exits when this function closes its link.
     pub async fn serve_worker(self, mut ended: oneshot::Receiver<String>) {
         let (owner, inbox) = (self.owner, self.inbox.clone());
         let ending = self.carry(pin!(or_never(async { (&mut ended).await.ok() }))).await;
         let reason = match ending {
-            Ending::Exited(reason) => Some(reason),
-            Ending::Broke if !ended.is_terminated() => ended.await.ok(),
-            Ending::Broke | Ending::Dropped => None,
+            LinkEnd::Exited(reason) => Some(reason),
+            LinkEnd::Broke if !ended.is_terminated() => ended.await.ok(),
+            LinkEnd::Broke | LinkEnd::Dropped => None,
         };
         if let Some(reason) = reason {
             inbox.send(Event::Exited { owner, reason }).await;
         }
     }
 
-    /// Moves frames until the link ends, and closes it.
-    async fn carry(mut self, exit: Pin<&mut impl Future<Output = String>>) -> Ending {
+    /// Moves frames until the link ends, and then closes the link.
+    async fn carry(mut self, exit: Pin<&mut impl Future<Output = String>>) -> LinkEnd {
         let reason = tokio::select! {
             biased;
-            ending = self.pump.run(Some(&mut self.outgoing)) => {
-                return ending.map_or(Ending::Broke, |()| Ending::Dropped);
+            ending = self.link_io.run(Some(&mut self.outgoing)) => {
+                return ending.map_or(LinkEnd::Broke, |()| LinkEnd::Dropped);
             }
             reason = exit => reason,
         };
-        self.pump.read_to_end();
-        match self.pump.run(Some(&mut self.outgoing)).await {
-            Ok(()) => Ending::Dropped,
-            Err(_) => Ending::Exited(reason),
+        self.link_io.read_to_end();
+        match self.link_io.run(Some(&mut self.outgoing)).await {
+            Ok(()) => LinkEnd::Dropped,
+            Err(_) => LinkEnd::Exited(reason),
         }
     }
 }
@@ -90,7 +91,8 @@ async fn or_never<T>(news: impl Future<Output = Option<T>>) -> T {
     }
 }
 
-/// `None` if we shall never know. The end of a link is not enough: a child that the driver forked can keep it open.
+/// Waits for a process to exit, or returns `None` if the exit cannot be observed. Waiting for the link to close is not
+/// enough, because a child that the driver forked can keep the link open.
 async fn exit_of(pid: Option<Pid>) -> Option<String> {
     let pid = pid?;
     let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;

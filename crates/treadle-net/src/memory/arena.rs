@@ -1,0 +1,236 @@
+//! A shared-memory arena for one direction of a Unix link. The sender fills a block of the arena, the receiver reads
+//! the block, and the same pages are reused for later payloads. A socket would copy each byte twice, through pages that
+//! it allocates anew each time.
+//!
+//! Each block begins with a reference count that both processes update, and the sender reuses a block only when its
+//! count is zero. A payload for which the arena has no room goes through the socket, so neither side ever waits for the
+//! arena.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
+use std::{io, ops::Range, process, slice};
+
+use bytes::Bytes;
+use rustix::fs::{self, MemfdFlags, SealFlags};
+use rustix::mm::{Advice, ProtFlags};
+use rustix::param::page_size;
+
+use super::mapping::{Mapping, advise, pointer};
+use super::{Backing, Buffer, sweeper};
+
+/// The size of an arena. It also bounds how long either end can be kept busy copying.
+const CAPACITY: usize = 24 << 20;
+/// A payload smaller than this crosses a socket in one of the kernel's buffers, and gains nothing from the arena.
+const SMALLEST_BLOCK: usize = 64 << 10;
+/// A block's reference count has a cache line to itself.
+const COUNT_BYTES: usize = 64;
+const KEEP_WARM: Duration = Duration::from_secs(1);
+
+/// One process's mapping of an arena. The sender and the receiver each have one.
+#[derive(Debug)]
+pub(super) struct ArenaMapping {
+    mapping: Mapping,
+    /// The process that made the mapping. A forked child shares these pages, and must not change their reference
+    /// counts.
+    process: u32,
+}
+
+impl ArenaMapping {
+    fn open(file: &OwnedFd) -> io::Result<Arc<Self>> {
+        let mapping = Mapping::of_file(file.as_fd(), 0, CAPACITY, ProtFlags::READ | ProtFlags::WRITE)?;
+        Ok(Arc::new(Self { mapping, process: process::id() }))
+    }
+
+    fn is_ours(&self) -> bool {
+        self.process == process::id()
+    }
+
+    fn ref_count(&self, offset: usize) -> &AtomicU32 {
+        assert!(offset < CAPACITY && offset.is_multiple_of(page_size()), "a block begins on a page of the arena");
+        // SAFETY: the address is aligned and stays mapped while `self` lives, and both ends access it only atomically.
+        unsafe { AtomicU32::from_ptr(pointer(self.mapping.addresses.start + offset).cast()) }
+    }
+}
+
+/// One counted reference to a block.
+#[derive(Debug)]
+pub(super) struct Block {
+    memory: Arc<ArenaMapping>,
+    offset: usize,
+    len: usize,
+    /// Whether the kernel has yet to supply some of the block's pages.
+    pub is_cold: bool,
+}
+
+impl Block {
+    pub fn start(&self) -> *mut u8 {
+        pointer(self.memory.mapping.addresses.start + self.offset + COUNT_BYTES)
+    }
+}
+
+impl AsRef<[u8]> for Block {
+    fn as_ref(&self) -> &[u8] {
+        // SAFETY: the block lies inside the mapping, and the sender does not refill it while this reference is counted.
+        unsafe { slice::from_raw_parts(self.start(), self.len) }
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        if self.memory.is_ours() {
+            self.memory.ref_count(self.offset).fetch_sub(1, Ordering::Release);
+        }
+    }
+}
+
+/// The sender's end of an arena, which allocates the blocks.
+#[derive(Clone, Debug)]
+pub struct SharedArena(Arc<Allocator>);
+
+#[derive(Debug)]
+struct Allocator {
+    memory: Arc<ArenaMapping>,
+    allocations: Mutex<Allocations>,
+}
+
+#[derive(Debug)]
+struct Allocations {
+    /// The blocks that may still be referenced, in the order of their offsets.
+    blocks: Vec<Range<usize>>,
+    /// The kernel has supplied the pages before this offset.
+    warm_until: usize,
+    used_at: Instant,
+    sweeping: bool,
+}
+
+impl SharedArena {
+    /// Creates an arena, and returns the file to send to the other end. The arena has no pages until it is used.
+    pub(crate) fn new() -> io::Result<(Self, OwnedFd)> {
+        let file = fs::memfd_create("treadle-arena", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        fs::ftruncate(&file, CAPACITY as u64)?;
+        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
+        let allocations = Allocations { blocks: Vec::new(), warm_until: 0, used_at: Instant::now(), sweeping: false };
+        Ok((
+            Self(Arc::new(Allocator { memory: ArenaMapping::open(&file)?, allocations: Mutex::new(allocations) })),
+            file,
+        ))
+    }
+
+    /// Returns a buffer that crosses this arena's link without a copy, if there is room. The buffer should not be kept
+    /// for long.
+    pub fn buffer(&self, len: usize) -> Option<Buffer> {
+        let memory = &self.0.memory;
+        if len < SMALLEST_BLOCK || !memory.is_ours() {
+            return None;
+        }
+        let (mut allocations, size) = (self.0.allocations(), (COUNT_BYTES + len).next_multiple_of(page_size()));
+        // First fit keeps reusing the same few pages, which stay in the CPU's cache.
+        let (position, gap) = allocations.gaps().enumerate().find(|(_, gap)| gap.len() >= size)?;
+        let (offset, end) = (gap.start, gap.start + size);
+        memory.ref_count(offset).store(1, Ordering::Relaxed);
+        allocations.blocks.insert(position, offset..end);
+        let is_cold = end > allocations.warm_until;
+        (allocations.warm_until, allocations.used_at) = (allocations.warm_until.max(end), Instant::now());
+        if !allocations.sweeping {
+            let allocator = Arc::downgrade(&self.0);
+            allocations.sweeping =
+                sweeper::register(move || Weak::upgrade(&allocator).is_some_and(|allocator| allocator.sweep()));
+        }
+        Some(Buffer { backing: Backing::Arena(Block { memory: memory.clone(), offset, len, is_cold }), len })
+    }
+
+    /// Gives the receiver a reference to a block with these bytes, and returns the block's offset. The bytes are copied
+    /// into a new block unless they already are one.
+    pub(crate) fn pass(&self, slices: &[Bytes], len: usize) -> Option<usize> {
+        let add_reference = |bytes: &[u8]| {
+            let offset = bytes.as_ptr().addr().checked_sub(self.0.memory.mapping.addresses.start + COUNT_BYTES)?;
+            self.0.allocations().blocks.iter().find(|block| block.start == offset)?;
+            self.0.memory.ref_count(offset).fetch_add(1, Ordering::Relaxed);
+            Some(offset)
+        };
+        if let [only] = slices
+            && let Some(offset) = add_reference(only)
+        {
+            return Some(offset);
+        }
+        let mut block = self.buffer(len)?;
+        block.prepare(0..len);
+        let mut rest = &mut block[..];
+        for slice in slices {
+            rest.split_off_mut(..slice.len()).expect("`len` is their sum").copy_from_slice(slice);
+        }
+        add_reference(&block)
+    }
+}
+
+impl Allocator {
+    /// Locks the allocations, and frees the blocks whose reference count is zero.
+    fn allocations(&self) -> MutexGuard<'_, Allocations> {
+        let mut allocations = self.allocations.lock().expect("nothing panics with the allocations locked");
+        allocations.blocks.retain(|block| self.memory.ref_count(block.start).load(Ordering::Acquire) > 0);
+        allocations
+    }
+
+    fn sweep(&self) -> bool {
+        if !self.memory.is_ours() {
+            return false;
+        }
+        let mut allocations = self.allocations();
+        if allocations.used_at.elapsed() >= KEEP_WARM {
+            let start = self.memory.mapping.addresses.start;
+            // SAFETY: a gap is mapped and unreferenced, and it cannot be allocated while the allocations are locked.
+            allocations
+                .gaps()
+                .for_each(|gap| unsafe { advise(&(start + gap.start..start + gap.end), Advice::LinuxRemove) });
+            (allocations.warm_until, allocations.used_at, allocations.sweeping) =
+                (0, Instant::now(), !allocations.blocks.is_empty());
+        }
+        allocations.sweeping
+    }
+}
+
+impl Allocations {
+    /// Returns the gap before each block, and the gap after the last block. Some gaps are empty.
+    fn gaps(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = [0].into_iter().chain(self.blocks.iter().map(|block| block.end));
+        starts.zip(self.blocks.iter().map(|block| block.start).chain([CAPACITY])).map(|(start, end)| start..end)
+    }
+}
+
+/// The receiver's end of an arena.
+#[derive(Debug)]
+pub(crate) struct PeerArena(Arc<ArenaMapping>);
+
+/// Lists every other process's arena in which this process may have a block.
+pub(super) fn peer_mappings() -> MutexGuard<'static, Vec<Weak<ArenaMapping>>> {
+    static MAPPINGS: Mutex<Vec<Weak<ArenaMapping>>> = Mutex::new(Vec::new());
+    MAPPINGS.lock().expect("nothing panics with the mappings locked")
+}
+
+impl PeerArena {
+    pub fn open(file: &OwnedFd) -> io::Result<Self> {
+        super::shared::check_length(file, CAPACITY as u64)?;
+        let (memory, mut mappings) = (ArenaMapping::open(file)?, peer_mappings());
+        mappings.retain(|memory| memory.strong_count() > 0);
+        mappings.push(Arc::downgrade(&memory));
+        Ok(Self(memory))
+    }
+
+    /// Takes over the reference to a block that the sender counted for this process. Returns `None` if no block can
+    /// have this offset and length.
+    pub fn receive(&self, offset: usize, len: usize) -> Option<Bytes> {
+        let inside = offset.is_multiple_of(page_size()) && offset.checked_add(COUNT_BYTES + len)? <= CAPACITY;
+        inside.then(|| Bytes::from_owner(Block { memory: self.0.clone(), offset, len, is_cold: false }))
+    }
+}
+
+/// Returns the same bytes, copied if they lie in another process's arena. Use this for any bytes that the user's code
+/// can keep, because a child that the code forks would have an uncounted reference to the block, and would see the
+/// block change.
+pub fn copy_out_of_arena(bytes: Bytes) -> io::Result<Bytes> {
+    let holds = |memory: Arc<ArenaMapping>| memory.mapping.addresses.contains(&bytes.as_ptr().addr());
+    let is_borrowed = peer_mappings().iter().filter_map(Weak::upgrade).any(holds);
+    if is_borrowed { Buffer::copy_of(&bytes) } else { Ok(bytes) }
+}
