@@ -1,4 +1,4 @@
-"""The native `treadle` program that ships inside this package, and nodes run as children of this process."""
+"""Runs the native `treadle` program that ships inside this package, as a command or as a node that is our child."""
 
 import json
 import math
@@ -17,7 +17,7 @@ _BAD_USAGE = 2
 
 
 def main() -> NoReturn:
-    """The `treadle` command. It becomes the native program, so that no interpreter stays behind in a node."""
+    """The entry point of the `treadle` command. It execs the native program, so that no interpreter stays in a node."""
     os.execve(PROGRAM, ["treadle", *sys.argv[1:]], os.environ | {"TREADLE_PYTHON": sys.executable})
 
 
@@ -35,7 +35,7 @@ def capacity(
     resources: Mapping[str, float] | None = None,
     object_store_memory: float | None = None,
 ) -> dict[str, object]:
-    """Checks what a node is to offer, and puts it in the command line's terms. None leaves the choice to the node."""
+    """Checks a node's resources, and returns them as options of `treadle node`. `None` leaves a choice to the node."""
     if not isinstance(resources, Mapping | None):
         raise TypeError(f"resources must be a dict of names and amounts, not {resources!r}")
     amounts = {"num_cpus": num_cpus, "num_gpus": num_gpus, "object_store_memory": object_store_memory}
@@ -58,7 +58,8 @@ def capacity(
 class Node:
     """A node that ends with this process, however this process ends.
 
-    Its standard input is the launcher socket: the node reports on it that it has started, and leaves when it closes.
+    The node's standard input is the launcher socket. The node reports on that socket that it has started, and leaves
+    the cluster when the socket closes.
     """
 
     def __init__(
@@ -68,7 +69,7 @@ class Node:
         self._creator = os.getpid()
         self._launcher_socket, far_end = socket.socketpair()
         with far_end:
-            # In a session of its own, so that Ctrl-C interrupts the program and not the cluster under it.
+            # The node gets its own session, so that Ctrl-C interrupts the program and not the cluster under it.
             self._process = subprocess.Popen(
                 [PROGRAM, "node", f"--launcher={launcher}", f"--python={sys.executable}", *flags],
                 stdin=far_end.fileno(),
@@ -90,7 +91,7 @@ class Node:
         return self._process.poll() is None
 
     def kill(self) -> None:
-        """Ends it as a crash would: it tells nobody, and its files stay."""
+        """Ends the node as a crash would: it tells no other node, and its files stay."""
         self._process.kill()
         self._reap()
 
@@ -113,14 +114,15 @@ class Node:
 
     def _reap(self) -> None:
         if self._launcher_socket.fileno() != -1:
-            self._launcher_socket.shutdown(socket.SHUT_RDWR)  # Closing is not enough while a forked child holds a copy.
+            # Closing the socket is not enough while a forked child holds a copy of it.
+            self._launcher_socket.shutdown(socket.SHUT_RDWR)
             self._launcher_socket.close()
         self._process.wait()
 
 
 def stop_all(nodes: Iterable[Node]) -> None:
-    """Leaves no process or file of these nodes, be they running, paused or already dead."""
-    # A forked child inherits the handles, and not the nodes.
+    """Stops these nodes and removes their files, whether they are running, paused or already dead."""
+    # A forked child inherits these objects, but must not stop its parent's nodes.
     if nodes := [node for node in nodes if node._creator == os.getpid()]:
         run("down", *(f"--node={node.node_id}" for node in nodes))
     for node in nodes:

@@ -1,4 +1,4 @@
-"""The cluster as a `concurrent.futures.Executor`."""
+"""`Executor`, which offers the cluster through the interface of `concurrent.futures`."""
 
 from __future__ import annotations
 
@@ -23,7 +23,7 @@ T = TypeVar("T")
 
 
 class _Copied:
-    """Arrives as a copy of its value. Code written for executors expects arrays that it may write to."""
+    """Wraps a value so that it is unpickled as a private copy. Code written for executors expects writable arrays."""
 
     def __init__(self, value: object) -> None:
         self._value = value
@@ -42,7 +42,7 @@ def _call(function: Callable[..., object], /, *args: object, **kwargs: object) -
 
 
 class _Future(futures.Future[T]):
-    """Cancelling it cancels its task."""
+    """A future that cancels its task when it is cancelled."""
 
     def __init__(self, ref: ObjectRef[Any]) -> None:
         super().__init__()
@@ -63,10 +63,11 @@ class _Future(futures.Future[T]):
 
 
 class Executor(concurrent.futures.Executor):
-    """Runs each submitted call as a task with these options, which are those of `remote`.
+    """Runs each submitted call as a task. The options are those of `remote`.
 
-    Arguments and results are copies, as with a process pool. A ref given as an argument is replaced by its value, read
-    in place, so `put` what many calls share. Cancelling a future interrupts its task, even one that has started.
+    Arguments and results are copies, as with a process pool. A ref that is given as an argument is replaced by its
+    value, which is read in place, so use `put` for data that many calls share. Cancelling a future interrupts its task,
+    even if the task has started.
     """
 
     def __init__(self, **options: Unpack[TaskOptions]) -> None:
@@ -92,14 +93,15 @@ class Executor(concurrent.futures.Executor):
             named = {name: _by_value(argument) for name, argument in kwargs.items()}
             ref = task.remote(_Copied(fn), *map(_by_value, args), **named)
             future: _Future[T] = _Future(ref)
-            # In this order, so that after Ctrl-C `shutdown` does not wait for a future that nothing will settle.
+            # The future is listed only after `resolve` has returned. Otherwise, after a Ctrl-C in between, `shutdown`
+            # would wait for a future that nothing will ever settle.
             futures.resolve(ref, now=future.settle, later=future.settle)
             self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         return future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Takes no more calls. The job goes on."""
+        """Refuses further calls. The job itself goes on."""
         with self._lock:
             self._is_open = False
             unfinished = self._unfinished.copy()

@@ -1,4 +1,4 @@
-"""Everything that the extension calls in Python. `Hooks` in _native.pyi says what each must do."""
+"""The functions that the extension calls in Python. `Hooks` in _native.pyi says what each must do."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from treadle import exceptions
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.tables import polars_frame_maker, polars_survives_arrow, polars_writes_to_foreign_memory
-from treadle._session.current import ambient_task
+from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected
 from treadle._worker.process import encode_error
 
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from treadle._native import ObjectRef, _Problem
 
 __all__ = [
-    "ambient_task",
+    "coroutine_task",
     "encode_error",
     "ensure_connected",
     "failure_error",

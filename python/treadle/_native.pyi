@@ -1,11 +1,11 @@
-"""The extension: this process's owner, its link to a node, and the encoding of values.
+"""The Rust extension, which holds this process's owner and its link to a node, and encodes and decodes values.
 
-A process has at most one session, so everything here is a plain function. All of it may be called from any thread.
-Calls that block release the GIL, can be interrupted by Ctrl-C, and give up a function task's slot while they wait.
-Ids are lower-case hex. Timeouts are seconds; `None` is no limit, and a negative one is a `ValueError`.
+A process has at most one session, so the calls here take no session argument. Any thread may make any call. A call that
+blocks releases the GIL, can be interrupted by Ctrl-C, and releases a function task's slot while it waits. Ids are
+lower-case hex. Timeouts are in seconds: `None` means no limit, and a negative one is a `ValueError`.
 
-The extension calls back into one module, `treadle._hooks`, which it imports on first use. See `Hooks`.
-Warnings need no hook: they go straight to standard error, so they appear even while Python is busy.
+The extension calls back into `treadle._hooks`, which it imports on first use. `Hooks` lists those functions. Warnings
+go straight to standard error, so they appear even while Python is busy.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, o
 
 from typing_extensions import Buffer
 
-from treadle._native_types import Clue, Identity, NodeListing, NodeReport
+from treadle._native_types import ExplanationStep, Identity, MemberState, NodeReport
 
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
@@ -40,7 +40,7 @@ class Hooks(Protocol):
     """The functions of `treadle._hooks`."""
 
     def ensure_connected(self) -> None:
-        """Called when something that needs a session finds none. Connects, or raises."""
+        """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
 
     def pickle_parts(self, value: object, classes: dict[type, Any] | None, /) -> list[bytes | pickle.PickleBuffer]:
         """Pickles a value that has no faster path: the pickle comes first, and then its out-of-band buffers.
@@ -49,7 +49,7 @@ class Hooks(Protocol):
         """
 
     def polars_frame_maker(self) -> Callable[[Any], Any]:
-        """A function that makes a Polars frame from an object with `__arrow_c_stream__`."""
+        """Returns a function that makes a Polars frame from an object with `__arrow_c_stream__`."""
 
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
@@ -58,66 +58,72 @@ class Hooks(Protocol):
         """Whether the installed Polars must be given its own copy of a stored frame."""
 
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
-        """The exception for a problem that the extension found. The message says what to do."""
+        """Returns the exception for a problem that the extension found. The message tells the user what to do."""
 
     def failure_error(self, failure: Failure, /) -> BaseException:
-        """The exception that `get` raises for an object that has no value."""
+        """Returns the exception that `get` raises for an object that has no value."""
 
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
-        """The exception that `wait` raises when these listed refs are lost. `failure` is the first one's."""
+        """Returns the exception that `wait` raises when these refs are lost. `failure` is that of the first ref."""
 
     def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None] | None:
-        """A task raised `error`. Returns `Failure.payload`, whether to retry and the `Failure.interruption` behind it.
+        """Encodes the error that a task raised.
 
-        Returns `None` to end the actor.
+        Returns the `Failure.payload`, whether to retry the task, and the `Failure.interruption` that caused the error,
+        if one did. Returns `None` to end the actor for good.
 
-        Also called when the arguments cannot be decoded, or the results cannot be encoded or are the wrong number
-        (a `ValueError`). Not called for the interruption of a cancelled task. What it raises comes out of `serve`,
-        `Task.run`, `Task.finish` or `Task.fail`, and the task is left unfinished: the worker should then exit.
+        This is also called when the arguments cannot be decoded, when the results cannot be encoded, and when there are
+        too few or too many results. It is not called for the interruption of a cancelled task. If this hook raises, the
+        error comes out of `serve`, `Task.run`, `Task.finish` or `Task.fail`, and the task is left unfinished. The
+        worker should then exit.
         """
 
-    def ambient_task(self) -> Task | None:
-        """The task of the running coroutine. Asked only in a worker, on a thread that is not inside `Task.run`."""
+    def coroutine_task(self) -> Task | None:
+        """Returns the task of the running coroutine. Only a worker calls this, on a thread outside `Task.run`."""
 
     def ref_future(self, ref: ObjectRef[_T], /) -> concurrent.futures.Future[_T]:
-        """`ObjectRef.future`."""
+        """Implements `ObjectRef.future`."""
 
     def ref_asyncio_future(self, ref: ObjectRef[_T], /) -> asyncio.Future[_T]:
-        """`ObjectRef.as_future`, which `__await__` awaits."""
+        """Implements `ObjectRef.as_future`, whose result `ObjectRef.__await__` awaits."""
 
 # ---- The session
 
 def connect_driver(address: str, key_file: str | None, setup: bytes) -> None:
-    """Starts a job through the node at `address`, or any local one for "auto". Workers get `setup` from `job_setup`.
+    """Starts a job through the node at `address`, or through any local node if that is "auto".
 
-    Without `key_file`, the key is the local node's own, or else `$TREADLE_KEY_FILE`. `RuntimeError` if connected.
+    The job's workers get `setup` from `job_setup`. Without `key_file`, the key is the local node's own, or else the one
+    in `$TREADLE_KEY_FILE`. Raises `RuntimeError` if this process is connected already.
     """
 
 def connect_worker(socket: str, key_file: str, node_id: str, number: int) -> None:
-    """Attaches as the worker that the node asked for. The process exits at once if the link ever ends."""
+    """Connects as the worker that the node asked for. The process exits at once if the link ever ends."""
 
 def flush() -> None:
-    """Sends what is held back to share a packet, waiting at most two seconds. Harmless with no session."""
+    """Sends the messages that are waiting to share a packet, in at most two seconds.
+
+    With no session it does nothing.
+    """
 
 def disconnect() -> None:
-    """Says goodbye, waiting at most two seconds, and fails blocked calls. Harmless with no session."""
+    """Leaves the cluster within two seconds, and makes blocked calls raise. With no session it does nothing."""
 
 def is_connected() -> bool:
-    """False in a forked child, until it connects for itself."""
+    """Whether this process has a session. A forked child has none until it connects for itself."""
 
 def identity() -> Identity: ...
 def job_setup() -> bytes | None: ...
 def set_job_setup(setup: bytes) -> None:
-    """For a driver that has submitted nothing yet."""
+    """Replaces the job's setup. Only a driver that has submitted nothing yet may call this."""
 
 # ---- Objects
 
 @final
 class ObjectRef(Generic[_T_co]):
-    """A future. It keeps its object alive, and equals any other ref to that object.
+    """A future for one object. It keeps the object alive, and equals any other ref to that object.
 
-    Pickled inside a value, an argument or a function, it is tracked. Pickled by any other means, it pins its object
-    for as long as this process lives.
+    A ref inside a value, an argument or a remote function is tracked. A ref that is pickled by any other means keeps
+    its object for as long as this process lives.
     """
 
     @staticmethod
@@ -126,7 +132,10 @@ class ObjectRef(Generic[_T_co]):
     def hex(self) -> str: ...
     def binary(self) -> bytes: ...
     def task_id(self) -> bytes:
-        """The task that makes the object, or for an actor's ref the actor. Bytes, for Ray's `task_id().hex()`."""
+        """Returns the id of the task that makes the object, or of the actor if this is an actor's ref.
+
+        The id is bytes, so that Ray's `task_id().hex()` works.
+        """
 
     def owner_id(self) -> str: ...
     def future(self) -> concurrent.futures.Future[_T_co]: ...
@@ -138,7 +147,7 @@ class ObjectRef(Generic[_T_co]):
 
 @final
 class Failure:
-    """Why an object has no value. Fields that do not apply to the kind are `None`."""
+    """Says why an object has no value. The comment on each kind lists its fields, and the other fields are `None`."""
 
     @property
     def kind(
@@ -160,7 +169,7 @@ class Failure:
     def object_id(self) -> str: ...
     @property
     def payload(self) -> bytes | None:
-        """What `encode_error` returned."""
+        """The pickled exception, as `encode_error` returned it."""
 
     @property
     def reason(self) -> str | None: ...
@@ -190,119 +199,138 @@ class Failure:
     ): ...
     @property
     def interruption(self) -> bytes | None:
-        """Only for a loss that is not final. A task that fails because of the loss hands this to its owner."""
+        """Set only for a loss that is not final. A task that fails because of the loss hands this to its owner."""
 
 def table_buffers(value: object) -> list[Buffer] | None:
-    """A table or column of pyarrow or Polars, encoded. `None` for any other value, and for types left to pickle."""
+    """Encodes a table or a column of pyarrow or Polars. Returns `None` for any value that must be pickled instead."""
 
 def restore_table(*buffers: Buffer) -> Any:
-    """The value that `table_buffers` encoded. Buffers that lie in a stored object are read in place."""
+    """Rebuilds the value that `table_buffers` encoded. Buffers that lie in a stored object are read in place."""
 
 def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
-    """Returns once the value is saved, or raises why it could not be. `TypeError` if `value` is itself a ref."""
+    """Returns once the value is saved, or raises if it cannot be. Raises `TypeError` if `value` is itself a ref."""
 
 @overload
 def get(refs: ObjectRef[_T], timeout: float | None = None) -> _T:
-    """Takes a ref or a list of refs; anything else is a `ValueError`. Raises as soon as any of them fails."""
+    """Returns the value of a ref or of each ref in a list, and raises as soon as any of them fails.
+
+    Any other argument is a `ValueError`.
+    """
 
 @overload
 def get(refs: list[ObjectRef[_T]], timeout: float | None = None) -> list[_T]: ...
 def wait(refs: list[_T], num_returns: int = 1, timeout: float | None = None) -> tuple[list[_T], list[_T]]:
-    """Checks its arguments as Ray does. An item that is not a ref stands for what its `_ref_to_wait_on()` returns."""
+    """Implements `treadle.wait`. An item that is not a ref stands for the ref that its `_ref_to_wait_on()` returns."""
 
 def cancel(ref: ObjectRef[Any], force: bool, recursive: bool) -> None:
-    """`ValueError` if `force` is used on an actor's method."""
+    """Cancels the task that makes the object. Raises `ValueError` if `force` is used on an actor's method."""
 
 def is_ready(ref: ObjectRef[Any]) -> bool:
-    """Whether the object is saved or has failed, as far as is known here. Asks nobody."""
+    """Whether the object is saved or has failed, as far as this process knows. No message is sent."""
 
 def failure_of(ref: ObjectRef[Any]) -> Failure | None:
-    """`None` if the object is pending or saved. Asks nobody."""
+    """Returns why the object failed, or `None` if it is pending or saved. No message is sent."""
 
 def group_by_record(refs: Iterable[ObjectRef[_T]]) -> list[tuple[ObjectRef[_T], int]]:
-    """One ref from each set that becomes ready together, and how many of `refs` are in that set."""
+    """Groups refs that become ready together. Returns one ref from each group, with the size of the group."""
 
 @final
-class Feed:
-    """Reports refs as they stop being pending, at a cost that does not grow with their number."""
+class CompletionQueue:
+    """Reports refs as they stop being pending. The cost for each ref does not grow with their number."""
 
-    def __new__(cls) -> Feed: ...
-    def follow(self, ref: ObjectRef[Any], token: int) -> None:
-        """The caller keeps `ref` alive until it has taken `token`, an unsigned 64-bit number."""
+    def __new__(cls) -> CompletionQueue: ...
+    def watch(self, ref: ObjectRef[Any], token: int) -> None:
+        """Queues `token`, an unsigned 64-bit number, once `ref` is no longer pending.
+
+        The caller must keep `ref` alive until it has taken the token.
+        """
 
     def take(self, most: int, timeout: float | None = None) -> list[int]:
-        """Blocks until there is a token; empty if time ran out. Raises "disconnected" once the session has ended."""
+        """Blocks until there are tokens, and returns them. Returns an empty list if the time runs out.
+
+        Raises the "disconnected" problem once the session has ended.
+        """
 
 @final
 class Stream:
-    """What calling a streaming template returns. Dropping it drops the items that were not taken."""
+    """The result of calling a streaming template. Dropping it drops the items that were not taken."""
 
     @property
     def completed(self) -> ObjectRef[None]:
-        """The task's own ref: ready when the task has ended. Cancel this one."""
+        """The task's own ref, which is ready when the task has ended. Pass this ref to `cancel`."""
 
     def is_decided(self, item: ObjectRef[Any]) -> bool:
         """Whether this item has been yielded, or the task has ended without it."""
 
     def next_ref(self) -> ObjectRef[Any]:
-        """The next item, at once and perhaps pending. Past the last item it fails as "end_of_stream".
+        """Returns the next item's ref at once, even if it is pending. A ref past the end fails as "end_of_stream".
 
-        If the task fails, the first item that it did not yield carries the failure, and the one after is the end.
+        If the task fails, the first item that it did not yield carries the failure, and the item after that is the end.
         """
 
 # ---- Submitting
 
 @final
 class Function:
-    """A function or class, pickled now by `dumps`. It needs no session, and serves many unless it captured refs."""
+    """A function or a class, which `dumps` pickles at once.
+
+    It needs no session, and can be used in many sessions unless it has captured refs.
+    """
 
     def __new__(cls, target: object, dumps: Callable[[object], bytes]) -> Function: ...
     @property
-    def digest(self) -> bytes: ...  # 8 bytes.
+    def digest(self) -> bytes: ...  # The digest has 8 bytes.
 
 @final
 class Template:
-    """Everything that calls with the same options share. Make one once, and call it often."""
+    """Holds everything that calls with the same function and options share. Make it once, and call it often."""
 
     def __new__(
         cls,
         kind: Literal["function", "actor", "method"],
-        function_id: bytes,  # 16 bytes. Workers cache what they unpickle under it. For a method, one per method.
+        function_id: bytes,  # 16 bytes, under which workers cache the function. Each method has its own id.
         name: str,
         *,
-        function: Function | None = None,  # For every kind but "method".
-        num_returns: int | None = 1,  # None streams.
-        resources: Mapping[str, float] | None = None,  # With "CPU" and "GPU". An actor holds them for life.
+        function: Function | None = None,  # Required for every kind but "method".
+        num_returns: int | None = 1,  # None makes the task stream its results.
+        resources: Mapping[str, float] | None = None,  # Includes "CPU" and "GPU". An actor holds them for life.
         spread: bool = False,
-        node_id: str | None = None,  # Affinity. `ValueError` if it is not a node's id.
+        node_id: str | None = None,  # The node to run on. A string that is not a node's id is a `ValueError`.
         soft: bool = False,
-        retries: int = 0,  # For an actor, restarts. -1 is no limit.
+        retries: int = 0,  # For an actor, this counts restarts. -1 means no limit.
         max_calls: int = 0,
         timeout: float | None = None,
         second_copy: bool = True,
-        may_be_passed: bool = False,  # Later calls go ahead of one whose input has yet to be made.
-        details: bytes = ...,  # Comes back as `Task.details`.
-        preload: bytes = ...,  # Given to the zygote of a worker that is started for such a task.
+        may_be_passed: bool = False,  # Whether later calls may overtake a call whose input has yet to be made.
+        details: bytes = ...,  # The worker gets these bytes as `Task.details`.
+        preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
     ) -> Template:
-        """`check` raises if arguments do not fit. It is skipped for positional calls of a length it last accepted."""
+        """`check` must raise if a call's arguments do not fit the function.
+
+        It is skipped for a call with no keywords that has as many arguments as the last such call that it accepted.
+        """
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        """Submits. Returns `None`, a ref, a list of refs or a `Stream`, for 0, 1, more or streamed returns."""
+        """Submits a task.
+
+        Returns `None` for no returns, a ref for one, a list for more, and a `Stream` if it streams.
+        """
 
     def bind(self, actor: ObjectRef[Any]) -> Template:
-        """A method's template for one actor, which it keeps alive. Only a bound method can be called. Cheap."""
+        """Returns a method's template for one actor, which it keeps alive. A method can be called only once bound."""
 
     def create_actor(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], name: str | None = None, description: bytes = ...
     ) -> tuple[ObjectRef[Any], bytes | None]:
-        """Returns the new actor's ref and `None`. The actor ends when its last ref and call are gone.
+        """Creates an actor, and returns its ref and `None`. The actor ends when its last ref and call are gone.
 
-        If `name` is taken, nothing is created: returns the holder's ref and the description it was created with.
+        If `name` is taken, this creates nothing, and returns the ref and the description of the actor that has the
+        name.
         """
 
 def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:
-    """The ref and description of this job's actor of that name."""
+    """Returns the ref and the description of this job's actor of that name, if there is one."""
 
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
 
@@ -310,7 +338,7 @@ def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
 
 @final
 class Task:
-    """One attempt at a task, in a worker. End it exactly once: with `run`, `finish` or `fail`."""
+    """One attempt at a task, in a worker. End it exactly once, with `run`, `finish` or `fail`."""
 
     @property
     def id(self) -> str: ...
@@ -337,89 +365,106 @@ class Task:
     @property
     def cancelled(self) -> bool: ...
     def actor(self) -> ObjectRef[Any]:
-        """For a constructor or a method, a new ref to its actor. An actor that keeps one never ends by itself."""
+        """Returns a new ref to this constructor's or method's actor. An actor that keeps it never ends by itself."""
 
     def function(self) -> Any:
-        """The function or class, unpickled once for each id unless it captured refs. Pass any error to `fail`."""
+        """Returns the function or class, which is cached unless it has captured refs. Pass any error to `fail`."""
 
     def run(self, function: Callable[..., object]) -> None:
-        """Does everything, on this thread: decodes the arguments, calls, iterates if the task streams, and finishes.
+        """Runs the whole task on this thread: decodes the arguments, calls `function`, streams its items and finishes.
 
         If a function task is cancelled meanwhile, the call gets `KeyboardInterrupt`. A task that is already cancelled
-        is not called. A constructor's result is ignored, so wrap the class in something that keeps the instance.
+        is not called. A constructor's result is ignored, so `function` must itself keep the new instance.
         """
 
     def arguments(self) -> tuple[tuple[Any, ...], dict[str, Any]]:
-        """For a coroutine, in place of `run`. Once only. If this raises, pass the error to `fail`."""
+        """Decodes the arguments for a caller that does not use `run`.
+
+        Call it only once, and pass any error to `fail`.
+        """
 
     def yield_item(self, value: object) -> None:
-        """Raises if the value cannot be encoded."""
+        """Sends the next item of a streaming task. Raises if the value cannot be encoded."""
 
     def finish(self, value: object) -> None:
-        """`value` is split if there are several returns. Drop the arguments first, which saves messages."""
+        """Ends the task with `value`, which is split if the task has several returns.
+
+        Drop the arguments first, so that the refs among them need not be registered with their owners.
+        """
 
     def fail(self, error: BaseException) -> None:
-        """If the task is `cancelled`, `KeyboardInterrupt` and `asyncio.CancelledError` count as its cancellation."""
+        """Ends the task with an error.
+
+        If the task is `cancelled`, a `KeyboardInterrupt` or an `asyncio.CancelledError` counts as its cancellation.
+        """
 
 def serve(dispatch: Callable[[Task], Callable[..., object] | None], on_cancel: Callable[[str], object]) -> None:
-    """A worker's main loop, for its main thread. Returns when the worker should let go, `disconnect` and exit.
+    """Runs a worker's main loop, on its main thread. When this returns, the worker should `disconnect` and exit.
 
-    `dispatch` may return a callable: the task is then `run` with it, and so are the tasks that follow with equal
-    options (and the same GPUs), with no Python in between, until a task of another function or options needs
-    dispatching. Methods' callables are remembered for good. Or it returns `None`, having ended the task or handed it
-    to another thread. If it raises, the task fails with that error.
+    `dispatch` is called with a task, and may do one of three things:
 
-    `on_cancel` gets the id of each handed-over task that is cancelled.
+    - It returns a callable. The task is `run` with that callable, and so are the following tasks that have equal
+      options and the same GPUs, with no Python code in between. A method's callable is cached for good, and a
+      function's until a different task is dispatched.
+    - It returns `None`, having ended the task or handed it to another thread.
+    - It raises, and the task fails with that error.
+
+    `on_cancel` is called with the id of each task that is cancelled after it was handed to another thread.
     """
 
 def exit_actor() -> None:
-    """From any thread: ends this worker's actor for good. `serve` returns once the running calls have ended."""
+    """Ends this worker's actor for good, from any thread. `serve` returns once the running calls have ended."""
 
 def set_concurrency(tasks: int) -> None:
-    """How many tasks `serve` may have handed over and not seen end. One, until this is called."""
+    """Sets how many tasks `serve` may have dispatched that have not ended. The default is one."""
 
 def current_task() -> Task | None:
-    """The task that this thread is inside `run` for, or else the ambient one, or else the main thread's."""
+    """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 
 # ---- What tasks print
 
 def relay_output(descriptors: tuple[int, int, int], label: str, to_driver: bool) -> None:
-    """In a worker, once. Takes over the reading ends of its standard output and error, and the node's log."""
+    """Starts relaying a worker's output. Call it only once.
+
+    It takes over three descriptors: the reading ends of the standard output and error pipes, and the node's log.
+    """
 
 def label_output(label: str) -> None:
-    """For lines that are printed from now on."""
+    """Sets the label of the lines that are printed from now on."""
 
 def drain_output() -> None:
     """Returns once what has been printed so far has been passed on. The end of a task does this by itself."""
 
 @final
-class Printout:
-    """In a driver, what its workers print."""
+class PrintedLinesReceiver:
+    """Receives, in a driver, the lines that its workers print."""
 
-    def __new__(cls) -> Printout: ...
+    def __new__(cls) -> PrintedLinesReceiver: ...
     def take(self) -> list[tuple[str, bool, list[str], int]]:
-        """A label, whether it is standard error, lines, and how many more were left out. Empty after the session.
+        """Blocks until there are lines, and returns an empty list once the session has ended.
 
-        Blocks, and cannot be interrupted: give it a thread of its own.
+        Each entry has a label, whether the lines are from standard error, the lines, and how many more were left out.
+        This call cannot be interrupted, so give it a thread of its own.
         """
 
 # ---- Looking at the cluster
 
-def membership() -> list[NodeListing]:
-    """Every node that this process's node has heard of."""
+def membership() -> list[MemberState]:
+    """Returns every node that this process's node has heard of."""
 
 def reports() -> list[NodeReport]:
-    """From each node that is answering."""
+    """Returns a report from each node that answers."""
 
-def explain(ref: ObjectRef[Any]) -> list[Clue]:
-    """The chain of causes that keeps `ref` pending, as far as 100,000 clues."""
+def explain(ref: ObjectRef[Any]) -> list[ExplanationStep]:
+    """Returns the chain of causes that keeps `ref` pending, up to 100,000 steps."""
 
 def history(node_id: str, before: int) -> tuple[list[tuple[str, int, int, int, bool]], int] | None:
-    """The latest of this job's first `before` attempts to end on a node, and how many ended earlier still.
+    """Returns one page of this job's finished attempts on a node, or `None` if the node does not answer.
 
-    Each has a name, a worker's number, microseconds since it ended, microseconds that it took, and whether it failed.
-    `None` if the node does not answer.
+    The page has the latest of the first `before` attempts that ended there, and the number that ended earlier still.
+    Each attempt is a name, a worker's number, the microseconds since it ended, the microseconds that it took, and
+    whether it failed.
     """
 
 def census() -> dict[str, int]:
-    """The sizes of this owner's tables, and its totals, after taking in the refs dropped so far."""
+    """Returns the sizes of this owner's tables and its counters, after applying the drops of refs so far."""

@@ -1,15 +1,15 @@
-"""The dicts in which the extension answers. They are types only, so import them under `TYPE_CHECKING`."""
+"""The types of the dicts that the extension returns. They exist only for mypy: import them under `TYPE_CHECKING`."""
 
 from typing import Literal, NotRequired, TypedDict
 
 class Identity(TypedDict):
     owner_id: str
-    job_id: str | None  # None only in a worker that has not had a task yet.
+    job_id: str | None  # This is None only in a worker that has not had a task yet.
     node_id: str
-    address: str  # The node's.
+    address: str  # The address of this process's node.
     is_worker: bool
 
-class NodeListing(TypedDict):
+class MemberState(TypedDict):
     node_id: str
     host: str
     port: int
@@ -22,7 +22,7 @@ class NodeListing(TypedDict):
     python: tuple[int, int] | None
     status: Literal["alive", "degraded", "draining", "silent", "dead"]
 
-class NodeReport(NodeListing):
+class NodeReport(MemberState):
     available: dict[str, float]
     workers: int
     tasks_queued: int
@@ -34,17 +34,21 @@ class NodeReport(NodeListing):
     subscriptions: int
     counters: dict[str, int]
 
-class Clue(TypedDict):
-    """What one party says of one task. The next clue is about the same task only after "handed_on"."""
+class ExplanationStep(TypedDict):
+    """What one owner, node or worker says about why one task is pending.
 
-    witness: Literal["owner", "node", "worker"]
-    node_id: str  # The witness's.
+    `explain` returns a chain of these. After the cause "handed_on", the next step is about the same task. After any
+    other cause, the next step is about the task that this one is waiting for.
+    """
+
+    asked: Literal["owner", "node", "worker"]
+    node_id: str  # The node of whoever was asked.
     cause: Literal[
         "handed_on",
-        "input",  # Of the next task.
-        "actor",  # The next task is its constructor.
-        "earlier_call",  # The next task, unless the witness is a node.
-        "blocked",  # On the next task.
+        "input",  # The task waits for a result of the next step's task.
+        "actor",  # The task waits for its actor, whose constructor is the next step's task.
+        "earlier_call",  # The call waits its turn. Unless a node says so, the earlier call is the next step's task.
+        "blocked",  # The task is running, and is blocked on the next step's task.
         "ready",
         "infeasible",
         "busy",
@@ -52,8 +56,8 @@ class Clue(TypedDict):
         "worker_starting",
         "running",
         "in_transit",
-        "silent",  # The witness did not answer.
-        "cycle",  # This task is earlier in the chain too.
+        "silent",  # Whoever was asked did not answer.
+        "cycle",  # This task appears earlier in the chain too.
     ]
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]

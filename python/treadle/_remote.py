@@ -1,4 +1,4 @@
-"""The `@remote` decorator. Most of this file tells an editor what it returns."""
+"""The `@remote` decorator. Most of this file is overloads, which tell a type checker what the decorator returns."""
 
 from __future__ import annotations
 
@@ -39,7 +39,7 @@ class _FunctionDecorator(Protocol[Out_co]):
 
 @overload
 def remote(target: type[T], /) -> ActorClass[Callable[..., T], ActorHandle[T]]: ...  # type: ignore[overload-overlap]
-@overload  # A result of unknown type fits `Never`, and would otherwise be taken for a generator's.
+@overload  # A function whose result has no known type matches `Never`, and would otherwise match the generator below.
 def remote(target: Callable[P, Never], /) -> RemoteFunction[Callable[P, Any], ObjectRef[Any]]: ...  # type: ignore[overload-overlap]
 @overload
 def remote(target: Callable[P, Iterator[T]], /) -> RemoteFunction[Callable[P, Any], ObjectRefGenerator[T]]: ...  # type: ignore[overload-overlap]

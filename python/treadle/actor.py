@@ -1,4 +1,4 @@
-"""Actors: what `@remote` makes of a class, and how actors are named and ended."""
+"""Actor classes, which `@remote` makes of plain classes, and the functions that find and end actors."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ from typing import Any, Literal, NoReturn, TypeVar, Unpack
 
 from treadle import _native, _options
 from treadle._options import ActorOptions, MethodOptions, Options
-from treadle._runtime_env.job_setup import Setup
+from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization.pickling import dumps
 from treadle._session import current, lifecycle
 from treadle._submission import templates
@@ -28,7 +28,7 @@ _ANY_ARGUMENTS = Signature("__init__", lambda *_args, **_kwargs: None)
 
 
 class ActorClass(Submitter[Target_co, Out_co]):
-    """`.remote(...)` starts an instance in a process of its own, and returns a handle at once."""
+    """A remote class. `.remote(...)` starts an instance in a process of its own, and returns a handle at once."""
 
     def __init__(self, definition: Definition, methods: dict[str, Method], options: Options) -> None:
         self._name = self.__name__ = definition.target.__name__
@@ -42,7 +42,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
         self._concurrency = options.get("max_concurrency", _DEFAULT_ASYNC_CONCURRENCY if self._is_async else 1)
 
     def options(self, **options: Unpack[ActorOptions]) -> ActorClass[Target_co, Out_co]:
-        """The same class, with these options in place of its own."""
+        """Returns the same class, with these options in place of its own."""
         merged = _options.merged(self._options, _options.checked("actor", options))
         return ActorClass(self._definition, self._methods, merged)
 
@@ -81,11 +81,11 @@ class ActorClass(Submitter[Target_co, Out_co]):
             details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
             preload=self._definition.preload(options),
-            **templates.placement(options, default_cpus),
+            **templates.placement_keywords(options, default_cpus),
         )
 
     def __getattr__(self, name: str) -> Any:
-        """The class's constants and static methods stay usable through its name."""
+        """Keeps the class's constants and static methods usable through its name."""
         if name.startswith("__") or "_definition" not in vars(self):
             raise AttributeError(name)
         return getattr(self._definition.target, name)
@@ -111,7 +111,7 @@ def method(
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
-    """A handle to this job's living actor of that name. `ValueError` if there is none."""
+    """Returns a handle to this job's living actor of that name. Raises `ValueError` if there is none."""
     if not name:
         raise ValueError("The actor's name must not be empty.")
     _options.checked("actor", {"name": name, "namespace": namespace})
@@ -126,7 +126,7 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
 
 def _qualified(name: str, namespace: str | None) -> str:
     lifecycle.ensure_connected()
-    return repr((namespace or Setup.of_this_job().namespace, name))
+    return repr((namespace or JobSetup.of_this_job().namespace, name))
 
 
 def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
@@ -137,10 +137,10 @@ def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
 
 
 def exit_actor() -> NoReturn:
-    """Ends the calling actor in good order, and for good.
+    """Ends the calling actor normally, and for good: it is not restarted.
 
-    Any of its threads or asyncio tasks may call this. The current call and any queued ones fail. Whatever is in
-    progress gets a few seconds to finish. Catching the exception that this raises does not save the actor.
+    Any of the actor's threads or asyncio tasks may call this. The current call and any queued calls fail. Other calls
+    that are running get a few seconds to finish. The actor ends even if it catches the exception that this raises.
     """
     if current.actor is None:
         raise TypeError("exit_actor() was called outside an actor.")

@@ -13,15 +13,15 @@ from treadle._daemon import Node
 
 __all__ = ["Cluster", "Node"]
 
-# Nodes are added one at a time, so none can know how many will share the machine.
+# Nodes are added one at a time, so a node cannot know how many will share the machine's memory.
 _DEFAULT_STORE = "10%"
 _POLL_S = 0.02
 
 
 class Cluster:
-    """Ray's `Cluster`. Its nodes end with the process that made it.
+    """A local cluster with the interface of Ray's `Cluster`. Its nodes end with the process that made it.
 
-    The first node is called the head only so that Ray programs run: it can be removed like any other.
+    The first node is called the head only so that Ray programs run. It can be removed like any other node.
     """
 
     def __init__(
@@ -95,7 +95,7 @@ class Cluster:
         node = Node("cluster", port=port, dir=folder and os.fspath(folder), **options)
         self._members.append(node)
         if wait and seed:
-            _await_rosters([seed, node], timeout=30)
+            _await_membership([seed, node], timeout=30)
         return node
 
     def remove_node(self, node: Node, allow_graceful: bool = True) -> None:
@@ -112,10 +112,10 @@ class Cluster:
     def wait_for_nodes(self, timeout: float = 30) -> None:
         """Returns once every running node lists all the others as alive, and none that has ended."""
         running = list(filter(Node.is_running, self._members))
-        _await_rosters(running, timeout, ended=set(self._members + self._removed).difference(running))
+        _await_membership(running, timeout, ended=set(self._members + self._removed).difference(running))
 
     def list_all_nodes(self) -> list[Node]:
-        """The nodes that have not been removed, oldest first."""
+        """Returns the nodes that have not been removed, oldest first."""
         return list(self._members)
 
     def remaining_processes_alive(self) -> bool:
@@ -130,7 +130,7 @@ class Cluster:
         _daemon.stop_all(nodes)
 
 
-def _await_rosters(nodes: list[Node], timeout: float, ended: Iterable[Node] = ()) -> None:
+def _await_membership(nodes: list[Node], timeout: float, ended: Iterable[Node] = ()) -> None:
     deadline = time.monotonic() + timeout
     wanted, gone = {node.node_id for node in nodes}, {node.node_id for node in ended}
     for node in nodes:

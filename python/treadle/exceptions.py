@@ -1,6 +1,6 @@
-"""Everything that Treadle raises. The names and the hierarchy are Ray's, so `except` clauses carry over.
+"""The exceptions that Treadle raises. The names and the hierarchy are Ray's, so `except` clauses carry over.
 
-Where Ray raises a bare builtin, the class here derives from that builtin as well.
+Where Ray raises a bare builtin exception, the class here derives from that builtin as well.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 class RayError(Exception):
     """The base of every error that Treadle defines."""
 
-    # The non-final loss that caused this error, if one did. A task that fails with it runs again at no cost.
+    # The non-final loss that caused this error, if one did. A task that fails with such an error spends no retry.
     _interruption: bytes | None = None
 
 
@@ -29,7 +29,7 @@ class RayTaskError(RayError):
     """A task raised `cause`. What `get` raises is an instance of the cause's class too, where that is possible."""
 
     def __init__(self, function_name: str, traceback_str: str, cause: BaseException, pid: int = 0, ip: str = ""):
-        # The cause's own attributes may hide those below.
+        # A private copy is kept, because `as_instanceof_cause` lets the cause's attributes overwrite the public ones.
         self.__fields = (function_name, traceback_str, cause, pid, ip)
         self.function_name = function_name
         self.traceback_str = traceback_str
@@ -45,26 +45,29 @@ class RayTaskError(RayError):
         return (RayTaskError if type(self) is RayTaskError else _as_instanceof_cause), self.__fields
 
     def as_instanceof_cause(self) -> RayTaskError:
-        """This error, as one that `except` catches under the cause's class as well."""
+        """Returns this error as one that `except` also catches under the cause's class."""
         cause = self.cause
         # A remote SystemExit or KeyboardInterrupt must not end the process that reads it.
         if isinstance(self, type(cause)) or not isinstance(cause, Exception):
             return self
         try:
-            dual = _blank_dual(cause)
-            RayTaskError.__init__(dual, *self.__fields)
+            combined = _new_combined_error(cause)
+            RayTaskError.__init__(combined, *self.__fields)
         except Exception:  # The cause's class is free to refuse subclasses, in any way it likes.
             return self
-        vars(dual).update(vars(cause), cause=cause)
-        return dual
+        vars(combined).update(vars(cause), cause=cause)
+        return combined
 
 
 def _as_instanceof_cause(*fields: Any) -> RayTaskError:
     return RayTaskError(*fields).as_instanceof_cause()
 
 
-def _blank_dual(cause: Exception) -> RayTaskError:
-    """An instance of a new class derived from both `RayTaskError` and the cause's, which reads like the cause."""
+def _new_combined_error(cause: Exception) -> RayTaskError:
+    """Returns an uninitialised instance of a new class that derives from both `RayTaskError` and the cause's class.
+
+    The instance forwards the attributes that it lacks to the cause.
+    """
     kind: Any = type(cause)
     members: dict[str, Any] = {
         "__module__": __name__,
@@ -72,15 +75,15 @@ def _blank_dual(cause: Exception) -> RayTaskError:
     }
     # Slots such as `errno` exist, empty, on the new instance, so `__getattr__` would never be asked for them.
     members |= {name: property(attrgetter(f"cause.{name}")) for name in _slots_of(kind) if name != "cause"}
-    dual: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
+    combined: Any = type(f"RayTaskError({kind.__name__})", (RayTaskError, kind), members)
     if isinstance(cause, ExceptionGroup):
-        error: RayTaskError = ExceptionGroup.__new__(dual, cause.message, cause.exceptions)
+        error: RayTaskError = ExceptionGroup.__new__(combined, cause.message, cause.exceptions)
     else:
-        # Not the cause's own `__new__`, which may want arguments, but that of the builtin whose layout it has.
-        layout = dual
+        # The cause's own `__new__` may need arguments, so this uses that of the builtin whose layout the class has.
+        layout = combined
         while layout.__module__ != "builtins":
             layout = layout.__base__
-        error = layout.__new__(dual)
+        error = layout.__new__(combined)
     error.args = cause.args
     return error
 
@@ -196,7 +199,7 @@ class ActorUnreachableError(ActorUnavailableError, ObjectLostError):
 
 
 class ObjectFreedError(ObjectLostError):
-    """The object's owner knew of no ref to it, and let it go."""
+    """The object's owner knew of no remaining ref to it, and freed it."""
 
 
 class StaleReferenceError(RayError, ValueError):
@@ -238,7 +241,7 @@ class JobStoppedError(RaySystemError):
 
 
 class RuntimeEnvSetupError(RayError):
-    """A worker could not take on the driver's environment."""
+    """The job's `runtime_env` could not be packed, or a worker could not apply the driver's environment."""
 
 
 class ClusterUnreachableError(RayError, ConnectionError):
@@ -250,4 +253,4 @@ class AuthenticationError(RayError, ConnectionError):
 
 
 class UnsupportedError(RayError, NotImplementedError, ValueError):
-    """A feature of Ray that Treadle does not have."""
+    """The program used a feature of Ray that Treadle does not have."""

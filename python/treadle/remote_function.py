@@ -1,4 +1,4 @@
-"""What `@remote` makes of a function."""
+"""Remote functions, which `@remote` makes of plain functions."""
 
 from __future__ import annotations
 
@@ -20,6 +20,8 @@ _MOST_VARIANTS = 1024
 
 
 class RemoteFunction(Submitter[Target_co, Out_co]):
+    """A function whose `.remote(...)` runs it as a task, and returns at once."""
+
     def __init__(self, definition: Definition, options: Options, signature: Signature | None = None) -> None:
         function = definition.target
         self._name = self.__name__ = getattr(function, "__name__", type(function).__name__)
@@ -46,10 +48,10 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
     @overload
     def options(self, *, num_returns: int, **options: Unpack[TaskOptions]) -> RemoteFunction[Target_co, Any]: ...
     def options(self, **options: Any) -> RemoteFunction[Any, Any]:
-        """The same function, with these options in place of its own."""
+        """Returns the same function, with these options in place of its own."""
         if "max_calls" in _options.checked("task", options):
             raise ValueError("Setting 'max_calls' is not supported in .options(). Give it to @remote.")
-        key = templates.frozen(options)
+        key = templates.as_cache_key(options)
         variant = self._variants.get(key)
         if variant is None:
             if len(self._variants) >= _MOST_VARIANTS:
@@ -67,13 +69,13 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             options.get("name") or self._name,
             function=pickled,
             retries=options.get("max_retries", _DEFAULT_RETRIES),
-            # Libraries rarely give GPU memory back before their process ends.
+            # A GPU task's worker is not reused by default, since libraries rarely free GPU memory before they exit.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             timeout=options.get("timeout"),
             check=self._signature.check,
             preload=self._definition.preload(options),
-            **templates.placement(options, default_cpus=1),
-            **templates.calling(options, yields(function)),
+            **templates.placement_keywords(options, default_cpus=1),
+            **templates.call_keywords(options, yields(function)),
         )
         lifecycle.reset_at_shutdown(self)
         return templates.submitter(template, templates.streams(options, yields(function)))

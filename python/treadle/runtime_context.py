@@ -1,17 +1,17 @@
-"""Where the calling code is running."""
+"""Tells running code which job, node, task and actor it belongs to."""
 
 from __future__ import annotations
 
 from typing import Any
 
 from treadle import _native
-from treadle._runtime_env.job_setup import Setup
+from treadle._runtime_env.job_setup import JobSetup
 from treadle._session import current, lifecycle
 from treadle._submission.actor_handle import ActorHandle
 
 
 class RuntimeContext:
-    """Answers for the task, actor or driver that asks, at the time that it asks. Ids are hex."""
+    """Describes the task, actor or driver that calls its methods, at the time of each call. Ids are hex strings."""
 
     def get_job_id(self) -> str:
         job_id = _native.identity()["job_id"]
@@ -39,7 +39,7 @@ class RuntimeContext:
         return current.actor.name if current.actor else None
 
     def get_assigned_resources(self) -> dict[str, float]:
-        """What the actor, or else the task, holds."""
+        """Returns the resources that the current actor holds, or else those of the current task."""
         holder = current.actor or _native.current_task()
         return dict(holder.resources) if holder else {}
 
@@ -53,11 +53,11 @@ class RuntimeContext:
 
     @property
     def namespace(self) -> str:
-        return Setup.of_this_job().namespace
+        return JobSetup.of_this_job().namespace
 
     @property
     def runtime_env(self) -> dict[str, Any]:
-        return Setup.of_this_job().runtime_env()
+        return JobSetup.of_this_job().runtime_env()
 
     @property
     def was_current_actor_reconstructed(self) -> bool:
@@ -65,7 +65,7 @@ class RuntimeContext:
 
     @property
     def current_actor(self) -> ActorHandle[Any]:
-        """A handle like any other: an actor that stores its own does not end until it is killed."""
+        """A handle to the current actor. An actor that keeps its own handle does not end until it is killed."""
         actor, task = _this_actor(), _native.current_task()
         if task is None:
             raise RuntimeError("An actor can get its own handle only during its constructor or one of its methods.")
@@ -84,5 +84,5 @@ def get_runtime_context() -> RuntimeContext:
 
 
 def get_gpu_ids() -> list[int | str]:
-    """The GPUs that this task or actor holds, as in its `CUDA_VISIBLE_DEVICES`."""
+    """Returns the GPUs that this task or actor holds, as they appear in its `CUDA_VISIBLE_DEVICES`."""
     return list(current.gpu_ids)

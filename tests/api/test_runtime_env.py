@@ -136,18 +136,18 @@ def test_a_driver_with_no_node_ships_a_script_and_its_neighbours(shared_cluster,
 def test_code_is_kept_while_a_process_uses_it_and_no_longer(tmp_path):
     program = f"""
         import os, treadle._runtime_env.code_cache
-        say(treadle._runtime_env.code_cache.CodeCache({str(tmp_path)!r}).borrow("digest", os.mkdir))
+        say(treadle._runtime_env.code_cache.CodeCache({str(tmp_path)!r}).acquire("digest", os.mkdir))
         input()
     """
     code_cache = CodeCache(str(tmp_path))
     with driver(program) as user:
         folder = Path(user.hear())
-        code_cache.sweep(keep_seconds=0)
+        code_cache.evict_unused(keep_seconds=0)
         assert folder.exists()
     user.process.wait()
-    code_cache.sweep()
+    code_cache.evict_unused()
     assert folder.exists()
-    code_cache.sweep(keep_seconds=0)
+    code_cache.evict_unused(keep_seconds=0)
     assert not folder.exists()
 
 

@@ -1,4 +1,4 @@
-//! The time, on a clock that counts pauses, and an alarm on the same clock.
+//! The current time, and an alarm. Both use the boot-time clock, which keeps counting while the machine is suspended.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -11,11 +11,11 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use treadle_core::protocol::time::Time;
 pub use treadle_net::now;
 
-use crate::lock;
+use crate::sync::lock;
 
 pub const NEVER: Time = Time(u64::MAX);
 
-/// When a timeout given by the user runs out.
+/// Turns a user's timeout, in seconds, into the time at which it runs out.
 pub fn deadline(timeout: Option<f64>) -> PyResult<Time> {
     match timeout {
         None => Ok(NEVER),
@@ -28,7 +28,7 @@ pub fn timespec(span: Duration) -> Timespec {
     Timespec { tv_sec: span.as_secs() as i64, tv_nsec: span.subsec_nanos().into() }
 }
 
-/// Wakes the background thread by a given time. Setting it wakes nobody, and mostly needs no system call.
+/// A timer that wakes the background thread. Setting the timer wakes no thread, and usually needs no system call.
 #[derive(Debug)]
 pub struct Alarm {
     timer: OwnedFd,
@@ -41,6 +41,7 @@ impl Alarm {
         Ok(Self { timer, due: Mutex::new(NEVER) })
     }
 
+    /// Makes the alarm ring at `time`, unless it is already set to ring earlier.
     pub fn ring_by(&self, time: Time) {
         let mut due = lock(&self.due);
         if time < *due {
@@ -52,7 +53,8 @@ impl Alarm {
         }
     }
 
-    /// Call before doing what the alarm was set for.
+    /// Resets the alarm if it has rung. Call this before doing the work that the alarm was set for, or a request that
+    /// is made during that work would be forgotten.
     pub fn silence(&self) {
         let mut due = lock(&self.due);
         if rustix::io::read(&self.timer, &mut [0; 8]).is_ok() {

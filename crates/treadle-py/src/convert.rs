@@ -1,4 +1,4 @@
-//! Nodes' ids and resources, as Python has them.
+//! Converts node ids and resources between the core's types and Python's.
 
 use std::collections::BTreeMap;
 

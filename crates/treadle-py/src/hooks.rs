@@ -1,4 +1,5 @@
-//! The way back into Python, for what is better written there: `treadle._hooks`.
+//! Calls the functions of `treadle._hooks`, which do the work that is better written in Python, such as building
+//! exceptions. `Hooks` in `_native.pyi` lists them.
 
 use std::fmt::Display;
 
@@ -13,12 +14,12 @@ pub fn call<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) ->
     interpreter::call(&hooks.bind(py).getattr(name)?, arguments, None)
 }
 
-/// The exception that a hook makes, or else the one that it raised.
+/// Calls a hook that returns an exception. If the hook itself raises, that exception is returned instead.
 pub fn error<'py>(py: Python<'py>, name: &str, arguments: impl Arguments<'py>) -> PyErr {
     call(py, name, arguments).map_or_else(|raised| raised, PyErr::from_value)
 }
 
-/// What can go wrong in the extension itself. Python chooses the class for each.
+/// An error that the extension itself finds. Python chooses the exception class for each kind.
 #[derive(Clone, Copy, Debug)]
 pub enum Problem {
     Timeout,
@@ -32,7 +33,7 @@ pub enum Problem {
 }
 
 impl Problem {
-    /// Runs Python, so the caller must hold no lock.
+    /// Builds the exception. This runs Python code, so the caller must hold no lock.
     pub fn error(self, message: impl Display) -> PyErr {
         let name = match self {
             Self::Timeout => "timeout",

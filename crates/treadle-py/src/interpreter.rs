@@ -1,7 +1,8 @@
-//! Running Python code from here, on a thread that may outlive the interpreter.
+//! Calls Python code safely from a thread that may outlive the interpreter.
 //!
-//! Before 3.14, a daemon thread that wants the GIL during the program's exit is ended by unwinding its stack. If that
-//! reaches a call that Rust takes for one that cannot unwind, the whole process aborts, without a word.
+//! Before Python 3.14, a daemon thread that asks for the GIL while the program exits is ended by unwinding its stack.
+//! If the unwinding reaches a foreign call that Rust assumes cannot unwind, the whole process aborts with no message.
+//! [`call`] stops the unwinding before that happens.
 
 use std::{hint, mem, ptr, thread};
 
@@ -20,7 +21,7 @@ pub trait Arguments<'py>: IntoPyObject<'py, Target = PyTuple> {}
 
 impl<'py, T: IntoPyObject<'py, Target = PyTuple>> Arguments<'py> for T {}
 
-/// Leaves the thread asleep until the process ends, as later Pythons do.
+/// A guard that is dropped only by unwinding. It then parks the thread until the process ends, as Python 3.14 does.
 struct StopUnwinding;
 
 impl Drop for StopUnwinding {
@@ -38,10 +39,11 @@ pub fn call<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     let py = function.py();
     let args = args.into_bound_py_any(py)?;
-    // Otherwise the optimiser would believe PyO3's declaration of it, and drop the guard.
+    // Without `black_box`, the optimiser would trust PyO3's declaration that this function cannot unwind, and would
+    // remove the guard.
     let call = hint::black_box::<Call>(PyObject_Call);
     let guard = StopUnwinding;
-    // SAFETY: we hold the GIL, and all three objects outlive the call. The last may be null.
+    // SAFETY: this thread holds the GIL, and all three objects outlive the call. The keyword arguments may be null.
     let result = unsafe { call(function.as_ptr(), args.as_ptr(), kwargs.map_or(ptr::null_mut(), Bound::as_ptr)) };
     mem::forget(guard);
     // SAFETY: the call gives a new reference, or null with an exception set.

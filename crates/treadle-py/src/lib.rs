@@ -1,26 +1,37 @@
-//! The Python extension: a shell around [`treadle_core::owner::Owner`]. `python/treadle/_native.pyi` says what it
-//! offers; this crate says how.
+//! The Python extension, which is the I/O shell around [`treadle_core::owner::Owner`] in every driver and worker.
 //!
-//! One rule keeps it free of deadlock: no thread wants the GIL, or runs any Python, while it holds one of our locks.
-//! So the lock around the owner is only ever given plain Rust data, and dropping a ref only queues its id.
+//! It holds the link to the node, blocks and wakes Python's threads, and encodes and decodes values. Every decision
+//! about tasks and objects is left to the owner. `python/treadle/_native.pyi` documents what Python can call.
+//!
+//! One rule keeps the extension free of deadlock: no thread asks for the GIL, or runs any Python code, while it holds
+//! one of this crate's locks. So the owner is only ever given plain Rust data, and dropping a ref only queues its id.
+//!
+//! Each module uses only the modules in the rows below its own, as `layers.txt` declares.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `calls` | `get`, `put`, `wait`, submitting tasks, and the other calls that any process can make |
+//! | `worker` | A worker's main loop, running a task, and relaying what it prints |
+//! | `values` | Encoding Python values as pieces, and decoding them |
+//! | `refs` | `ObjectRef` |
+//! | `session` | The owner and its link to the node, shared by all of the process's threads |
+//! | `cancellation`, `clock`, `hooks` | Interrupting a task; time and alarms; calling back into Python |
+//! | `convert`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
 
 mod calls;
+mod cancellation;
 mod clock;
 mod convert;
 mod hooks;
 mod interpreter;
 mod refs;
 mod session;
+mod sync;
+mod threads;
 mod values;
 mod worker;
 
-use std::sync::{Mutex, MutexGuard};
-
 use pyo3::prelude::*;
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("an earlier panic left this state half changed")
-}
 
 #[pymodule(gil_used = true)]
 mod _native {
@@ -28,18 +39,18 @@ mod _native {
     use crate::calls::{
         actors::{find_actor, kill_actor},
         cluster::{census, membership, reports},
+        completion_queue::CompletionQueue,
         failure::Failure,
-        feed::Feed,
         get::get,
-        insight::{explain, history},
         objects::{cancel, failure_of, group_by_record, is_ready, put},
-        printed::Printout,
+        observability::{explain, history},
+        printed_lines::PrintedLinesReceiver,
         stream::Stream,
         template::{Function, Template},
         wait::wait,
     };
     #[pymodule_export]
-    use crate::refs::{ObjectRef, pickling::restore_ref};
+    use crate::refs::{ObjectRef, restore_ref};
     #[pymodule_export]
     use crate::session::connect::{
         connect_driver, connect_worker, disconnect, flush, identity, is_connected, job_setup, set_job_setup,
@@ -49,14 +60,14 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, label_output, relay_output},
-        running::current_task,
         serve::{exit_actor, serve, set_concurrency},
-        task::Task,
+        task::{Task, running::current_task},
     };
 
     use pyo3::prelude::*;
 
-    /// Nothing imports `*` from here, and the list would be one more thing for the stub to repeat.
+    /// Removes the `__all__` that PyO3 makes. Nothing imports `*` from this module, and the stub would have to repeat
+    /// it.
     #[pymodule_init]
     fn drop_export_list(module: &Bound<'_, PyModule>) -> PyResult<()> {
         module.delattr("__all__")

@@ -1,8 +1,10 @@
-"""What is behind `treadle.util.dask`.
+"""The implementation of `treadle.util.dask`, the scheduler that runs Dask's graphs as Treadle tasks.
 
-| Module | What it does |
+In this package, a "node" is a node of a Dask graph, and not a node of the cluster.
+
+| Module | What it is for |
 |---|---|
-| `nodes` | The kinds of node that we add to Dask's graphs. |
+| `nodes` | The kinds of node that Treadle adds to Dask's graphs. |
 | `shuffle` | Makes Dask build a data frame's shuffle out of those nodes. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |

@@ -1,7 +1,8 @@
-"""The kinds of node that we add to Dask's graphs. Any Dask scheduler can run them, and ours recognises them.
+"""The kinds of node that Treadle adds to Dask's graphs. Any Dask scheduler can run them.
 
-A shuffle of M partitions into R is M `Split` nodes, one `Exchange` and R `Gather` nodes, so it has M + R edges. Our
-scheduler never runs the `Exchange`. It makes each `Split` a task with R returns, and passes each `Gather` its M pieces.
+A shuffle of M partitions into R is M `Split` nodes, one `Exchange` and R `Gather` nodes, so it has M + R edges.
+Treadle's scheduler never runs the `Exchange`. It makes each `Split` a task with R returns, and passes each `Gather` its
+M pieces.
 """
 
 from __future__ import annotations
@@ -18,20 +19,20 @@ Key = Hashable
 
 
 class _Unfused(Task):  # type: ignore[misc]  # Dask's types are not checked.
-    """Dask's optimisers leave it as a node of its own, where our scheduler can find it."""
+    """A task that Dask's optimisers do not fuse with others, so that Treadle's scheduler can still find it."""
 
     __slots__ = ()
     block_fusion = True
 
 
 class Split(_Unfused):
-    """Returns a list with one piece for each `Gather` of its shuffle."""
+    """A task that returns a list with one piece for each `Gather` of its shuffle."""
 
     __slots__ = ()
 
 
 class Exchange(_Unfused):
-    """Its function is `transpose`. Its arguments are the number of pieces in each `Split`, and then the splits."""
+    """A task that calls `transpose`. Its arguments are the number of pieces in each `Split`, and then the splits."""
 
     __slots__ = ()
 
@@ -45,7 +46,7 @@ class Exchange(_Unfused):
 
 
 class Gather(_Unfused):
-    """Its first two arguments are an `Exchange` and an index. It reads only the item of the exchange at that index."""
+    """A task that reads one item of an `Exchange`. Its first two arguments are that exchange and the item's index."""
 
     __slots__ = ()
 
@@ -72,7 +73,10 @@ class Persisted(GraphNode):  # type: ignore[misc]
         self.key, self.object_ref, self._dependencies = key, object_ref, frozenset[Key]()
 
     def result(self) -> Any:
-        """The chunk. `dask.array.assert_eq` looks for this method, which the futures of dask.distributed have."""
+        """Returns the chunk.
+
+        `dask.array.assert_eq` looks for this method, because dask.distributed's futures have it.
+        """
         return treadle.get(self.object_ref)
 
     def __call__(self, _values: object = ()) -> Any:
@@ -88,7 +92,7 @@ class Persisted(GraphNode):  # type: ignore[misc]
         return Persisted, (self.key, self.object_ref)
 
     def __dask_tokenize__(self) -> object:
-        # Dask would otherwise pickle the ref, and a ref in somebody else's pickle is never freed.
+        # Dask would otherwise pickle the ref to make a token, and a ref that other code has pickled is never freed.
         return type(self).__name__, self.object_ref.hex()
 
     def __repr__(self) -> str:

@@ -58,7 +58,7 @@ class _InexactError(Exception):
 
 
 def split(frame: Any, wanted: Sequence[int], layout: Layout) -> list[Any]:
-    """The rows of the frame that belong to each of the wanted partitions."""
+    """Returns one piece for each of the wanted partitions, with the rows of the frame that belong to it."""
     if not len(frame):
         return [None] * len(wanted)
     targets = frame[layout.column].to_numpy()
@@ -78,7 +78,7 @@ def split(frame: Any, wanted: Sequence[int], layout: Layout) -> list[Any]:
 
 
 def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) -> Any:
-    """One new partition."""
+    """Concatenates the pieces at `index` of the exchange into one new partition."""
     pieces = [piece for piece in exchange[index] if piece is not None]
     frames: list[Any] = []
     for kind, alike in itertools.groupby(pieces, type):
@@ -91,7 +91,7 @@ def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout) ->
 
 
 def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
-    """A series for each column, and then an index for each level that is kept."""
+    """Returns a series for each column, followed by an index for each level of the index that is kept."""
     levels = range(0 if ignore_index else frame.index.nlevels)
     return [column for _, column in frame.items()] + [frame.index.get_level_values(level) for level in levels]
 
@@ -111,12 +111,12 @@ def _to_table(frame: Any, layout: Layout) -> Any:
 
 
 def _is_plain(index: Any) -> bool:
-    """Whether its levels are enough to make it again, which they are not for a `MultiIndex` of one level."""
+    """Whether the index can be rebuilt from its levels. A `MultiIndex` with only one level cannot."""
     return index.nlevels > 1 or not isinstance(index, pd.MultiIndex)
 
 
 def _to_arrow(column: Any, expected_dtype: Any) -> tuple[Any, Any]:
-    """The field and the array from which `_from_arrow` restores the column."""
+    """Returns the field and the array from which `_from_arrow` restores the column."""
     dtype, metadata = column.dtype, None
     if isinstance(dtype, np.dtype):
         values = column.to_numpy()
@@ -142,7 +142,7 @@ def _numpy_to_arrow(values: Any) -> Any:
 
 
 def _objects_to_arrow(values: Any) -> Any:
-    """Takes the kinds of object that `read_parquet` makes, which cost far more to pickle."""
+    """Converts the kinds of object that `read_parquet` makes, which would cost far more to pickle."""
     kind, *others = set(map(type, values)) - {NoneType} or {str}
     if not others and kind in _ARROW_TYPES:
         return pa.array(values, _ARROW_TYPES[kind], from_pandas=False)
@@ -154,7 +154,7 @@ def _objects_to_arrow(values: Any) -> Any:
 
 
 def _to_frames(tables: list[Any], layout: Layout) -> list[Any]:
-    """One frame for each run of tables that have the same dtypes. There is nearly always only one run."""
+    """Returns one frame for each run of tables that have the same dtypes. There is nearly always only one run."""
     frames, start, schema = [], 0, tables[0].schema
     for end, table in enumerate([*tables[1:], None], 1):
         following = None if table is None else table.schema
@@ -167,7 +167,7 @@ def _to_frames(tables: list[Any], layout: Layout) -> list[Any]:
 def _to_frame(table: Any, layout: Layout) -> Any:
     meta = layout.meta
     arrays = list(map(_from_arrow, table.schema, table.columns, layout.dtypes))
-    # Without its dtype, an array of objects would have another inferred.
+    # The dtype is given explicitly, because pandas would infer a different one for an array of objects.
     levels = [pd.Index(array, dtype=array.dtype, copy=False) for array in arrays[len(meta.columns) :]]
     columns = [pd.Series(array, dtype=array.dtype, copy=False) for array in arrays[: len(meta.columns)]]
     frame = pd.DataFrame(dict(enumerate(columns)), copy=False)
@@ -179,7 +179,7 @@ def _to_frame(table: Any, layout: Layout) -> Any:
 
 def _from_arrow(field: Any, column: Any, expected_dtype: Any) -> Any:
     if field.name in (_NUMPY, _OBJECTS):
-        # What Arrow lends is read-only, and the functions that a partition is passed to may write to it.
+        # Arrow's memory is read-only, so it is copied: a function that is given the partition may write to it.
         values = column.combine_chunks()
         if field.name == _OBJECTS and pa.types.is_date(field.type):
             return values.to_numpy(zero_copy_only=False).astype(object)

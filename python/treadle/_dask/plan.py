@@ -17,14 +17,16 @@ from treadle._dask.nodes import Exchange, Gather, Key, Persisted, Split
 
 
 class Stage(NamedTuple):
+    """The graph nodes that one task runs."""
+
     nodes: list[Any]
-    """Each comes after the nodes that it reads. Only the last is read by other stages."""
+    """The stage's nodes, each after the nodes that it reads. Only the last is read by other stages."""
     inputs: list[Key]
-    """The keys of the stages whose whole results it reads."""
+    """The keys of the stages whose whole results this stage reads."""
     columns: list[tuple[Key, int]]
-    """Each is an exchange that it reads, and the index of the pieces that it reads there."""
+    """The key of each exchange that this stage reads, with the index of the pieces that it reads there."""
     pieces: int | None
-    """For a stage that ends in a `Split`, how many pieces that returns. Each is stored by itself."""
+    """If the stage ends in a `Split`, the number of pieces that it returns. Each piece is a separate object."""
 
     @property
     def key(self) -> Key:
@@ -33,14 +35,14 @@ class Stage(NamedTuple):
 
 
 class Transposition(NamedTuple):
-    """An `Exchange` that the driver carries out on refs."""
+    """An `Exchange` that runs as no task. The driver carries it out by regrouping the refs of the pieces."""
 
     key: Key
     inputs: list[Key]
 
 
 def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Transposition]:
-    """The work that the outputs need, in the order that Dask expects to take the least memory. Inputs come first."""
+    """Returns the work that the outputs need, inputs first, in the order that Dask expects to take the least memory."""
     nodes = _needed(graph, outputs)
     readers: dict[Key, list[Key]] = {key: [] for key in nodes}
     for key, node in nodes.items():
@@ -58,7 +60,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Tra
         if key in exchanges:
             steps[key] = Transposition(key, nodes[key].splits)
             continue
-        # Siblings list their inputs in the same order, which lets their owner wait for them all at once.
+        # Sibling stages list their inputs in the same order, which lets their owner wait for all of them at once.
         columns = [(node.exchange, node.index) for node in members if not exchanges.isdisjoint(node.dependencies)]
         columns.sort(key=lambda column: position(column[0]))
         steps[key] = Stage(members, sorted(sources[key] - exchanges, key=position), columns, widths.get(key))
@@ -67,7 +69,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key]) -> list[Stage | Tra
 
 
 def _needed(graph: Mapping[Key, Any], outputs: Collection[Key]) -> dict[Key, Any]:
-    """The nodes that the outputs need, each after those that it reads."""
+    """Returns the nodes that the outputs need, each after the nodes that it reads."""
     nodes: dict[Key, Any] = {}
     entered: set[Key] = set()
     stack = list(outputs)
@@ -88,7 +90,7 @@ def _needed(graph: Mapping[Key, Any], outputs: Collection[Key]) -> dict[Key, Any
 
 
 def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: set[Key]) -> dict[Key, list[Any]]:
-    """The nodes of each stage, by the key of the last. A key in `stored` is always the last of its stage."""
+    """Returns each stage's nodes, by the key of its last node. A key in `stored` is always the last of its stage."""
     chunk_counts = Counter(key[0] for key in nodes if type(key) is tuple and key)
 
     def is_same_chunk(key: Key, reader: Key) -> bool:
@@ -97,7 +99,7 @@ def _fused(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: s
         return key[1:] == reader[1:] and chunk_counts[key[0]] == chunk_counts[reader[0]] > 1
 
     def can_fuse(key: Key, reader: Key) -> bool:
-        """Any other inputs of a node are left to run in parallel."""
+        """Whether a node may join its reader's stage. Other inputs stay separate, so that they run in parallel."""
         return is_same_chunk(key, reader) or (len(nodes[reader].dependencies) == 1 and len(readers[key]) == 1)
 
     last_of: dict[Key, Key] = {}
@@ -121,7 +123,7 @@ def _renamed(node: Any, key: Key) -> Any:
 def _is_whole_shuffle(
     key: Key, nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], outputs: Collection[Key]
 ) -> bool:
-    """Whether the key is an `Exchange` whose shuffle is as it was built. A rewritten one is run like any node."""
+    """Whether the key is an `Exchange` whose shuffle Dask has not rewritten. A rewritten one runs as a plain task."""
     if not isinstance(nodes[key], Exchange) or key in outputs:
         return False
     gathers = [nodes[reader] for reader in readers[key]]

@@ -1,7 +1,8 @@
-"""Submits the stages of a plan, and holds each ref for only as long as a stage that is still to be submitted needs it.
+"""Submits the stages of a plan, and holds each ref only while a stage that has yet to be submitted needs it.
 
-A stage is submitted without waiting for its inputs, since its owner does that. Only stages that have no inputs to
-wait for are held back. Otherwise all of a job's data would be read or generated before any of it was used and freed.
+A stage is submitted without waiting for its inputs, because the owner does that waiting. Only root stages, which have
+no inputs to wait for, are held back. Otherwise all of a job's data would be read or generated before any of it was used
+and freed.
 """
 
 from __future__ import annotations
@@ -21,14 +22,14 @@ from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import Stage, Transposition
 from treadle._native import ObjectRef
 
-# One runs while the next is on its way.
+# Each CPU runs one root stage while the next is on its way to it.
 _ROOTS_FOR_EACH_CPU = 2
 _BATCH = 1024
 
 
 def run(steps: Sequence[Stage | Transposition], outputs: Collection[Key]) -> dict[Key, ObjectRef[Any]]:
     """Returns the outputs' refs once they are saved. A failure or an interrupt cancels the unfinished tasks."""
-    tasks = _Unfinished()
+    tasks = _PendingTasks()
     try:
         refs = _submit(steps, outputs, tasks)
         tasks.wait_for_all()
@@ -38,7 +39,7 @@ def run(steps: Sequence[Stage | Transposition], outputs: Collection[Key]) -> dic
     return refs
 
 
-def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], tasks: _Unfinished) -> dict[Key, Any]:
+def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], tasks: _PendingTasks) -> dict[Key, Any]:
     # A key's value is a ref, the refs that a split returned, or for an exchange a list of such lists.
     held: dict[Key, Any] = {}
     uses_left = Counter(itertools.chain(outputs, *(step.inputs for step in steps)))
@@ -62,7 +63,7 @@ def _submit(steps: Sequence[Stage | Transposition], outputs: Collection[Key], ta
         else:
             is_root = not step.columns and ready_from_start.issuperset(step.inputs)
             tasks.wait_for_room() if is_root else tasks.forget_finished()
-            # A split's refs are dropped together, after the last of its readers. One at a time would cost far more.
+            # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
             columns = [[pieces[index] for pieces in use(exchange)] for exchange, index in step.columns]
             held[step.key] = _start(step, list(map(use, step.inputs)), columns)
             tasks.add(held[step.key] if step.pieces is None else held[step.key][0], is_root)
@@ -81,13 +82,13 @@ def _start(stage: Stage, inputs: list[ObjectRef[Any]], columns: list[list[Object
     returned = function.remote(stage, list(map(len, columns)), *itertools.chain(*columns, inputs))
     if stage.pieces is None:
         return returned
-    # The garbage collector soon ignores a tuple of refs, where it would walk a list again and again.
+    # The garbage collector soon stops tracking a tuple of refs, whereas it would walk a list again and again.
     return (returned,) if stage.pieces == 1 else tuple(returned)
 
 
 @functools.lru_cache(maxsize=1024)
 def _function_for(name: str, returns: int) -> Any:
-    """Each kind of stage is a function of its own, because an owner estimates how long tasks take by their function."""
+    """Returns a remote function for one kind of stage, since an owner estimates a task's duration by its function."""
     return treadle.remote(name=name, num_returns=returns)(_execute)
 
 
@@ -106,26 +107,26 @@ def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
     return values[stage.key][0] if stage.pieces == 1 else values[stage.key]
 
 
-class _Unfinished:
+class _PendingTasks:
     """The tasks of one graph that have been submitted, and have not been seen to end."""
 
     def __init__(self) -> None:
         self._most_roots = _ROOTS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0)))
-        self._feed = _native.Feed()
+        self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
         self._refs: dict[int, ObjectRef[Any]] = {}  # One return of each task, by its token.
-        self._roots: set[int] = set()  # The tokens of those that had no inputs to wait for.
+        self._roots: set[int] = set()  # The tokens of the tasks that had no inputs to wait for.
 
     def add(self, ref: ObjectRef[Any], is_root: bool) -> None:
         token = next(self._tokens)
         self._refs[token] = ref
-        self._feed.follow(ref, token)
+        self._completions.watch(ref, token)
         if is_root:
             self._roots.add(token)
 
     def forget_finished(self, timeout: float | None = 0) -> None:
-        """Raises the error of any that failed."""
-        for token in self._feed.take(_BATCH, timeout):
+        """Forgets the tasks that have ended, and raises the error of any that failed."""
+        for token in self._completions.take(_BATCH, timeout):
             self._roots.discard(token)
             ref = self._refs.pop(token)
             if _native.failure_of(ref):

@@ -1,4 +1,4 @@
-"""Refs in the order in which they become ready."""
+"""Iterates over refs in the order in which they become ready."""
 
 from __future__ import annotations
 
@@ -18,13 +18,16 @@ _BATCH = 1024
 
 
 class AsCompleted(Generic[T]):
-    """An iterator that ends when it has given back every ref that it was given. Any thread may add; one iterates."""
+    """An iterator over refs as they become ready, which ends when it has returned every ref that was added.
+
+    Any thread may add refs, but only one thread may iterate.
+    """
 
     def __init__(self, timeout: float | None = None) -> None:
         if timeout is not None and timeout < 0:
             raise ValueError(f"The timeout must not be negative, not {timeout}.")
         self._deadline = None if timeout is None else time.monotonic() + timeout
-        self._feed = _native.Feed()
+        self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
         self._refs: dict[int, ObjectRef[T]] = {}
         self._ready: deque[int] = deque()
@@ -35,7 +38,7 @@ class AsCompleted(Generic[T]):
         token = next(self._tokens)
         self._refs[token] = ref
         try:
-            self._feed.follow(ref, token)
+            self._completions.watch(ref, token)
         except Exception:
             del self._refs[token]
             raise
@@ -45,7 +48,7 @@ class AsCompleted(Generic[T]):
             self.add(ref)
 
     def __len__(self) -> int:
-        """How many refs are still to come."""
+        """Returns how many refs have been added and not yet returned."""
         return len(self._refs)
 
     def __iter__(self) -> AsCompleted[T]:
@@ -56,17 +59,17 @@ class AsCompleted(Generic[T]):
             raise StopIteration
         if not self._ready:
             timeout = None if self._deadline is None else max(0.0, self._deadline - time.monotonic())
-            self._ready.extend(self._feed.take(_BATCH, timeout))
+            self._ready.extend(self._completions.take(_BATCH, timeout))
         if not self._ready:
             raise GetTimeoutError(f"as_completed() timed out with {len(self)} refs still pending.")
         return self._refs.pop(self._ready.popleft())
 
 
 def as_completed(refs: Iterable[ObjectRef[T]] = (), *, timeout: float | None = None) -> AsCompleted[T]:
-    """Iterates over refs as they become ready, at a cost for each that does not grow with their number.
+    """Iterates over refs as they become ready. The cost for each ref does not grow with their number.
 
-    More can be added along the way, with `add` and `update`. A ref that failed or was lost comes out too, and raises
-    in `get`. `timeout` counts from this call.
+    More refs can be added during the iteration, with `add` and `update`. A ref that has failed or is lost is returned
+    too, and raises in `get`. `timeout` counts from this call.
     """
     completed: AsCompleted[T] = AsCompleted(timeout)
     completed.update(refs)

@@ -1,4 +1,4 @@
-"""A ref as an `asyncio.Future`. Imported on first use, since asyncio is slow to load."""
+"""Turns a ref into an `asyncio.Future`. This module is imported on first use, since asyncio is slow to load."""
 
 from __future__ import annotations
 
@@ -17,8 +17,8 @@ from treadle.exceptions import RayTaskError
 T = TypeVar("T")
 
 
-class _Mailbox:
-    """Results on their way to one event loop, which is woken once for all that pile up."""
+class _LoopInbox:
+    """Carries results from other threads to one event loop, and wakes the loop only once for each batch of them."""
 
     def __init__(self) -> None:
         self._results: deque[tuple[asyncio.Future[Any], object, Exception | None]] = deque()
@@ -40,32 +40,32 @@ class _Mailbox:
             _settle(*self._results.popleft())
 
 
-_mailboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Mailbox] = weakref.WeakKeyDictionary()
+_inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _LoopInbox] = weakref.WeakKeyDictionary()
 
 
 def value(ref: ObjectRef[T]) -> asyncio.Future[T]:
-    future, mailbox = _new_future()
-    resolve(ref, now=partial(_settle, future), later=partial(mailbox.post, future))
+    future, inbox = _new_future()
+    resolve(ref, now=partial(_settle, future), later=partial(inbox.post, future))
     return future
 
 
 def readiness(ref: ObjectRef[Any]) -> asyncio.Future[None]:
-    """Done when the ref is ready, without reading its value."""
-    future, mailbox = _new_future()
-    when_ready(ref, partial(mailbox.post, future, None))
+    """Returns a future that is done when the ref is ready. The ref's value is not read."""
+    future, inbox = _new_future()
+    when_ready(ref, partial(inbox.post, future, None))
     return future
 
 
-def _new_future() -> tuple[asyncio.Future[Any], _Mailbox]:
+def _new_future() -> tuple[asyncio.Future[Any], _LoopInbox]:
     loop = asyncio.get_event_loop()
-    return loop.create_future(), _mailboxes.get(loop) or _mailboxes.setdefault(loop, _Mailbox())
+    return loop.create_future(), _inboxes.get(loop) or _inboxes.setdefault(loop, _LoopInbox())
 
 
 def _settle(future: asyncio.Future[Any], value: object, error: Exception | None) -> None:
     if isinstance(error, RayTaskError) and isinstance(error, StopIteration):
-        # `await` would take it for a return.
+        # `await` would mistake a `StopIteration` for a return, so the error is rebuilt as a plain `RayTaskError`.
         error = RayTaskError(error.function_name, error.traceback_str, error.cause, error.pid, error.ip)
-    with contextlib.suppress(asyncio.InvalidStateError):  # Its holder cancelled it.
+    with contextlib.suppress(asyncio.InvalidStateError):  # The future has been cancelled.
         if error is None:
             future.set_result(value)
         else:

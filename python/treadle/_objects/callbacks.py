@@ -1,7 +1,7 @@
-"""Runs an action when a ref is ready: what `ref.future()` and `await ref` stand on.
+"""Runs a callback when a ref is ready. `ref.future()` and `await ref` are built on this.
 
-One thread reads a feed, and runs no user code. Actions run on a runner thread, and more runners are started whenever
-all are stuck, so an action that blocks, even on another future, holds up the rest only for a moment.
+One thread reads a completion queue, and runs no user code. The callbacks run on a pool of threads, which grows whenever
+all of its threads are stuck. So a callback that blocks, even on another future, delays the others only briefly.
 """
 
 from __future__ import annotations
@@ -19,17 +19,17 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._session import lifecycle
 
-# Is given `None` once the ref is ready, or else the reason why it never will be.
-Action = Callable[[Exception | None], object]
+# A callback is given `None` once its ref is ready, or the error that explains why the ref never will be.
+Callback = Callable[[Exception | None], object]
 
 _BATCH = 1024
 _STUCK_SECONDS = 0.02
 _IDLE_SECONDS = 2.0
-_MOST_RUNNERS = 4096
+_MOST_THREADS = 4096
 
 
-class _Runners:
-    """A pool of threads that grows only while its queue stands still, and shrinks when idle."""
+class _ElasticThreadPool:
+    """A pool of threads that grows only while its queue makes no progress, and shrinks when it is idle."""
 
     def __init__(self) -> None:
         self._queue: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
@@ -41,11 +41,11 @@ class _Runners:
             self._last_progress = time.monotonic()
         self._queue.put(work)
 
-    def tend(self) -> bool:
-        """Starts the threads that are needed. True if work is queued: call again within `_STUCK_SECONDS`."""
+    def grow_if_stuck(self) -> bool:
+        """Starts more threads if the queue is stuck. If this returns true, call it again within `_STUCK_SECONDS`."""
         queued, running = self._queue.qsize(), len(self._threads)
         if not running or time.monotonic() - self._last_progress > _STUCK_SECONDS:
-            for _ in range(min(queued, max(running, 1), _MOST_RUNNERS - running)):
+            for _ in range(min(queued, max(running, 1), _MOST_THREADS - running)):
                 thread = threading.Thread(target=self._run, name="treadle-futures-runner", daemon=True)
                 self._threads.add(thread)
                 thread.start()
@@ -58,7 +58,7 @@ class _Runners:
                 work = self._queue.get(timeout=_IDLE_SECONDS)
                 self._last_progress = time.monotonic()
                 work()
-                del work  # It holds a ref and a value.
+                del work  # An idle thread must not keep the callback's ref and value alive.
         except queue.Empty:
             pass
         finally:
@@ -66,20 +66,20 @@ class _Runners:
 
 
 class _Dispatcher:
-    """Serves one session."""
+    """Watches the refs of one session, and hands each callback to the pool when its ref is ready."""
 
     def __init__(self) -> None:
-        self._feed = _native.Feed()
+        self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
-        self._waiting: dict[int, tuple[ObjectRef[Any], Action]] = {}
-        self._runners = _Runners()
+        self._waiting: dict[int, tuple[ObjectRef[Any], Callback]] = {}
+        self._pool = _ElasticThreadPool()
         threading.Thread(target=self._dispatch, name="treadle-futures", daemon=True).start()
 
-    def follow(self, ref: ObjectRef[Any], action: Action) -> None:
+    def watch(self, ref: ObjectRef[Any], callback: Callback) -> None:
         token = next(self._tokens)
-        self._waiting[token] = (ref, action)
+        self._waiting[token] = (ref, callback)
         try:
-            self._feed.follow(ref, token)
+            self._completions.watch(ref, token)
         except Exception:
             self._waiting.pop(token, None)
             raise
@@ -87,27 +87,27 @@ class _Dispatcher:
     def _dispatch(self) -> None:
         try:
             while True:
-                for token in self._feed.take(_BATCH, _STUCK_SECONDS if self._runners.tend() else None):
-                    self._runners.add(partial(self._waiting.pop(token)[1], None))
+                for token in self._completions.take(_BATCH, _STUCK_SECONDS if self._pool.grow_if_stuck() else None):
+                    self._pool.add(partial(self._waiting.pop(token)[1], None))
         except Exception as session_ended:
             while self._waiting:
-                _, (_, action) = self._waiting.popitem()
-                self._runners.add(partial(action, session_ended))
-        while self._runners.tend():
+                _, (_, callback) = self._waiting.popitem()
+                self._pool.add(partial(callback, session_ended))
+        while self._pool.grow_if_stuck():
             time.sleep(_STUCK_SECONDS)
 
     def _end_session(self) -> None:
         _by_process.pop(os.getpid(), None)
 
 
-# Keyed by pid, because a forked child has none of its parent's threads.
+# The dispatchers are keyed by pid, because a forked child has none of its parent's threads.
 _by_process: dict[int, _Dispatcher] = {}
 _starting = threading.RLock()
 
 
-def when_ready(ref: ObjectRef[Any], action: Action) -> None:
+def when_ready(ref: ObjectRef[Any], callback: Callback) -> None:
     dispatcher = _by_process.get(os.getpid()) or _start()
-    dispatcher.follow(ref, action)
+    dispatcher.watch(ref, callback)
 
 
 def _start() -> _Dispatcher:

@@ -1,4 +1,4 @@
-"""A ref as a `concurrent.futures.Future`."""
+"""Turns a ref into a `concurrent.futures.Future`."""
 
 from __future__ import annotations
 
@@ -14,12 +14,15 @@ from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
 
-# Is given a value and `None`, or `None` and an error.
+# A function that settles a future. It is given a value and `None`, or `None` and an error.
 Settle = Callable[[Any, Exception | None], object]
 
 
 class Future(concurrent.futures.Future[T]):
-    """Stays pending until it is done, since nobody is told when a task starts. So it can always be cancelled."""
+    """A future that never reports that it is running, since its owner is not told when a task starts.
+
+    It can therefore be cancelled at any time before it is done.
+    """
 
     def __init__(self) -> None:
         super().__init__()
@@ -28,11 +31,11 @@ class Future(concurrent.futures.Future[T]):
     def cancel(self) -> bool:
         if not super().cancel():
             return False
-        self.settle(None, None)  # Only this wakes `concurrent.futures.wait` and `as_completed`.
+        self.settle(None, None)  # `cancel` alone would not wake `concurrent.futures.wait` or `as_completed`.
         return True
 
     def settle(self, value: Any, error: Exception | None) -> None:
-        """Only the first call counts."""
+        """Sets the result or the error. Any later call does nothing."""
         if not self._settled.acquire(blocking=False) or not self.set_running_or_notify_cancel():
             return
         if error is None:
@@ -48,7 +51,7 @@ def future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
 
 
 def resolve(ref: ObjectRef[Any], now: Settle, later: Settle) -> None:
-    """Calls `now` before returning if the value is at hand, or else `later`, on another thread."""
+    """Calls `now` before returning if the value is available at once. Otherwise calls `later`, on another thread."""
     if _native.is_ready(ref):
         value, error = _read(ref, timeout=0)
         if type(error) is not GetTimeoutError:

@@ -1,4 +1,4 @@
-"""What calling a generator function returns."""
+"""`ObjectRefGenerator`, which is what `.remote()` returns for a generator function or method."""
 
 from __future__ import annotations
 
@@ -14,7 +14,7 @@ T_co = TypeVar("T_co", covariant=True)
 class ObjectRefGenerator(Generic[T_co]):
     """Gives a ref for each item as the task yields it, to `for` or `async for`. An exception comes as the last ref.
 
-    While the task is held up by a non-final loss, `next` raises that error. Nothing is skipped, so call it again.
+    While a non-final loss holds the task up, `next` raises that error. No item is skipped, so call `next` again.
     """
 
     def __init__(self, stream: _native.Stream) -> None:
@@ -39,7 +39,7 @@ class ObjectRefGenerator(Generic[T_co]):
         return self._take(StopAsyncIteration)
 
     def completed(self) -> ObjectRef[None]:
-        """A ref that is ready once the task has ended, and fails if the task did."""
+        """Returns a ref that is ready once the task has ended, and that fails if the task did."""
         return self._stream.completed
 
     def next_ready(self) -> bool:
@@ -54,7 +54,7 @@ class ObjectRefGenerator(Generic[T_co]):
         raise TypeError("an ObjectRefGenerator cannot leave its process (pass on the refs that it gives instead)")
 
     def _ref_to_wait_on(self) -> ObjectRef[T_co]:
-        """What stands for this generator in `wait`: its next item."""
+        """Returns the ref of the next item, which stands for this generator in `wait`."""
         if self._upcoming is None:
             self._upcoming = self._stream.next_ref()
         return self._upcoming

@@ -1,4 +1,4 @@
-"""What can be done with a ref."""
+"""`put`, `get`, `wait` and `cancel`."""
 
 from __future__ import annotations
 
@@ -13,7 +13,10 @@ Waitable = TypeVar("Waitable", bound=ObjectRef[Any] | ObjectRefGenerator[Any])
 
 
 def put(value: T, *, copies: Literal[1, 2] = 2) -> ObjectRef[T]:
-    """Saves `value` as it is now, for as long as any ref to it lives. `copies=1` gives up surviving a node's loss."""
+    """Saves a copy of `value`, which is kept for as long as any ref to it lives.
+
+    With `copies=1` the object has no second copy, and so may not survive the loss of a node.
+    """
     if copies != 2:
         _options.checked("task", {"copies": copies})
     return _native.put(value, copies != 1)
@@ -24,9 +27,9 @@ def get(object_refs: ObjectRef[T], *, timeout: float | None = None) -> T: ...
 @overload
 def get(object_refs: list[ObjectRef[T]], *, timeout: float | None = None) -> list[T]: ...
 def get(object_refs: Any, *, timeout: float | None = None) -> Any:
-    """The value of a ref, or the values of a list of refs. NumPy and Arrow data is read in place, and is read-only.
+    """Returns the value of a ref, or the values of a list of refs. NumPy and Arrow data is read in place, read-only.
 
-    Raises as soon as any of them fails: a task's own exception, or one from `treadle.exceptions`. After an
+    Raises as soon as any of the refs fails, with the task's own exception or one from `treadle.exceptions`. After an
     `ObjectLostError` whose `is_final` is false, the work goes on, and a later `get` of the same ref can succeed.
     """
     return _native.get(object_refs, timeout)
@@ -37,8 +40,9 @@ def wait(
 ) -> tuple[list[Waitable], list[Waitable]]:
     """Splits a list into `num_returns` refs that are ready, or fewer at the timeout, and the rest. Order is kept.
 
-    A task's exception counts as ready. A lost object does not: if too few are ready without it, this raises
-    `ObjectLostError`. No bytes move, whatever `fetch_local` says. A loop over many refs is cheaper with `as_completed`.
+    A task that has raised an exception counts as ready, but a lost object does not. If too few refs are ready without
+    the lost ones, this raises `ObjectLostError`. No value is fetched, whatever `fetch_local` says. To loop over many
+    refs, `as_completed` is cheaper.
     """
     return _native.wait(ray_waitables, num_returns, timeout)
 

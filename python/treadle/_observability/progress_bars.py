@@ -1,4 +1,4 @@
-"""tqdm's bar, and one for notebooks that needs no widget extension."""
+"""The progress bars: tqdm's own for a terminal or a file, and one for notebooks that needs no widget extension."""
 
 from __future__ import annotations
 
@@ -9,14 +9,14 @@ from typing import Any
 
 from tqdm import tqdm
 
-from treadle._terminal import harmless
+from treadle._terminal import escape_for_terminal
 
-# Into a file, every redraw stays.
+# A file keeps every redraw, so a bar that is written to one is redrawn rarely.
 _SECONDS_BETWEEN_LOGGED = 10.0
 
 
 class _TextBar(tqdm):  # type: ignore[type-arg]  # Generic only in its stubs.
-    # Its caller redraws it, so it needs no thread to watch over it.
+    # `progress` redraws the bar regularly, so tqdm's monitor thread is not needed.
     monitor_interval = 0
 
 
@@ -36,7 +36,7 @@ class _NotebookBar(_TextBar):
 
 
 def open_bar(total: int, description: str) -> _TextBar:
-    options: dict[str, Any] = {"total": total, "desc": harmless(description), "unit": "ref", "miniters": 0}
+    options: dict[str, Any] = {"total": total, "desc": escape_for_terminal(description), "unit": "ref", "miniters": 0}
     if _in_notebook():
         return _NotebookBar(file=io.StringIO(), **options)
     return _TextBar(mininterval=0.1 if sys.stderr.isatty() else _SECONDS_BETWEEN_LOGGED, dynamic_ncols=True, **options)

@@ -1,4 +1,4 @@
-"""A job's finished tasks, collected from its nodes, in the Trace Event format that Perfetto opens."""
+"""Collects a job's finished tasks from its nodes, and writes them in the Trace Event format that Perfetto opens."""
 
 from __future__ import annotations
 
@@ -16,7 +16,7 @@ _EVERYTHING = 2**64 - 1
 
 
 class _Run(NamedTuple):
-    """Times are microseconds, on this process's wall clock."""
+    """One finished attempt. Its times are microseconds, on this process's wall clock."""
 
     start: int
     took: int
@@ -31,14 +31,14 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
     up to 65,536. If it has forgotten some, or does not answer, its title says so.
     """
     events: list[Event] = []
-    # A worker's track must have a number that no node has, or it is taken for that node's main thread.
+    # Tracks are numbered after the nodes, because Perfetto takes a track with its node's number for a main thread.
     nodes = [node for node in _native.membership() if node["status"] in ("alive", "degraded", "draining")]
     track = len(nodes)
     for process, node in enumerate(sorted(nodes, key=lambda node: node["address"]), start=1):
         by_worker, remark = _collect(node["node_id"])
         events.append(_title("process_name", f"node {node['address']}{remark}", pid=process))
         for worker, runs in sorted(by_worker.items()):
-            for lane in _lanes(runs):
+            for lane in _non_overlapping_tracks(runs):
                 track += 1
                 events.append(_title("thread_name", f"worker {worker}", pid=process, tid=track))
                 events += [_slice(run, pid=process, tid=track) for run in lane]
@@ -50,7 +50,7 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
 
 
 def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
-    """Each worker's runs, and what is missing from them."""
+    """Returns the runs of each of a node's workers, and a remark for the node's title if any are missing."""
     by_worker: dict[int, list[_Run]] = defaultdict(list)
     earlier = _EVERYTHING
     while earlier:
@@ -65,8 +65,8 @@ def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
     return by_worker, ""
 
 
-def _lanes(runs: list[_Run]) -> list[list[_Run]]:
-    """Slices on one track may not overlap, and an actor's calls may."""
+def _non_overlapping_tracks(runs: list[_Run]) -> list[list[_Run]]:
+    """Divides a worker's runs among tracks. An actor's calls may overlap, but the slices on one track may not."""
     lanes: list[list[_Run]] = []
     for run in sorted(runs):
         lane = next((lane for lane in lanes if lane[-1].start + lane[-1].took <= run.start), None)

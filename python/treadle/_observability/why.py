@@ -1,4 +1,4 @@
-"""From a pending ref to the reason, in a sentence."""
+"""`why`, which turns the extension's chain of causes for a pending ref into one sentence."""
 
 from __future__ import annotations
 
@@ -9,20 +9,21 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._serialization import errors
-from treadle._terminal import harmless
+from treadle._terminal import escape_for_terminal
 
 if TYPE_CHECKING:
-    from treadle._native_types import Clue, NodeListing
+    from treadle._native_types import ExplanationStep, MemberState
 
-# A longer chain keeps this many tasks at each end.
+# A long chain is shortened to this many tasks at each end.
 _ENDS_SHOWN = 3
 
 
 def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
     """Says what a future is waiting for: which input, which resource that no node has, or where it is running.
 
-    Follows inputs, actors' queues and tasks that are blocked in `get`, whichever process owns them, and notices a
-    deadlock. It asks those processes, so it takes a few round trips, or three seconds if one of them is silent.
+    This follows inputs, actors' queues and tasks that are blocked in `get`, whichever process owns them, and reports a
+    deadlock if it finds one. It has to ask those processes, so it takes a few round trips, or three seconds if one of
+    them does not answer.
     """
     ref = ref.completed() if isinstance(ref, ObjectRefGenerator) else ref
     if not isinstance(ref, ObjectRef):
@@ -31,42 +32,44 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
     if (failure := _native.failure_of(ref)) is not None:
         error = errors.failure_error(failure)
         state = "has failed with" if failure.interruption is None else "is held up by"
-        return harmless(f"It {state} {type(error).__name__}: {str(error).splitlines()[-1]}")
+        return escape_for_terminal(f"It {state} {type(error).__name__}: {str(error).splitlines()[-1]}")
     if not chain or chain[0]["cause"] == "ready":
         return "It is ready."
     nodes = {node["node_id"]: node for node in _native.membership()}
-    steps = [(name, _predicate(clue, nodes)) for name, clue in _last_word_on_each_task(chain)]
-    clauses = [f"{name}{', which' if position else ''} {predicate}" for position, (name, predicate) in enumerate(steps)]
+    phrases = [(name, _predicate(step, nodes)) for name, step in _final_step_of_each_task(chain)]
+    clauses = [
+        f"{name}{', which' if position else ''} {predicate}" for position, (name, predicate) in enumerate(phrases)
+    ]
     if (skipped := len(clauses) - 2 * _ENDS_SHOWN) > 1:
         clauses[_ENDS_SHOWN:-_ENDS_SHOWN] = [f"a chain of {skipped:,} more, and behind those"]
     if chain[-1]["cause"] == "cycle":
         clauses[-1] = "one of these again: this is a deadlock"
     elif chain[-1]["cause"] in ("input", "actor", "blocked"):
         clauses.append("more than is worth following")
-    return harmless(" ".join(clauses) + ".")
+    return escape_for_terminal(" ".join(clauses) + ".")
 
 
-def _last_word_on_each_task(chain: list[Clue]) -> Iterator[tuple[str, Clue]]:
+def _final_step_of_each_task(chain: list[ExplanationStep]) -> Iterator[tuple[str, ExplanationStep]]:
     name = None
-    for clue in chain:
-        name = clue.get("name") or name
-        if clue["cause"] != "handed_on":
-            yield f"{name}()" if name else "a task", clue
+    for step in chain:
+        name = step.get("name") or name
+        if step["cause"] != "handed_on":
+            yield f"{name}()" if name else "a task", step
             name = None
 
 
-def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
-    """Where the chain goes on, the next task's name completes this."""
-    node = nodes[clue["node_id"]]["address"] if clue["node_id"] in nodes else clue["node_id"]
-    seconds, demand = clue.get("seconds"), clue.get("demand") or {}
+def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
+    """Returns the words that follow a task's name. If the chain goes on, the next task's name completes them."""
+    node = nodes[step["node_id"]]["address"] if step["node_id"] in nodes else step["node_id"]
+    seconds, demand = step.get("seconds"), step.get("demand") or {}
     lasted = "" if seconds is None else f" for {_duration(seconds)}"
     waits = "waits" if seconds is None else f"has waited{lasted}"
-    match clue["cause"]:
+    match step["cause"]:
         case "input":
             return "waits for its input from"
         case "actor":
             return "waits for its actor to be started by"
-        case "earlier_call" if clue["witness"] == "node":
+        case "earlier_call" if step["asked"] == "node":
             return f"{waits} on {node} while an earlier call's inputs are fetched"
         case "earlier_call":
             return "waits its turn behind"
@@ -76,7 +79,7 @@ def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
             return f"has been running on {node}{lasted}"
         case "infeasible":
             return f"{waits} because {_shortfall(demand, nodes)}"
-        case "busy" if clue["witness"] == "node":
+        case "busy" if step["asked"] == "node":
             return f"{waits} on {node} for {_amounts(demand) or 'a worker'} to come free"
         case "busy":
             return f"waits in line because every node that has {_amounts(demand) or 'room for it'} is busy"
@@ -85,7 +88,7 @@ def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
         case "worker_starting":
             return f"{waits} on {node} while a worker starts"
         case "silent":
-            whom = "node" if clue["witness"] == "node" else f"{clue['witness']} on node"
+            whom = "node" if step["asked"] == "node" else f"{step['asked']} on node"
             return f"is held up because its {whom} {node} does not answer"
         case "in_transit":
             return "is on its way to a worker, or is having its result saved"
@@ -93,7 +96,7 @@ def _predicate(clue: Clue, nodes: Mapping[str, NodeListing]) -> str:
             return "has just finished"
 
 
-def _shortfall(demand: Mapping[str, float], nodes: Mapping[str, NodeListing]) -> str:
+def _shortfall(demand: Mapping[str, float], nodes: Mapping[str, MemberState]) -> str:
     offers = [node["resources"] for node in nodes.values() if node["status"] != "dead"]
     most = {name: max((offer.get(name, 0.0) for offer in offers), default=0.0) for name in demand}
     if lacking := {name: amount for name, amount in demand.items() if amount > most[name]}:

@@ -1,4 +1,7 @@
-"""The options of tasks, actors and methods: which exist, and how those given at different times add up."""
+"""The options of tasks, actors and methods: which exist, and how options given at different times are merged.
+
+`checks` has the check for each option's value. `treadle._submission` turns checked options into a template.
+"""
 
 from __future__ import annotations
 
@@ -26,7 +29,7 @@ class _Call(TypedDict, total=False):
 
 
 class TaskOptions(_Placement, _Call, total=False):
-    """All but `num_returns`, which changes the type of a call and so is spelled out wherever it is taken."""
+    """A task's options, except `num_returns`. That one changes a call's type, so each signature spells it out."""
 
     max_retries: int | None
     max_calls: int | None
@@ -58,7 +61,7 @@ _PLACEMENT: dict[str, Check] = {
     "scheduling_strategy": checks.strategy,
     "runtime_env": checks.empty_runtime_env,
 }
-# A task's event is a few bytes on its own node, so turning it off would save nothing.
+# `enable_task_events` is accepted and ignored. A task's event takes only a few bytes on its own node.
 _COMMON: dict[str, Check] = {"copies": checks.count(1, 2), "enable_task_events": checks.of_type(bool)}
 _CALL: dict[str, Check] = {
     "name": checks.of_type(str),
@@ -99,7 +102,7 @@ _UNSUPPORTED = {
 
 
 def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, Any]) -> Options:
-    """The options as given, once each has passed. `None` passes, and stands for the default."""
+    """Checks each option, and returns them all as given. `None` is always valid, and stands for the default."""
     valid = _CHECKS[subject]
     for name, value in options.items():
         if name not in valid and name not in _UNSUPPORTED:
@@ -113,12 +116,12 @@ def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, A
 
 
 def merged(base: Options, overrides: Options) -> Options:
-    """`base` with `overrides` on top, and without the options that are left at their defaults."""
+    """Returns `base` with `overrides` on top, without the options that are left at their defaults."""
     return {name: _snapshot(value) for name, value in (base | overrides).items() if value is not None}
 
 
 def _snapshot(value: object) -> object:
-    """Options are read at the first call, and by then the caller may have changed a dict or a list of theirs."""
+    """Copies a dict or a list, because its owner may change it before the first call reads the options."""
     if isinstance(value, Mapping):
         return dict(value)
     return tuple(value) if isinstance(value, list) else value

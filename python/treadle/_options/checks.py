@@ -1,4 +1,4 @@
-"""Checks of one option's value. Each is given the option's name too, for its message.
+"""The checks for the value of each option. Each check is also given the option's name, for its error message.
 
 As in Ray, a value of the wrong type is a `TypeError`, and a bad value is a `ValueError`.
 """

@@ -1,4 +1,8 @@
-"""Folders and modules as zip archives, which are the same bytes whenever the files are the same."""
+"""Packs folders and modules as zip archives, and unpacks them safely.
+
+The same files always give the same bytes, so an archive's digest identifies its contents. An archive that is too large,
+or that could write outside its folder, is refused both when it is packed and when it is unpacked.
+"""
 
 from __future__ import annotations
 
@@ -19,12 +23,16 @@ MOST_FILES = 50_000
 _NEVER_WANTED = (".git", "__pycache__")
 _LARGEST_NAMED = 3
 
-# A folder, and patterns for what to leave out under it.
+# Each rule is a folder, with the gitignore patterns that apply under that folder.
 _Rules = Sequence[tuple[Path, GitIgnoreSpec]]
 
 
 def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
-    """A folder's files with `under` before their names, or one file by that name, or an archive as it is."""
+    """Returns an archive of `path`.
+
+    A folder's files are stored with the prefix `under`, and a single Python file is stored under that name. Any other
+    file must be a zip archive already, and is returned unchanged.
+    """
     try:
         if path.is_dir():
             found = _walk(path, [(path, GitIgnoreSpec.from_lines([*_NEVER_WANTED, *excludes]))], above=())
@@ -40,7 +48,7 @@ def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
 
 
 def unpack(archive: bytes, folder: str) -> None:
-    """Makes only plain files and folders, so nothing in it can lead a later entry outside."""
+    """Creates only plain files and folders, never links, so that no entry can lead a later one outside `folder`."""
     with _open("The archive", archive) as opened:
         os.makedirs(folder)
         for entry in opened.infolist():
@@ -53,7 +61,7 @@ def unpack(archive: bytes, folder: str) -> None:
 
 
 def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path]:
-    """Follows links, but not round in a circle, and leaves out virtual environments."""
+    """Yields the files under `folder`. It follows links that form no cycle, and skips virtual environments."""
     real = folder.resolve()
     if real in above or (above and (folder / "pyvenv.cfg").exists()):
         return
@@ -75,7 +83,7 @@ def _zip(source: Path, files: Iterable[tuple[str, Path]]) -> bytes:
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for name, file in listed:
-            entry = zipfile.ZipInfo(name)  # With a fixed date.
+            entry = zipfile.ZipInfo(name)  # Every entry gets the same default date.
             entry.external_attr = (stat.S_IFREG | _mode(file.stat().st_mode)) << 16
             archive.writestr(entry, file.read_bytes(), zipfile.ZIP_DEFLATED, compresslevel=1)
     return buffer.getvalue()
@@ -97,7 +105,7 @@ def _open(what: str, archive: bytes) -> zipfile.ZipFile:
                 f"{what} has an entry that could lead outside it, {entry.filename!r}. "
                 "Make it again with relative paths and no links."
             )
-    # An entry is never read past the size that it declares.
+    # Checking the declared sizes is enough, because `zipfile` never reads an entry past its declared size.
     _check_size(what, [(entry.filename, entry.file_size) for entry in opened.infolist()])
     return opened
 

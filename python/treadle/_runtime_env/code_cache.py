@@ -1,7 +1,8 @@
-"""Where a node keeps the code that drivers have sent it: one folder for each archive, named by its digest.
+"""A node's cache of the code that drivers have shipped. Each archive is unpacked once, in a folder named by its digest.
 
-Workers and zygotes agree through locks on bytes of one file, which the kernel lets go of however a process ends.
-Each archive has a byte that its users share, and one for whoever is unpacking it.
+Workers and zygotes coordinate through byte-range locks on one file, which the kernel releases however a process ends.
+Each archive has two bytes. Every process that uses the archive holds a shared lock on the first, and the process that
+unpacks the archive holds an exclusive lock on the second.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ import time
 import zlib
 from collections.abc import Callable
 
-# Long enough that a job whose workers come and go, or that is run again, finds its code still there.
+# Unused code is kept this long, so that a job whose workers come and go, or that is run again, still finds it.
 _KEEP_UNUSED_SECONDS = 60.0
 _LOCKS = "locks"
 _UNFINISHED = ".part"
@@ -22,12 +23,12 @@ _UNFINISHED = ".part"
 class CodeCache:
     def __init__(self, node_folder: str) -> None:
         self._folder = os.path.join(node_folder, "treadle-code")
-        # Never closed while any lock is wanted: closing one descriptor of a file lets go of them all.
+        # This descriptor is never closed, because closing any descriptor of a file releases all of its locks.
         self._locks: int | None = None
         self._unused_since: dict[str, float] = {}
 
-    def borrow(self, digest: str, unpack: Callable[[str], None]) -> str:
-        """The archive's folder, which stays until this process ends. Only the first to ask calls `unpack`."""
+    def acquire(self, digest: str, unpack: Callable[[str], None]) -> str:
+        """Returns the archive's folder, which is kept until this process ends. Only the first user calls `unpack`."""
         if self._locks is None:
             os.makedirs(self._folder, exist_ok=True)
             self._locks = self._open_locks()
@@ -43,13 +44,13 @@ class CodeCache:
             fcntl.lockf(self._locks, fcntl.LOCK_UN, 1, using + 1)
         return folder
 
-    def sweep(self, keep_seconds: float = _KEEP_UNUSED_SECONDS) -> None:
-        """For a zygote. Removes what every sweep for that long has found unused."""
+    def evict_unused(self, keep_seconds: float = _KEEP_UNUSED_SECONDS) -> None:
+        """Removes the archives that every call in the last `keep_seconds` has found unused. Zygotes call this."""
         now, before, self._unused_since = time.monotonic(), self._unused_since, {}
         try:
             locks = self._open_locks()
         except OSError:
-            return  # Most often, nothing has been sent to this node.
+            return  # The usual cause is that no code has been shipped to this node.
         try:
             for name in set(os.listdir(self._folder)) - {_LOCKS}:
                 if not _try_lock(locks, _byte_of(name)):
@@ -66,7 +67,7 @@ class CodeCache:
 
 
 def _byte_of(name: str) -> int:
-    """Two archives that shared a byte would only wait for each other, and be kept for each other."""
+    """Returns the archive's first lock byte. A collision only makes two archives wait for, and keep, each other."""
     return 2 * zlib.crc32(name.removesuffix(_UNFINISHED).encode())
 
 
@@ -79,7 +80,7 @@ def _try_lock(locks: int, byte: int) -> bool:
 
 
 def _discard(folder: str) -> None:
-    """Renames it first, so that a process which dies while removing it leaves nothing that looks complete."""
+    """Removes a folder. It is renamed first, so that a process which dies meanwhile leaves nothing that looks whole."""
     unfinished = folder.removesuffix(_UNFINISHED) + _UNFINISHED
     with contextlib.suppress(OSError):
         os.rename(folder, unfinished)

@@ -1,4 +1,4 @@
-"""What a driver tells its workers about itself."""
+"""The settings that a driver sends to its job's workers, and how a worker applies them."""
 
 from __future__ import annotations
 
@@ -15,15 +15,16 @@ from treadle import _native
 from treadle.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
-    from treadle._native_types import NodeListing
+    from treadle._native_types import MemberState
     from treadle._runtime_env.code_cache import CodeCache
 
-# These can change a result, and are read only as a process starts. Workers are forked, and so have their node's.
+# These variables can change a result, and are read only when a process starts. A worker is forked, so it has the values
+# that its node was started with.
 _READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
 
 
-class Parcel(NamedTuple):
-    """The `working_dir`, or one of the `py_modules`."""
+class CodePackage(NamedTuple):
+    """Says where a worker finds the job's `working_dir`, or one of its `py_modules`."""
 
     source: str
     is_working_dir: bool
@@ -31,8 +32,8 @@ class Parcel(NamedTuple):
     ref: str
 
 
-class Setup(NamedTuple):
-    """Travels as JSON, so that a worker on the wrong Python can still read it and say so."""
+class JobSetup(NamedTuple):
+    """A job's settings. They travel as JSON, so that a worker on the wrong Python can still read them and say so."""
 
     python: str
     folder: str
@@ -40,25 +41,25 @@ class Setup(NamedTuple):
     env_vars: dict[str, str]
     namespace: str
     log_to_driver: bool
-    as_ray: bool  # The driver has called `install_as_ray`.
-    parcels: list[Parcel]
+    as_ray: bool  # Whether the driver has called `install_as_ray`.
+    code_packages: list[CodePackage]
 
     @staticmethod
-    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool) -> Setup:
+    def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool) -> JobSetup:
         module_path = [os.path.abspath(entry) for entry in sys.path]
         namespace = namespace or os.urandom(16).hex()
-        return Setup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [])
+        return JobSetup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [])
 
     @staticmethod
-    def of_this_job() -> Setup:
+    def of_this_job() -> JobSetup:
         encoded = _native.job_setup()
         assert encoded is not None, "a worker learns its job before it runs any of the job's code"
-        return Setup.decode(encoded)
+        return JobSetup.decode(encoded)
 
     @staticmethod
-    def decode(encoded: bytes) -> Setup:
-        setup = Setup(*json.loads(encoded))
-        return setup._replace(parcels=[Parcel(*fields) for fields in setup.parcels])
+    def decode(encoded: bytes) -> JobSetup:
+        setup = JobSetup(*json.loads(encoded))
+        return setup._replace(code_packages=[CodePackage(*fields) for fields in setup.code_packages])
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
@@ -66,53 +67,56 @@ class Setup(NamedTuple):
     def runtime_env(self) -> dict[str, Any]:
         fields = {
             "env_vars": self.env_vars,
-            "working_dir": next((parcel.source for parcel in self.parcels if parcel.is_working_dir), None),
-            "py_modules": [parcel.source for parcel in self.parcels if not parcel.is_working_dir],
+            "working_dir": next((package.source for package in self.code_packages if package.is_working_dir), None),
+            "py_modules": [package.source for package in self.code_packages if not package.is_working_dir],
         }
         return {name: value for name, value in fields.items() if value}
 
-    def check_nodes(self, nodes: Iterable[NodeListing]) -> None:
-        """Functions travel as bytecode, which only the same minor version can run."""
+    def check_nodes(self, nodes: Iterable[MemberState]) -> None:
+        """Raises if a node has another minor version of Python, which could not run the job's pickled bytecode."""
         for node in nodes:
             if node["status"] == "alive" and node["python"] is not None:
                 self._check_python(node["address"], ".".join(map(str, node["python"])))
 
     def start_up_variables(self) -> dict[str, str]:
-        """What a node must be started with to serve this job."""
+        """Returns the variables that a node must have been started with to serve this job."""
         return {name: value for name, value in _expanded(self.env_vars).items() if name in _READ_AT_START}
 
-    def adopt(self, code_cache: CodeCache) -> None:
-        """Makes this process import and open what the driver would: what it sent, or else the same paths here."""
+    def apply(self, code_cache: CodeCache) -> None:
+        """Makes this worker import and open the same files as its driver would.
+
+        The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine.
+        """
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
-        folder, shipped = self._receive(code_cache) if self.parcels else (self.folder, [])
-        self.take_environment(shipped)
+        folder, shipped = self._receive(code_cache) if self.code_packages else (self.folder, [])
+        self.set_environment(shipped)
         with contextlib.suppress(OSError):
             os.chdir(folder)
 
-    def take_environment(self, shipped: list[str]) -> None:
+    def set_environment(self, shipped: list[str]) -> None:
         """Sets this process's variables and its module path, which starts with the `shipped` folders."""
         variables = _expanded(self.env_vars)
         os.environ.update(variables)
         time.tzset()
-        if shipped:  # For the programs that tasks start.
+        if shipped:  # Python programs that a task starts must find the shipped code too.
             os.environ["PYTHONPATH"] = os.pathsep.join([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
         extra = _entries(variables.get("PYTHONPATH"))
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self.module_path, *sys.path])
 
     def _receive(self, code_cache: CodeCache) -> tuple[str, list[str]]:
-        """The working folder, and the folders to import from."""
+        """Fetches the job's packages. Returns the working folder, and the folders to import from."""
         from treadle._runtime_env import packages
 
         working_folder = self.folder
         module_path: list[str] = []
-        for parcel in sorted(self.parcels, key=lambda parcel: parcel.is_working_dir):
-            folder = packages.receive(parcel, code_cache)
-            if parcel.is_working_dir:
+        for package in sorted(self.code_packages, key=lambda package: package.is_working_dir):
+            folder = packages.receive(package, code_cache)
+            if package.is_working_dir:
                 working_folder = folder
                 # A script in a subfolder imports its neighbours, and must find them in the copy too.
-                inside = [entry for entry in self.module_path if entry.startswith(parcel.source + os.sep)]
-                module_path += filter(os.path.exists, (folder + entry.removeprefix(parcel.source) for entry in inside))
+                inside = [entry for entry in self.module_path if entry.startswith(package.source + os.sep)]
+                module_path += filter(os.path.exists, (folder + entry.removeprefix(package.source) for entry in inside))
             module_path.append(folder)
         return working_folder, module_path
 
@@ -133,13 +137,14 @@ class Setup(NamedTuple):
 
 
 def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
-    """`$NAME` and `${NAME}` stand for an earlier one's value, or else for this process's."""
+    """Replaces `$NAME` and `${NAME}` with the value of an earlier variable, or else with this process's value."""
     known = dict(os.environ)
 
-    def value_of(mention: re.Match[str]) -> str:
-        plain, braced = mention.groups("")
-        # Any other text that names nothing is likelier a template or a password than a mention.
-        return known.get(plain or braced, "" if braced.isupper() else mention[0])
+    def value_of(reference: re.Match[str]) -> str:
+        plain, braced = reference.groups("")
+        # An unset `${UPPER_CASE}` expands to nothing. Any other text that names no variable is kept, because it is more
+        # likely to be a template or a password.
+        return known.get(plain or braced, "" if braced.isupper() else reference[0])
 
     for name, value in variables.items():
         known[name] = re.sub(r"\$(?:(\w+)|\{(\w+)\})", value_of, value)

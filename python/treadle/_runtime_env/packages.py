@@ -1,4 +1,8 @@
-"""`working_dir` and `py_modules`: a driver's code, stored as objects, and fetched by the first worker on each node."""
+"""Ships a job's `working_dir` and `py_modules`.
+
+The driver packs each as an archive, and stores it as an ordinary object. The first worker that needs it on each node
+fetches it, and unpacks it into the node's code cache.
+"""
 
 from __future__ import annotations
 
@@ -13,46 +17,46 @@ from typing import Any, NamedTuple
 from treadle import _native
 from treadle._runtime_env import archives
 from treadle._runtime_env.code_cache import CodeCache
-from treadle._runtime_env.job_setup import Parcel
+from treadle._runtime_env.job_setup import CodePackage
 from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
 
 
-class Packed(NamedTuple):
+class PackedArchive(NamedTuple):
     source: Path
     is_working_dir: bool
     archive: bytes
 
-    def ship(self) -> Parcel:
-        # Pickled by plain means, the ref keeps its object for as long as this job lasts.
+    def ship(self) -> CodePackage:
+        # A ref that is pickled with plain `pickle` keeps its object for as long as the driver lives.
         ref = pickle.dumps(_native.put(self.archive)).hex()
-        return Parcel(str(self.source), self.is_working_dir, hashlib.sha256(self.archive).hexdigest()[:32], ref)
+        return CodePackage(str(self.source), self.is_working_dir, hashlib.sha256(self.archive).hexdigest()[:32], ref)
 
 
-def pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
-    """Needs no cluster, so that a mistake is found before one is started or joined."""
+def pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
+    """Packs the code that `runtime_env` names. This needs no cluster, so a mistake is found before one is joined."""
     excludes, packed = runtime_env.get("excludes") or (), []
     if (working_dir := runtime_env.get("working_dir")) is not None:
         path = _locate("working_dir", working_dir)
-        packed.append(Packed(path, True, archives.pack(path, under="", excludes=excludes)))
+        packed.append(PackedArchive(path, True, archives.pack(path, under="", excludes=excludes)))
     for module in runtime_env.get("py_modules") or ():
         path = _locate("py_modules", _path_of(module) if isinstance(module, ModuleType) else module)
-        packed.append(Packed(path, False, archives.pack(path, under=path.name, excludes=excludes)))
+        packed.append(PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes)))
     return packed
 
 
-def receive(parcel: Parcel, code_cache: CodeCache) -> str:
-    """The folder that holds the parcel's files on this node."""
+def receive(package: CodePackage, code_cache: CodeCache) -> str:
+    """Returns the folder that holds the package's files on this node, and fetches the package first if necessary."""
 
     def unpack(folder: str) -> None:
-        archives.unpack(_native.get(pickle.loads(bytes.fromhex(parcel.ref))), folder)
+        archives.unpack(_native.get(pickle.loads(bytes.fromhex(package.ref))), folder)
 
     try:
-        return code_cache.borrow(parcel.digest, unpack)
-    except Exception as error:  # Of the disk, the network, or any of the decompressors.
+        return code_cache.acquire(package.digest, unpack)
+    except Exception as error:  # The error may come from the disk, the network, or any of the decompressors.
         address = _native.identity()["address"]
-        raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {parcel.source}: {error}") from error
+        raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {package.source}: {error}") from error
 
 
 def _path_of(module: ModuleType) -> str:

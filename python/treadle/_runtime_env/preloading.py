@@ -1,9 +1,9 @@
-"""Imports pyarrow and pandas once on each node, in a zygote, where each new worker would spend half a second on them.
+"""Imports pyarrow and pandas once on each node, in a zygote, to save each new worker half a second.
 
-The process that submits a task makes a request, if the task's worker is sure to import one of them and would import it
-in a way that a zygote can reproduce. A node keeps a zygote for each distinct request, and forks that task's worker from
-it. Every other worker comes from a zygote that has imported neither. Polars is left out, since it starts threads as it
-is imported. journal/preloading.md has the measurements.
+The process that submits a task makes a preload request if the task's worker is sure to import either library, and would
+import it in a way that a zygote can reproduce. A node keeps a zygote for each distinct request, and forks the task's
+worker from that zygote. Every other worker comes from a zygote that has imported neither library. Polars is not
+preloaded, because importing it starts threads. journal/preloading.md has the measurements.
 """
 
 from __future__ import annotations
@@ -19,7 +19,7 @@ from importlib.machinery import PathFinder
 from types import ModuleType
 
 from treadle import _native
-from treadle._runtime_env.job_setup import Setup
+from treadle._runtime_env.job_setup import JobSetup
 
 # The node passes a request to its zygote in this environment variable, which the kernel limits to 128 KiB.
 _VARIABLE = "TREADLE_PRELOAD"
@@ -27,7 +27,8 @@ _LONGEST_REQUEST = 32 << 10
 _LIBRARIES = ("pyarrow", "pandas")
 # Either library brings in all of these: pyarrow imports pandas as soon as it is asked to make an array.
 _MODULES = ("numpy", "numpy.random", "pyarrow", "pyarrow.compute", "pandas")
-# Without these, OpenBLAS and pyarrow's jemalloc start threads. The first is what a task with one CPU has anyway.
+# Without these variables, OpenBLAS and pyarrow's jemalloc start threads. A task with one CPU gets `OMP_NUM_THREADS=1`
+# anyway.
 _NO_THREADS = {"OMP_NUM_THREADS": "1", "JE_ARROW_MALLOC_CONF": "background_thread:false"}
 
 
@@ -44,31 +45,35 @@ def imports_libraries(modules: Iterable[str]) -> bool:
 
 
 def request(cpus: float) -> bytes:
-    """The request for a task of this job that imports the libraries. It is empty if the worker must import them."""
-    return _request_of(_native.identity()["job_id"]) if cpus < 2 else b""  # More CPUs mean more threads in OpenBLAS.
+    """Returns the preload request for a task that uses the libraries. It is empty if the worker must import them."""
+    # A task with more CPUs needs more threads in OpenBLAS, and a zygote can have none.
+    return _request_of(_native.identity()["job_id"]) if cpus < 2 else b""
 
 
 @functools.lru_cache(maxsize=1)
 def _request_of(_job_id: str | None) -> bytes:
-    """It leaves out the job's own folders, so that all who use the same packages and variables share one zygote."""
-    setup = Setup.of_this_job()
+    """Leaves out the job's own folders, so that jobs with the same packages and variables share a zygote."""
+    setup = JobSetup.of_this_job()
     own_folders, installed = _split_at_standard_library(setup.module_path)
-    # In a worker, these also hold the copies of what the job has shipped, whose sources may be on another machine.
+    # A worker's own path is searched too. It has the copies of the shipped code, whose sources may be on another
+    # machine.
     own_folders_here, installed_here = _split_at_standard_library(sys.path)
-    shipped = [parcel.source for parcel in setup.parcels]
+    shipped = [package.source for package in setup.code_packages]
     names = _modules_in([*own_folders, *own_folders_here, *shipped])
     names.update(os.path.basename(source).removesuffix(".py") for source in shipped)
-    if "PYTHONPATH" in setup.env_vars or any(_hides_another(name, installed + installed_here) for name in names):
+    if "PYTHONPATH" in setup.env_vars or any(
+        _shadows_installed_module(name, installed + installed_here) for name in names
+    ):
         return b""
     shared = setup._replace(
-        module_path=installed, folder="", parcels=[], namespace="", log_to_driver=False, as_ray=False
+        module_path=installed, folder="", code_packages=[], namespace="", log_to_driver=False, as_ray=False
     )
     encoded = shared.encode()
     return encoded if len(encoded) <= _LONGEST_REQUEST else b""
 
 
 def _split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[str]]:
-    """What comes before the standard library is, as a rule, the script's folder and `PYTHONPATH`."""
+    """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
     before = list(itertools.takewhile(lambda entry: not os.path.isfile(os.path.join(entry, "os.py")), module_path))
     return before, module_path[len(before) :]
 
@@ -79,33 +84,34 @@ def _modules_in(folders: list[str]) -> set[str]:
     return {module.name for module in pkgutil.iter_modules(folders)}
 
 
-def _hides_another(name: str, installed: list[str]) -> bool:
+def _shadows_installed_module(name: str, installed: list[str]) -> bool:
     """Whether a zygote might import another module under the name of one of the job's own."""
     return name in _MODULES or PathFinder.find_spec(name, installed) is not None
 
 
 def preload() -> None:
-    """In a zygote, does what the node has requested, if anything.
+    """Imports the libraries in a zygote, if the node has requested that.
 
-    If that fails, or leaves a thread or an open file, which a fork would not carry over, the zygote starts again with
-    no request. Its workers then import the libraries themselves, and report any error to their job.
+    A fork does not carry threads over, and a worker closes the files that it inherits. So if the imports fail, start a
+    thread or leave a file open, the zygote restarts with no request. Its workers then import the libraries themselves,
+    and report any error to their job.
     """
     encoded = os.environ.pop(_VARIABLE, "")
     if not encoded:
         return
     variables, module_path = dict(os.environ), list(sys.path)
     try:
-        _import_all(Setup.decode(encoded.encode()))
+        _import_all(JobSetup.decode(encoded.encode()))
     except Exception as error:
         print(f"Each worker will import pyarrow and pandas itself: {error!r}", file=sys.stderr, flush=True)
         os.execve(sys.executable, sys.orig_argv, variables)
     sys.path[:] = module_path
 
 
-def _import_all(setup: Setup) -> None:
-    """Leaves in the environment only what the libraries themselves put there."""
+def _import_all(setup: JobSetup) -> None:
+    """Imports the libraries under the job's variables, and then removes those variables from the environment."""
     variables, descriptors = dict(os.environ), os.listdir("/proc/self/fd")
-    setup.take_environment([])
+    setup.set_environment([])
     os.environ.update(_NO_THREADS | dict(os.environ))
     for module in _MODULES:
         if importlib.util.find_spec(module.partition(".")[0]) is not None:
@@ -118,6 +124,6 @@ def _import_all(setup: Setup) -> None:
 
 
 def reseed() -> None:
-    """In a new worker. It would otherwise draw the same numbers from `numpy.random` as each of its siblings."""
+    """Reseeds `numpy.random` in a new worker, which would otherwise draw the same numbers as its siblings."""
     if random := sys.modules.get("numpy.random"):
         random.seed()

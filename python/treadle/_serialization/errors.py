@@ -1,4 +1,4 @@
-"""From a task's exception to bytes, and from any failure to the exception that its reader gets."""
+"""Pickles a task's exception in the worker, and builds the exception that a reader gets for any failed object."""
 
 from __future__ import annotations
 
@@ -47,7 +47,7 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
 
 
 def encode(task_name: str, error: BaseException) -> bytes:
-    """The cause is pickled apart, so that the traceback arrives even where the cause cannot be unpickled."""
+    """Pickles a task's error. The cause is pickled separately, so the traceback arrives even if the cause cannot."""
     cause = error.cause if isinstance(error, RayTaskError) else error
     host = _native.identity()["address"].rpartition(":")[0]
     return pickle.dumps(
@@ -56,7 +56,10 @@ def encode(task_name: str, error: BaseException) -> bytes:
 
 
 def interruption_behind(error: BaseException) -> bytes | None:
-    """The non-final loss that this error is, wraps or was raised while handling. `raise ... from None` hides it."""
+    """Returns the non-final loss that this error is, wraps or was raised while handling, if there is one.
+
+    `raise ... from None` hides the loss.
+    """
     pending: list[BaseException | None] = [error]
     seen = set()
     while pending:
@@ -73,6 +76,7 @@ def interruption_behind(error: BaseException) -> bytes | None:
 
 
 def _format(error: BaseException) -> str:
+    """Formats the traceback, without the leading frames that belong to Treadle itself."""
     frames = error.__traceback__
     while frames and frames.tb_frame.f_code.co_filename.startswith(_PACKAGE_FOLDER):
         frames = frames.tb_next
@@ -80,12 +84,15 @@ def _format(error: BaseException) -> str:
 
 
 def _pickle_cause(cause: BaseException) -> list[bytes]:
-    """In each way that works, best first. Trying them here would give our own classes copies of their globals."""
+    """Pickles the exception in each way that works, best first. The reader uses the first that it can unpickle.
+
+    The pickles are not test-loaded here, because that would give the worker's own classes copies of their globals.
+    """
     pickles = []
     for candidate in (cause, _WithoutInit(cause)):
         with contextlib.suppress(Exception):  # Pickling runs the class's own code, which may raise anything.
             pickles.append(dumps(candidate))
-            if _pickles_itself(type(cause)):  # What it leaves out may be large, or secret.
+            if _pickles_itself(type(cause)):  # What the class's own pickle leaves out may be large, or secret.
                 break
     return pickles or [
         pickle.dumps(RayError(f"The task raised a {type(cause).__qualname__}, which cannot be pickled."))
@@ -93,13 +100,16 @@ def _pickle_cause(cause: BaseException) -> list[bytes]:
 
 
 def _pickles_itself(kind: type[BaseException]) -> bool:
-    """Whether it has a `__reduce__` that was written for its `__init__`."""
+    """Whether the class has a `__reduce__` that was written to match its `__init__`."""
     author = next(base for base in kind.__mro__ if vars(base).keys() & {"__init__", "__reduce__"})
     return "__reduce__" in vars(author) and author.__module__ != "builtins"
 
 
 class _WithoutInit:
-    """Pickles an exception whose `__init__` does not take its own `args`, as plain pickling assumes it does."""
+    """Pickles an exception so that unpickling does not call its `__init__`.
+
+    Plain pickling calls `__init__` with the exception's `args`, which fails for a class that takes other arguments.
+    """
 
     def __init__(self, error: BaseException) -> None:
         self._error = error
@@ -108,7 +118,7 @@ class _WithoutInit:
         error = self._error
         slots = {name: getattr(error, name, None) for name in exceptions._slots_of(type(error))}
         if isinstance(error, AttributeError):
-            del slots["obj"]  # Whatever lacked the attribute: often a whole actor.
+            del slots["obj"]  # This is the object that lacked the attribute, which is often a whole actor.
         return _rebuild, (type(error), error.args, vars(error), slots)
 
 

@@ -23,9 +23,10 @@ import pandas as pd
 from treadle._serialization import pickling
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))
-# A larger schema, which only many categories make, is parsed each time and not kept.
+# A schema larger than this is parsed each time instead of being cached. Only many categories make one so large.
 _LARGEST_CACHED_SCHEMA = 1 << 20
-# Objects of these kinds are pickled block by block. Others might refer to each other, or to the frame that holds them.
+# Columns of these kinds of object are pickled block by block. Other objects might refer to each other, or to the frame
+# that holds them, so their frame is pickled whole.
 _SCALAR_OBJECTS = ("string", "bytes", "boolean", "decimal", "date", "time", "empty")
 
 if _IS_SUPPORTED:
@@ -37,12 +38,12 @@ if _IS_SUPPORTED:
     _MASKED = (pd.arrays.IntegerArray, pd.arrays.FloatingArray, pd.arrays.BooleanArray)
     _BACKED_BY_ARROW = (pd.arrays.ArrowStringArray, pd.arrays.ArrowExtensionArray)
     _INDEXES = (pd.Index, pd.DatetimeIndex, pd.TimedeltaIndex, pd.CategoricalIndex)
-    # pandas copies a block before writing to it if another live block shares its memory. Every assembled block is told
-    # that this one does, since stored bytes are read-only.
-    _SHARER = new_block(np.empty(0), BlockPlacement(slice(0, 0)), ndim=1)
+    # pandas copies a block before writing to it if another live block shares its memory. Stored bytes are read-only, so
+    # every assembled block is told that this block shares its memory.
+    _SHARING_BLOCK = new_block(np.empty(0), BlockPlacement(slice(0, 0)), ndim=1)
 
 _Reader = Callable[[Iterator[Any]], Any]
-"""Makes one array or index out of the next items."""
+"""A function that makes one array or index out of the next items."""
 
 
 class _DeclinedError(Exception):
@@ -58,7 +59,7 @@ class Splitter:
         self._kept: list[object] = []
 
     def split(self, frame: Any) -> list[Any] | None:
-        """The arguments from which `assemble` makes an equal frame or series, or `None` if it must be pickled."""
+        """Returns the arguments from which `assemble` rebuilds the value, or `None` if it must be pickled."""
         if not _IS_SUPPORTED or frame._attrs or not frame._flags.allows_duplicate_labels:
             return None
         try:
@@ -100,7 +101,7 @@ class Splitter:
 
 
 def reduce(value: Any, splitter: Splitter) -> Any:
-    """What `Pickler.reducer_override` should return for any object of pandas."""
+    """Returns what `Pickler.reducer_override` should return for any object of pandas."""
     if type(value) in (pd.DataFrame, pd.Series) and (items := splitter.split(value)) is not None:
         return assemble, tuple(items)
     if isinstance(value, pd.api.extensions.ExtensionDtype | pd.api.extensions.ExtensionArray):
@@ -189,7 +190,7 @@ def _index_reader(class_name: str, dtype: Any, name: object) -> _Reader:
 
 
 class _Assembler:
-    """A parsed schema."""
+    """A parsed schema, which assembles the frames or series that have that schema."""
 
     def __init__(self, schema: bytes) -> None:
         labels, (self._name, index_name), index_class, index_dtype, blocks = pickle.loads(schema)
@@ -209,13 +210,13 @@ class _Assembler:
         if self._columns is None:
             ((read, block_class, _),) = self._blocks
             block = block_class(read(items), BlockPlacement(slice(0, len(index))), 1)
-            block.refs.add_reference(_SHARER)
+            block.refs.add_reference(_SHARING_BLOCK)
             series = pd.Series._from_mgr(SingleBlockManager(block, index), [index])
             series._name = self._name
             return series
         blocks = tuple([block_class(read(items), places, 2) for read, block_class, places in self._blocks])
         for block in blocks:
-            block.refs.add_reference(_SHARER)
+            block.refs.add_reference(_SHARING_BLOCK)
         # Each frame has its own view of the labels, because an index's name can be changed.
         axes = [self._columns.view(), index]
         return pd.DataFrame._from_mgr(BlockManager(blocks, axes, verify_integrity=False), axes)
@@ -225,7 +226,7 @@ _cached_assembler = functools.lru_cache(maxsize=32)(_Assembler)
 
 
 def assemble(schema: bytes, *items: Any) -> Any:
-    """The frame or series that `Splitter.split` took apart."""
+    """Rebuilds the frame or series that `Splitter.split` took apart."""
     if not _IS_SUPPORTED:
         raise pickle.UnpicklingError(
             f"This frame was made with another release of pandas, and cannot be read with {pd.__version__}. "

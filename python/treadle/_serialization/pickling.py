@@ -64,7 +64,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
     def parts(self, value: object) -> list[Any]:
-        """The pickle, and then its out-of-band buffers."""
+        """Returns the value's pickle, followed by its out-of-band buffers."""
         try:
             self.dump(value)
             return [b"".join(self._chunks), *self._buffers]
@@ -78,14 +78,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._forget()
 
     def _forget(self) -> None:
-        self.memo: Any = {}  # `clear_memo` would keep the largest table, and wipe all of it each time.
+        self.memo: Any = {}  # `clear_memo` would keep the memo at its largest size, and wipe all of it each time.
         self.globals_ref.clear()
         self._chunks.clear()
         self._buffers.clear()
         self._tables = None
 
     def continue_from(self, start: PickledClass) -> None:
-        """Makes the next pickle define a class first, and then refer to that definition as if it had written it."""
+        """Makes the next pickle begin with the class that `start` has pickled, and refer to that definition."""
         self.memo = start.memo
         self.globals_ref.update(start.globals_ref)
         self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
@@ -110,11 +110,11 @@ class PickledClass(_Pickler):
     """A pickler that has written one class, such as a script's dataclass, and has kept its output and its memo."""
 
     def _forget(self) -> None:
-        """Other picklers continue from what this one has written."""
+        """Keeps everything, because other picklers continue from what this one has written."""
 
     @staticmethod
     def of(kind: type) -> PickledClass | None:
-        """Only for a class that may travel by value, and that is sure to be in the pickle of each of its instances."""
+        """Pickles the class, if it may travel by value and is sure to be in the pickle of each of its instances."""
         reduces_itself = any(
             getattr(kind, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
         )
@@ -125,7 +125,7 @@ class PickledClass(_Pickler):
         try:
             pickled.parts(kind)
         except SerializationError:
-            return None  # The error that the instance itself causes says more.
+            return None  # Pickling the instance will raise a more helpful error.
         # The extension learns of the refs inside a value as they are pickled, so those must be pickled for each value.
         return None if any(type(each) is ObjectRef for _, each in pickled.memo.copy().values()) else pickled
 
@@ -148,7 +148,7 @@ class DefinitionPickler(_Pickler):
         elif (
             reduced is NotImplemented and callable(obj) and isinstance(module := getattr(obj, "__module__", None), str)
         ):
-            self.modules.add(module)  # A function or a class that travels by name. Each instance names one too.
+            self.modules.add(module)  # This function or class travels by name. An instance's class is seen here too.
         return reduced
 
 
@@ -170,10 +170,11 @@ _idle_picklers: dict[bool, list[_Pickler]] = {False: [], True: []}
 def pickle_parts(
     value: object, classes: dict[type, PickledClass | None] | None = None, out_of_band: bool = True
 ) -> list[Any]:
-    """The pickle as `bytes`, and then a `PickleBuffer` for each buffer that was left out of it.
+    """Returns the value's pickle as `bytes`, followed by a `PickleBuffer` for each out-of-band buffer.
 
-    `classes` is shared by values between which no class can change. A script's class then is pickled once for all of
-    them, if each is an instance of it or a list or tuple that starts with one. Each pickle still has a copy of it.
+    `classes` is a cache that values may share if no class can change between them. A class that travels by value is
+    then pickled once for all the values that are instances of it, or are lists or tuples that start with one. Each
+    pickle still contains its own copy of the class.
     """
     idle = _idle_picklers[out_of_band]
     try:
@@ -192,6 +193,6 @@ def pickle_parts(
 
 
 def dumps(value: object) -> bytes:
-    """A pickle that has its buffers inside it."""
+    """Returns a pickle that has its buffers inside it."""
     pickled: bytes = pickle_parts(value, out_of_band=False)[0]
     return pickled

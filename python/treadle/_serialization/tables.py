@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from treadle._serialization.pandas_frames import Splitter
 
 LIBRARIES = ("pyarrow", "polars", "pandas")
-"""`Reducer` has something to say only about values whose class is in a module that starts with one of these."""
+"""`Reducer` handles only values whose class is in a module whose name starts with one of these."""
 
 _SIMPLE_POLARS_TYPES = frozenset(
     {f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)}
@@ -27,13 +27,13 @@ _SIMPLE_POLARS_TYPES = frozenset(
 
 
 class Reducer:
-    """Serves one pickle. Neighbouring pandas frames in it that share a schema store that schema once."""
+    """Reduces the tables inside one pickle. Consecutive pandas frames that share a schema store it only once."""
 
     def __init__(self) -> None:
         self._splitter: Splitter | None = None
 
     def reduce(self, value: Any) -> Any:
-        """What `Pickler.reducer_override` should return for the value: `NotImplemented` leaves it to its own class."""
+        """Returns what `Pickler.reducer_override` should return. `NotImplemented` leaves the value to its own class."""
         if (buffers := _native.table_buffers(value)) is not None:
             return _native.restore_table, tuple(map(PickleBuffer, buffers))
         match type(value).__module__.partition(".")[0]:
@@ -50,7 +50,10 @@ class Reducer:
 
 
 def _reduce_pyarrow(value: Any) -> Any:
-    """pyarrow pickles a table as its columns, and a column as its arrays, but an array with all of every buffer."""
+    """Trims an array to its own rows, because pyarrow would pickle the whole of each buffer.
+
+    Tables and columns need no help, because pyarrow pickles them as their arrays.
+    """
     import pyarrow as pa
 
     if type(value) is pa.FixedSizeListType:
@@ -62,7 +65,7 @@ def _reduce_pyarrow(value: Any) -> Any:
     try:
         value = pa.concat_arrays([value])
         if value.nbytes < value.get_total_buffer_size():
-            value = value.take(pa.array(range(len(value)), pa.int64()))  # Only this trims a dense union.
+            value = value.take(pa.array(range(len(value)), pa.int64()))  # Only `take` trims a dense union.
     except (pa.ArrowException, NotImplementedError):
         pass  # pyarrow cannot measure or copy every type, and the whole buffers are still a correct encoding.
     restore, arguments = value.__reduce__()
@@ -70,7 +73,10 @@ def _reduce_pyarrow(value: Any) -> Any:
 
 
 def _without_null_counts(data: Any) -> Any:
-    """pyarrow counts an array's nulls when it first needs them, and until then pickles -1. This always gives -1."""
+    """Sets every null count in a pickled array to -1, so that equal arrays give equal bytes.
+
+    pyarrow counts an array's nulls when it first needs them, and pickles -1 until then.
+    """
     match data:
         case (kind, rows, int(), offset, buffers, list(children), dictionary):
             children = list(map(_without_null_counts, children))
@@ -83,7 +89,10 @@ def _wrap_storage(extension_type: Any, storage: Any) -> Any:
 
 
 def _reduce_polars(value: Any) -> Any:
-    """Polars by itself would pickle the slice of a string column with all the strings of that column."""
+    """Pickles a frame as its columns.
+
+    Polars would pickle a slice of a string column with all of the column's strings.
+    """
     import polars as pl
 
     if type(value) is pl.DataFrame and value.width > 0:
@@ -92,7 +101,7 @@ def _reduce_polars(value: Any) -> Any:
 
 
 def polars_frame_maker() -> Callable[[Any], Any]:
-    """What makes a frame from an Arrow stream. `DataFrame` itself first tries ten other kinds of input."""
+    """Returns a function that makes a frame from an Arrow stream, without first trying other kinds of input."""
     import polars as pl
 
     try:

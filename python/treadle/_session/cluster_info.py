@@ -1,4 +1,4 @@
-"""The cluster's nodes and what they have."""
+"""Lists the cluster's nodes and their resources, in the forms that Ray uses."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, TypedDict
 from treadle import _native
 
 if TYPE_CHECKING:
-    from treadle._native_types import NodeListing
+    from treadle._native_types import MemberState
 
 
 class NodeInfo(TypedDict):
@@ -22,25 +22,25 @@ class NodeInfo(TypedDict):
     MetricsExportPort: int
     Resources: dict[str, float]
     Labels: dict[str, str]
-    # Ray has none of these.
+    # The remaining fields are Treadle's own.
     Address: str
     MetricsUrl: str
     Pid: int
-    State: str  # As in `treadle status`.
+    State: str  # The node's state, as `treadle status` shows it.
 
 
 def nodes() -> list[NodeInfo]:
-    """Every node that has been heard of, living or not."""
+    """Returns every node that this process's node has heard of, whether or not it is alive."""
     return [_describe(node) for node in _native.membership()]
 
 
 def cluster_resources() -> dict[str, float]:
-    """What the living nodes have, in all."""
+    """Returns the total resources of the nodes that are alive."""
     return _total(node["Resources"] for node in nodes() if node["Alive"])
 
 
 def available_resources() -> dict[str, float]:
-    """What no task or actor holds at the moment. A resource that is used up is left out."""
+    """Returns the resources that no task or actor holds at the moment. A resource that is used up is left out."""
     return _total(
         report["available"] | _memory(report, max(0, report["store_bytes"] - report["memory_bytes"]))
         for report in _native.reports()
@@ -48,17 +48,17 @@ def available_resources() -> dict[str, float]:
 
 
 def get_node_ip_address() -> str:
-    """The host by which other nodes reach this process's node. It is a name if the node was told to advertise one."""
+    """Returns the host by which other nodes reach this process's node. It is a name if the node advertises one."""
     return _native.identity()["address"].rpartition(":")[0].strip("[]")
 
 
-def _memory(node: NodeListing, store_bytes: int) -> dict[str, float]:
-    """As in Ray, "memory" is what the store leaves to the workers. No task can reserve any of it."""
+def _memory(node: MemberState, store_bytes: int) -> dict[str, float]:
+    """Returns Ray's two memory resources. "memory" is what the store leaves to the workers. No task can reserve it."""
     for_workers = max(0, node["memory_limit_bytes"] - node["store_bytes"])
     return {"memory": float(for_workers), "object_store_memory": float(store_bytes)}
 
 
-def _describe(node: NodeListing) -> NodeInfo:
+def _describe(node: MemberState) -> NodeInfo:
     host, alive = node["host"], node["status"] in ("alive", "degraded", "draining")
     return NodeInfo(
         NodeID=node["node_id"],

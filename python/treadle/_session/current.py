@@ -1,4 +1,4 @@
-"""What this process is running, beyond what the extension keeps track of."""
+"""What this worker is running at the moment, in addition to the current task, which the extension tracks."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ if TYPE_CHECKING:
 
 
 class Actor(NamedTuple):
-    """Holds no ref to the actor, which would keep it alive."""
+    """The actor that this worker hosts. It has no ref to the actor, because a ref would keep the actor alive."""
 
     id: str
     name: str | None
@@ -20,13 +20,13 @@ class Actor(NamedTuple):
 
 
 class ActorExit(BaseException):
-    """Ends the actor for good. Not an `Exception`, so that a method's own handlers let it through."""
+    """Ends the actor for good. It is not an `Exception`, so that a method's own handlers do not catch it."""
 
 
 actor: Actor | None = None
 gpu_ids: list[int | str] = []
-coroutine_task: ContextVar[Task | None] = ContextVar("treadle_task", default=None)
+task_of_coroutine: ContextVar[Task | None] = ContextVar("treadle_task", default=None)
 
 
-def ambient_task() -> Task | None:
-    return coroutine_task.get()
+def coroutine_task() -> Task | None:
+    return task_of_coroutine.get()

@@ -1,4 +1,8 @@
-"""Joining a cluster, and leaving it."""
+"""`init` and `shutdown`, which start and end this process's job.
+
+`init` connects to a cluster, or starts an embedded node if there is none. `shutdown` also runs when the process exits,
+so that an embedded node and its files never outlive the driver.
+"""
 
 from __future__ import annotations
 
@@ -11,15 +15,15 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from treadle import _native, _options
 from treadle._options import checks
-from treadle._runtime_env.job_setup import Setup
+from treadle._runtime_env.job_setup import JobSetup
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 
 if TYPE_CHECKING:
     from treadle._daemon import Node
-    from treadle._runtime_env.packages import Packed
-    from treadle._session.worker_output import Echo
+    from treadle._runtime_env.packages import PackedArchive
+    from treadle._session.worker_output import OutputPrinter
 
-# Ray's keywords for how it logs. Treadle has no Python logger.
+# These keywords configure Ray's Python logger. Treadle has none, so it accepts and ignores them.
 _LOGGING = {"configure_logging", "logging_format", "logging_level"}
 _UNSUPPORTED = {
     "_node_ip_address",
@@ -37,6 +41,8 @@ _UNSUPPORTED = {
 
 
 class SessionCache(Protocol):
+    """An object that caches something which is valid for only one session. See `reset_at_shutdown`."""
+
     def _end_session(self) -> None: ...
 
 
@@ -46,7 +52,7 @@ class _Driver:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.embedded: Node | None = None
-        self.echo: Echo | None = None
+        self.output_printer: OutputPrinter | None = None
         self.exiting = False
 
 
@@ -116,7 +122,7 @@ def init(
         if not _native.is_connected():
             packed = _pack(runtime_env)
             env_vars = dict(runtime_env.get("env_vars") or {})
-            setup = Setup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
+            setup = JobSetup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
             _begin_job(setup, packed)
@@ -140,7 +146,7 @@ def install_as_ray() -> None:
         _as_ray = True
 
 
-def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
+def _pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
     if runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
         return []
     from treadle._runtime_env import packages
@@ -148,14 +154,14 @@ def _pack(runtime_env: Mapping[str, Any]) -> list[Packed]:
     return packages.pack(runtime_env)
 
 
-def _begin_job(setup: Setup, packed: list[Packed]) -> None:
-    from treadle._session.worker_output import Echo
+def _begin_job(setup: JobSetup, packed: list[PackedArchive]) -> None:
+    from treadle._session.worker_output import OutputPrinter
 
     try:
-        # Until it has the roster, a driver whose node dies also knows of no other to move to.
+        # This also fetches the membership. Until it has that, a driver whose node dies knows of no other node.
         setup.check_nodes(_native.membership())
-        _native.set_job_setup(setup._replace(parcels=[each.ship() for each in packed]).encode())
-        _driver.echo = Echo()
+        _native.set_job_setup(setup._replace(code_packages=[each.ship() for each in packed]).encode())
+        _driver.output_printer = OutputPrinter()
     except BaseException:
         shutdown()
         raise
@@ -179,7 +185,7 @@ def _checked_size(
     return _options.merged({}, size)
 
 
-def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: Setup) -> None:
+def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup) -> None:
     if address == "local" or (address is None and size):
         _start_embedded_node(size, setup)
     elif size:
@@ -198,8 +204,8 @@ def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
     return True
 
 
-def _start_embedded_node(size: dict[str, Any], setup: Setup) -> None:
-    """It goes away, files included, at `shutdown` or when this process ends."""
+def _start_embedded_node(size: dict[str, Any], setup: JobSetup) -> None:
+    """Starts a node and connects to it. The node and its files go away at `shutdown`, or when this process ends."""
     from treadle import _daemon
 
     node = _daemon.Node("driver", setup.start_up_variables(), **_daemon.capacity(**size))
@@ -224,9 +230,9 @@ def is_initialized() -> bool:
 
 
 def shutdown() -> None:
-    """Ends this job: its tasks, actors and objects, and the node that `init` started, if any. `init` may follow.
+    """Ends this job, with its tasks, actors and objects, and stops the node that `init` started, if there is one.
 
-    Does nothing in a task or an actor, whose process is not theirs to disconnect.
+    `init` may be called again afterwards. Inside a task or an actor, this does nothing.
     """
     with _driver.lock:
         if _native.is_connected() and _native.identity()["is_worker"]:
@@ -234,9 +240,9 @@ def shutdown() -> None:
         _native.disconnect()
         while _caches:
             _caches.pop()._end_session()
-        echo, _driver.echo = _driver.echo, None
-        if echo is not None:
-            echo.finish()
+        output_printer, _driver.output_printer = _driver.output_printer, None
+        if output_printer is not None:
+            output_printer.finish()
         node, _driver.embedded = _driver.embedded, None
         if node is not None:
             node.stop()

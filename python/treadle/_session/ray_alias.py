@@ -1,7 +1,7 @@
 """Makes `import ray` give Treadle, for libraries that were written for Ray and cannot be edited.
 
-`ray.X` is `treadle.X` wherever Treadle has such a module. The modules in `_stand_ins` are the parts of Ray
-outside its Core API that Modin and Daft import. Any other module of Ray is absent, so importing it fails.
+`ray.X` is `treadle.X` wherever Treadle has such a module. `_stub_modules` supplies the parts of Ray outside its Core
+API that Modin and Daft import. Importing any other module of Ray fails.
 """
 
 from __future__ import annotations
@@ -27,7 +27,7 @@ _DRIVER_MODE, _WORKER_MODE = 0, 1
 
 
 def install() -> None:
-    """Applies to this process only. A second call does nothing."""
+    """Installs the alias in this process only. A second call does nothing."""
     if any(isinstance(finder, _Importer) for finder in sys.meta_path):
         return
     if "ray" in sys.modules:
@@ -36,7 +36,10 @@ def install() -> None:
 
 
 def _init(*args: Any, _memory: object = None, _redis_password: object = None, **keywords: Any) -> treadle.Context:
-    """Modin always passes these two. No task can reserve memory, and links are authenticated by the cluster's key."""
+    """Stands for `ray.init`, and ignores two keywords that Modin always passes.
+
+    Neither has a use here: no task can reserve memory, and links are authenticated by the cluster's key.
+    """
     return treadle.init(*args, **keywords)
 
 
@@ -49,7 +52,7 @@ class _GlobalWorker:
 
 
 def _hidden_progress_bar(*args: Any, **keywords: Any) -> Any:
-    """What a worker prints reaches its driver as whole lines, so a bar could not be redrawn."""
+    """Returns a disabled progress bar. A worker's output reaches its driver as whole lines, which cannot be redrawn."""
     from tqdm import tqdm
 
     keywords["disable"] = True
@@ -60,8 +63,8 @@ def _refuse_ray_data(*_args: object, **_keywords: object) -> NoReturn:
     raise UnsupportedError("Treadle does not support Ray Data. Keep the data in Modin, Daft or Dask.")
 
 
-def _stand_ins() -> dict[str, dict[str, object]]:
-    """The attributes of each module, by its name."""
+def _stub_modules() -> dict[str, dict[str, object]]:
+    """Returns the attributes of each stub module, by the module's name."""
     return {
         "ray": {
             "__all__": treadle.__all__,
@@ -73,7 +76,8 @@ def _stand_ins() -> dict[str, dict[str, object]]:
         },
         "ray._private": {},
         "ray._private.services": {"get_node_ip_address": treadle.util.get_node_ip_address},
-        # Daft asks where an actor is so as to prefer a near one. No process knows that of every actor.
+        # Daft asks where an actor is in order to prefer a near one. No process knows that of every actor, so the stub
+        # always says that the node is unknown.
         "ray._private.state": {"actors": lambda _actor_id: {"Address": {"NodeID": None}}},
         "ray._private.worker": {"global_worker": _GlobalWorker()},
         "ray.autoscaler": {},
@@ -90,27 +94,27 @@ class _Importer(Loader):
     """Finds and loads `ray` and its submodules, ahead of a real Ray if one is installed."""
 
     def __init__(self) -> None:
-        self._stand_ins = _stand_ins()
+        self._stub_modules = _stub_modules()
 
     def find_spec(self, name: str, _path: Sequence[str] | None, _target: ModuleType | None = None) -> ModuleSpec | None:
-        if name in self._stand_ins:
+        if name in self._stub_modules:
             return ModuleSpec(name, self, is_package=True)
         if not name.startswith("ray."):
             return None
-        with contextlib.suppress(ModuleNotFoundError):  # Treadle lacks the parent too.
+        with contextlib.suppress(ModuleNotFoundError):  # Raised if Treadle lacks even the parent package.
             if importlib.util.find_spec(_own_name(name)):
                 return ModuleSpec(name, self)
         return None
 
     def exec_module(self, module: ModuleType) -> None:
         name = module.__name__
-        if name not in self._stand_ins:
-            # The same module under a second name, since a copy would have classes of its own.
+        if name not in self._stub_modules:
+            # This must be the same module under a second name, because a copy would define its own classes.
             sys.modules[name] = importlib.import_module(_own_name(name))
             return
-        vars(module).update(self._stand_ins[name])
-        for child in self._stand_ins:
-            if child.rpartition(".")[0] == name:  # Ray's own are there after `import ray` alone.
+        vars(module).update(self._stub_modules[name])
+        for child in self._stub_modules:
+            if child.rpartition(".")[0] == name:  # In Ray, `import ray` alone makes these submodules available.
                 importlib.import_module(child)
 
 

@@ -7,25 +7,27 @@ import sys
 import threading
 
 from treadle import _native
-from treadle._terminal import harmless
+from treadle._terminal import escape_for_terminal
 
 _FINISH_SECONDS = 2.0
 
 
-class Echo:
-    """Serves one session. It is Python that writes, so that a notebook shows the lines too."""
+class OutputPrinter:
+    """Prints the lines of one session. They go through Python's own streams, so that a notebook shows them too."""
 
     def __init__(self) -> None:
-        self._thread = threading.Thread(target=_run, args=[_native.Printout()], name="treadle-echo", daemon=True)
+        self._thread = threading.Thread(
+            target=_run, args=[_native.PrintedLinesReceiver()], name="treadle-echo", daemon=True
+        )
         self._thread.start()
 
     def finish(self) -> None:
-        """Once the session has ended, waits for the last lines to be shown."""
+        """Waits for the last lines to be shown. Call this after the session has ended."""
         self._thread.join(_FINISH_SECONDS)
 
 
-def _run(printout: _native.Printout) -> None:
-    while batch := printout.take():
+def _run(receiver: _native.PrintedLinesReceiver) -> None:
+    while batch := receiver.take():
         for label, is_stderr, lines, omitted in batch:
             _show(label, is_stderr, lines)
             if omitted:
@@ -33,9 +35,9 @@ def _run(printout: _native.Printout) -> None:
 
 
 def _show(label: str, is_stderr: bool, lines: list[str]) -> None:
-    stream, prefix = sys.stderr if is_stderr else sys.stdout, f"({harmless(label)}) "
+    stream, prefix = sys.stderr if is_stderr else sys.stdout, f"({escape_for_terminal(label)}) "
     # A progress bar redraws itself after each carriage return, so only its last state is worth a line.
-    text = "".join(prefix + harmless(line.rstrip("\r").rpartition("\r")[2]) + "\n" for line in lines)
+    text = "".join(prefix + escape_for_terminal(line.rstrip("\r").rpartition("\r")[2]) + "\n" for line in lines)
     encoding = getattr(stream, "encoding", None) or "utf-8"
     with contextlib.suppress(OSError, ValueError, AttributeError):  # The stream is closed, or there is none.
         stream.write(text.encode(encoding, "backslashreplace").decode(encoding))

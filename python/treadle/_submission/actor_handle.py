@@ -1,4 +1,4 @@
-"""Handles to actors, and their methods."""
+"""`ActorHandle` and `ActorMethod`, through which a program calls an actor."""
 
 from __future__ import annotations
 
@@ -26,7 +26,7 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
     def options(
         self, *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
     ) -> ActorMethod:
-        """The same method, with these options in place of its own."""
+        """Returns the same method, with these options in place of its own."""
         given = _options.checked("method", options if num_returns is None else {"num_returns": num_returns, **options})
         return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
 
@@ -35,10 +35,14 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
 
 
 class ActorHandle(Generic[T_co]):
-    """Calls an actor: `handle.method.remote(...)`. It can be passed anywhere, and the actor ends with the last one."""
+    """Calls an actor, as in `handle.method.remote(...)`.
+
+    A handle can be passed to any task or actor. The actor ends when its last handle is gone and its calls have
+    finished.
+    """
 
     def __init__(self, actor: ObjectRef[Any], interface: bytes) -> None:
-        # Named so as not to hide any of the actor's methods.
+        # These attributes have a prefix so that they do not hide any of the actor's methods.
         self._treadle_ref = actor
         self._treadle_interface = interface
 
@@ -46,7 +50,7 @@ class ActorHandle(Generic[T_co]):
         interface = Interface.decode(self._treadle_interface)
         if name not in interface.methods:
             raise AttributeError(f"The actor class {interface.class_name} has no method '{name}'.")
-        # The method holds the ref and not this handle: with no cycle, the actor ends as soon as the handle goes.
+        # The method holds the actor's ref and not this handle. With no cycle, the actor ends when the handle goes.
         method = vars(self)[name] = ActorMethod(self._treadle_ref, self._treadle_interface, name, {})
         return method
 
@@ -55,7 +59,7 @@ class ActorHandle(Generic[T_co]):
 
     @property
     def _actor_id(self) -> bytes:
-        """Private in Ray too, but its only way to tell a handle's id: `handle._actor_id.hex()`."""
+        """The actor's id. It is private in Ray too, but `handle._actor_id.hex()` is the only way to get it there."""
         return self._treadle_ref.task_id()
 
     def __reduce__(self) -> tuple[Any, ...]:

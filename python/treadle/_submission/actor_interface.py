@@ -1,4 +1,4 @@
-"""What a handle knows of its actor's class: enough to check and submit calls, and none of the class's code."""
+"""Describes an actor's class for its handles: enough to check and submit calls, with none of the class's code."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ from treadle._session.current import ActorExit
 from treadle._submission import templates
 from treadle._submission.signature import Signature, is_async, yields
 
-# Where `@method` leaves its options on a function.
+# The attribute in which `@method` stores its options on a function.
 OPTIONS_ATTRIBUTE = "__treadle_options__"
 _MOST_TEMPLATES = 1024
 
@@ -63,7 +63,7 @@ def methods_of(cls: type) -> dict[str, Method]:
 
 
 class Interface:
-    """Shared by all handles in this process to actors of one class, so that they share templates too."""
+    """The methods of one actor class. All of a process's handles to such actors share it, and so share templates."""
 
     def __init__(self, class_name: str, class_id: bytes, methods: dict[str, Method], defaults: Options) -> None:
         self.class_name = class_name
@@ -81,7 +81,7 @@ class Interface:
         return Interface(*pickle.loads(encoded))
 
     def submitter(self, actor: _native.ObjectRef[Any], name: str, overrides: Options) -> Callable[..., Any]:
-        key = (name, templates.frozen(overrides))
+        key = (name, templates.as_cache_key(overrides))
         cached = self._templates.get(key)
         if cached is None:
             if len(self._templates) >= _MOST_TEMPLATES:
@@ -100,6 +100,6 @@ class Interface:
             retries=options.get("max_task_retries", 0),
             may_be_passed=options["allow_out_of_order_execution"],
             check=method.signature.check,
-            **templates.calling(options, method.yields, name),
+            **templates.call_keywords(options, method.yields, name),
         )
         return template, templates.streams(options, method.yields)

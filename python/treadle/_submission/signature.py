@@ -1,4 +1,4 @@
-"""Checking a call's arguments when it is submitted, rather than when it runs."""
+"""Checks a call's arguments when the call is submitted, so that a mistake is raised where it was made."""
 
 from __future__ import annotations
 
@@ -11,12 +11,12 @@ _MOST_SHAPES = 64
 
 
 class Signature:
-    """Parameters without their defaults and annotations, which need not be picklable."""
+    """A function's parameters. Their defaults and annotations are left out, because those may not be picklable."""
 
     def __init__(self, name: str, function: Callable[..., object], skip_self: bool = False) -> None:
         try:
             parameters = list(inspect.signature(function).parameters.values())
-        except (TypeError, ValueError):  # Native code need not say what it takes.
+        except (TypeError, ValueError):  # A native function may not declare its parameters.
             parameters = [Parameter("args", Parameter.VAR_POSITIONAL), Parameter("kwargs", Parameter.VAR_KEYWORD)]
         if skip_self and parameters and parameters[0].kind != Parameter.VAR_POSITIONAL:
             del parameters[0]

@@ -1,4 +1,4 @@
-"""`.remote(...)`: its types, and how it gets out of the way after the first call."""
+"""The base class that gives remote functions, actor classes and actor methods their `.remote(...)`."""
 
 from __future__ import annotations
 
@@ -19,9 +19,10 @@ E = TypeVar("E")
 
 
 class Submitter(Generic[Target_co, Out_co]):
-    """Something that `.remote(...)` calls, giving an `Out_co`.
+    """Something whose `.remote(...)` submits a call of `Target_co`, and returns an `Out_co`.
 
-    No type can say "these parameters, each also as a ref", so calls with refs are spelled out by their length.
+    Python's types cannot say "these parameters, each of which may also be a ref". So there is one overload for each
+    number of positional arguments.
     """
 
     _name: str
@@ -70,7 +71,8 @@ class Submitter(Generic[Target_co, Out_co]):
     ) -> Out: ...
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Submits a call, and returns at once. A ref given as a whole argument is replaced by its value."""
-        # The attribute hides this method, so that later calls go straight to native code.
+        # The first call stores the native template as an instance attribute that hides this method, so later calls run
+        # no Python code here.
         submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepare())
         return submit(*args, **kwargs)
 

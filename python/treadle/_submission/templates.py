@@ -1,4 +1,4 @@
-"""From checked options to the extension's templates, which do the submitting."""
+"""Turns a function or a class, and its checked options, into the extension's templates, which submit the tasks."""
 
 from __future__ import annotations
 
@@ -17,41 +17,50 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 class Definition:
-    """A function or class. Each copy of it is pickled at its first call in a session, which binds its globals."""
+    """The function or class behind `@remote`.
+
+    Each copy of a definition is pickled at its first call in a session, which fixes the values of its globals.
+    """
 
     def __init__(self, target: Any) -> None:
         self.target = target
         self.id = os.urandom(16)
         self._pickled: tuple[bytes, _native.Function] | None = None
-        self._ancestor: bytes | None = None
-        self._imports_libraries = False  # Known once it has been pickled.
+        self._ancestor_id: bytes | None = None
+        self._imports_libraries = False  # This is set when the definition is pickled.
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_pickled": None, "_ancestor": self._recurring_id(), "_imports_libraries": False}
+        return vars(self) | {"_pickled": None, "_ancestor_id": self._id_in_recursion(), "_imports_libraries": False}
 
     def pickled(self) -> tuple[bytes, _native.Function]:
-        """With the id under which nodes and workers keep it. Copies whose globals differ must not share one."""
+        """Returns the id under which nodes and workers cache the definition, and its pickle.
+
+        The id includes the pickle's digest, because copies whose globals differ must not share an id.
+        """
         if self._pickled is None:
             pickler = DefinitionPickler()
             function = _native.Function(self.target, pickler.dumps)
             self._imports_libraries = preloading.imports_libraries(pickler.modules)
-            self._pickled = self._recurring_id() or self.id[:8] + function.digest, function
+            self._pickled = self._id_in_recursion() or self.id[:8] + function.digest, function
             lifecycle.reset_at_shutdown(self)
         return self._pickled
 
     def preload(self, options: Options) -> bytes:
-        """What a worker that is started for it should have imported already. Call `pickled` first."""
+        """Returns the preload request for a worker that is started for this definition. Call `pickled` first."""
         return preloading.request(options.get("num_cpus", 1)) if self._imports_libraries else b""
 
-    def _recurring_id(self) -> bytes | None:
-        """A task that submits itself, directly or through others, would otherwise define itself anew at each level."""
+    def _id_in_recursion(self) -> bytes | None:
+        """Returns the id under which this function is already running further up the chain of tasks, if it is.
+
+        Without this, a function that submits itself, directly or through others, would get a new id at each level.
+        """
         task = _native.current_task()
         if task is not None and task.kind == "function" and task.function_id.startswith(self.id[:8]):
             return task.function_id
-        return self._ancestor
+        return self._ancestor_id
 
     def _end_session(self) -> None:
-        self.id, self._pickled, self._ancestor = os.urandom(16), None, None
+        self.id, self._pickled, self._ancestor_id = os.urandom(16), None, None
 
 
 class CallDetails(NamedTuple):
@@ -74,8 +83,8 @@ def details_of(task: _native.Task) -> Any:
     return pickle.loads(task.details) if task.details else CallDetails()
 
 
-def placement(options: Options, default_cpus: float) -> dict[str, Any]:
-    """The keywords of a `Template` that say where it may run."""
+def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
+    """Returns the keywords of a `Template` that say where its tasks may run."""
     strategy = options.get("scheduling_strategy")
     demand = {"CPU": options.get("num_cpus", default_cpus), "GPU": options.get("num_gpus", 0)}
     keywords = {"resources": {**options.get("resources", {}), **demand}, "spread": strategy == "SPREAD"}
@@ -84,8 +93,8 @@ def placement(options: Options, default_cpus: float) -> dict[str, Any]:
     return keywords
 
 
-def calling(options: Options, yields: bool, method: str = "") -> dict[str, Any]:
-    """The keywords of a `Template` that functions and methods share."""
+def call_keywords(options: Options, yields: bool, method: str = "") -> dict[str, Any]:
+    """Returns the keywords of a `Template` that functions and methods have in common."""
     retried = options.get("retry_exceptions", False)
     details = CallDetails(method, (Exception,) if retried is True else tuple(retried or ()))
     return {
@@ -105,10 +114,10 @@ def submitter(template: _native.Template, streaming: bool) -> Callable[..., Any]
     return template
 
 
-def frozen(value: Any) -> Hashable:
-    """Checked options, as a key."""
+def as_cache_key(value: Any) -> Hashable:
+    """Turns checked options into a hashable value, for use as a cache's key."""
     if isinstance(value, Mapping):
-        return tuple([(name, frozen(item)) for name, item in value.items()])
+        return tuple([(name, as_cache_key(item)) for name, item in value.items()])
     if isinstance(value, NodeAffinitySchedulingStrategy):
         return value.node_id, value.soft
     return tuple(value) if isinstance(value, list) else value

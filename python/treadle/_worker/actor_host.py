@@ -1,4 +1,4 @@
-"""Keeps an actor's instance in its worker, and decides on which thread each call runs."""
+"""Holds an actor's instance in its worker, and decides on which thread each of its calls runs."""
 
 from __future__ import annotations
 
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 
 class ActorHost:
-    """Runs one call at a time, on the main thread."""
+    """Hosts an actor whose calls run one at a time, on the main thread. Other hosts derive from it."""
 
     def __init__(self, cls: Callable[..., object]) -> None:
         self._class = _private_subclass(cls)
@@ -29,10 +29,10 @@ class ActorHost:
         self._names: dict[bytes, str] = {}
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
-        self._adopt(self._class(*args, **kwargs))
+        self._set_instance(self._class(*args, **kwargs))
 
-    def _adopt(self, instance: object) -> None:
-        """Binds the class's methods once, so that no attribute of the instance can hide one from its callers."""
+    def _set_instance(self, instance: object) -> None:
+        """Keeps the instance, and binds its methods now, so that no attribute of the instance can later hide one."""
         view = super(self._class, instance) if isinstance(instance, self._class) else instance
         self._instance = instance
         self._methods = {name: partial(function, instance) for name, function in BUILT_IN.items()}
@@ -40,14 +40,14 @@ class ActorHost:
         self._methods |= {name: getattr(view, name) for name, _ in members if hasattr(view, name)}
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
-        """What the main thread should call for this task, or `None` if the task was handed to another thread."""
+        """Returns what the main thread should call for this task, or `None` if another thread has it."""
         return self._method(task)
 
     def cancel(self, task_id: str) -> None:
-        """Only a coroutine can be interrupted."""
+        """Does nothing, because only a coroutine can be interrupted. Other methods poll `is_canceled()`."""
 
     def close(self) -> None:
-        """The actor is ending in good order."""
+        """Calls the actor's `__ray_shutdown__`, if it has one. The worker calls this when the actor ends normally."""
         instance, self._instance, self._methods = self._instance, None, {}
         if clean_up := getattr(instance, "__ray_shutdown__", None):
             self._clean_up(clean_up)
@@ -63,7 +63,11 @@ class ActorHost:
 
 
 def _private_subclass(cls: Any) -> type[Any]:
-    """Unpickling an argument that carries a class resets that class's attributes. This one's are out of its reach."""
+    """Returns a subclass that no pickle refers to.
+
+    Unpickling an argument that carries a class resets the attributes of that class. State that the actor keeps on this
+    subclass is safe from that.
+    """
     names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__, "__doc__": cls.__doc__}
     return types.new_class(cls.__name__, (cls,), exec_body=lambda body: body.update(names))
 
@@ -92,10 +96,10 @@ class ThreadedHost(ActorHost):
                 if self._unstarted:
                     self._idle.release()
         except BaseException:
-            abandon()
+            crash_worker()
 
 
-def abandon() -> None:
-    """A call could not be ended, so its caller would wait for ever. The worker's death tells it."""
+def crash_worker() -> None:
+    """Ends the worker after an error that kept a call from being finished. The caller would otherwise wait for ever."""
     traceback.print_exc()
     os._exit(1)

@@ -1,4 +1,4 @@
-"""Hosts an actor that has `async def` methods. Imported on first use, since asyncio is slow to load."""
+"""Hosts an actor that has `async def` methods. This module is imported on first use, since asyncio is slow to load."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle._session import current
-from treadle._worker.actor_host import ActorHost, abandon
+from treadle._worker.actor_host import ActorHost, crash_worker
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -32,7 +32,7 @@ class AsyncHost(ActorHost):
     async def _construct_awaiting(self, /, *args: Any, **kwargs: Any) -> None:
         instance = self._class.__new__(self._class, *args, **kwargs)
         await instance.__init__(*args, **kwargs)
-        self._adopt(instance)
+        self._set_instance(instance)
 
     def dispatch(self, task: Task) -> None:
         self._loop.call_soon_threadsafe(self._start, task)
@@ -44,13 +44,13 @@ class AsyncHost(ActorHost):
         self._on_loop(method)
 
     def _on_loop(self, function: Callable[[], object]) -> None:
-        """Calls it there, awaits it if it is async, and raises here whatever it raised."""
+        """Runs `function` on the event loop, awaits its result if it is a coroutine, and raises its error here."""
 
         async def attempt() -> BaseException | None:
             try:
                 if inspect.iscoroutine(result := function()):
                     await result
-            except BaseException as error:  # A `SystemExit` would stop the loop.
+            except BaseException as error:  # A `SystemExit` that escaped would stop the loop.
                 return error
             return None
 
@@ -63,27 +63,27 @@ class AsyncHost(ActorHost):
             while True:  # The actor's own code may stop the loop, and later calls still need it.
                 self._loop.run_forever()
         except BaseException:
-            abandon()
+            crash_worker()
 
     def _start(self, task: Task) -> None:
         call = self._calls[task.id] = self._loop.create_task(self._serve(task))
         call.add_done_callback(partial(self._forget, task))
 
     def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
-        if self._calls.get(task.id) is call:  # Otherwise it has been retried already.
+        if self._calls.get(task.id) is call:  # If not, a retry of the task has taken its place.
             del self._calls[task.id]
-        if call.cancelled():  # Before it began, so `_serve` never ran.
+        if call.cancelled():  # The call was cancelled before it began, so `_serve` never ran to end the task.
             try:
                 task.fail(asyncio.CancelledError())
             except BaseException:
-                abandon()
+                crash_worker()
 
     def _interrupt(self, task_id: str) -> None:
         if call := self._calls.get(task_id):
             call.cancel()
 
     async def _serve(self, task: Task) -> None:
-        current.coroutine_task.set(task)
+        current.task_of_coroutine.set(task)
         try:
             try:
                 result = await self._call(task)
@@ -92,7 +92,7 @@ class AsyncHost(ActorHost):
             else:
                 task.finish(result)
         except BaseException:
-            abandon()
+            crash_worker()
 
     async def _call(self, task: Task) -> object:
         if task.cancelled:
@@ -112,9 +112,11 @@ class AsyncHost(ActorHost):
         if isinstance(result, AsyncIterable):
             async for item in result:
                 task.yield_item(item)
-                await asyncio.sleep(0)  # It may never await, and other calls and its cancellation need a turn.
+                # The generator may never await, so the loop is given a turn to run other calls and to deliver a
+                # cancellation.
+                await asyncio.sleep(0)
         else:
-            for item in result:  # Like any plain method, it runs with no other call in between.
+            for item in result:  # Like any plain method, a plain generator runs with no other call in between.
                 task.yield_item(item)
                 if task.cancelled:
                     raise asyncio.CancelledError

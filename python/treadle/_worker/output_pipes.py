@@ -1,6 +1,7 @@
-"""The pipes that stand in for a worker's standard output and error.
+"""The pipes that replace a worker's standard output and standard error.
 
-The worker reads them itself. The zygote holds them open too, to find what a worker wrote just before it crashed.
+The worker reads them itself. The zygote also holds them open, so that it can read what a worker wrote just before it
+crashed.
 """
 
 from __future__ import annotations
@@ -15,9 +16,9 @@ _PIPE_BYTES = 1 << 20
 _QUOTED_CHARACTERS = 500
 
 
-class Pipes:
+class OutputPipes:
     def __init__(self) -> None:
-        """Before the fork."""
+        """Creates the pipes. The zygote does this before it forks the worker."""
         self._readers: list[int] = []
         self._writers: list[int] = []
         try:
@@ -31,14 +32,17 @@ class Pipes:
             raise
 
     def attach(self) -> tuple[int, int, int]:
-        """In the worker. Closes every other descriptor of the zygote's, and returns the reading ends and the log."""
+        """Redirects the new worker's output to the pipes, and closes every other descriptor that it has inherited.
+
+        Returns the reading ends of the two pipes, and the node's log.
+        """
         log = os.dup(_STDOUT)
         for writer, standard in zip(self._writers, (_STDOUT, _STDERR), strict=True):
             os.dup2(writer, standard)
         kept = sorted([_STDERR, log, *self._readers])
         for below, above in zip(kept, [*kept[1:], os.sysconf("SC_OPEN_MAX")], strict=True):
             os.closerange(below + 1, above)
-        # Not the zygote's own streams, which may have found that they could seek.
+        # The zygote's stream objects are not reused, because they may have cached that their file is seekable.
         sys.stdout = sys.__stdout__ = _by_line(_STDOUT)  # type: ignore[misc]
         sys.stderr = sys.__stderr__ = _by_line(_STDERR)  # type: ignore[misc]
         return self._readers[0], self._readers[1], log
@@ -52,11 +56,12 @@ class Pipes:
         while self._readers:
             os.close(self._readers.pop())
 
-    def last_words(self, pid: int) -> str:
-        """In the zygote, once the worker has ended. Logs what it had not passed on, and returns the end of that."""
+    def unrelayed_output(self, pid: int) -> str:
+        """Logs the output that an ended worker had not relayed, and returns the end of it. The zygote calls this."""
         unread = b""
         for reader in self._readers:
-            with contextlib.suppress(BlockingIOError):  # A child of the worker's still has the other end.
+            # The pipe is empty, but a child of the worker still has it open.
+            with contextlib.suppress(BlockingIOError):
                 unread += os.read(reader, _PIPE_BYTES)
         self.close()
         text = unread.decode(errors="replace").rstrip()

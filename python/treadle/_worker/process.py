@@ -1,4 +1,4 @@
-"""A worker process: takes on its job's environment, and then runs functions or hosts one actor."""
+"""A worker process, which applies its job's settings, and then either runs functions or hosts one actor."""
 
 from __future__ import annotations
 
@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
 from treadle._runtime_env.code_cache import CodeCache
-from treadle._runtime_env.job_setup import Setup
+from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
@@ -26,24 +26,24 @@ _LONGEST_LABEL = 100
 _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 
 
-class _Devices:
+class _ResourceVariables:
     """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
 
-    def __init__(self, setup: Setup) -> None:
+    def __init__(self, setup: JobSetup) -> None:
         visible = os.environ.get("CUDA_VISIBLE_DEVICES", "")
-        # A job that names its own keeps them for the tasks that ask for none.
-        self._unasked = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
+        # If the job sets CUDA_VISIBLE_DEVICES itself, the tasks that ask for no GPU keep the job's value.
+        self._gpus_by_default = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
         self._node_gpus = visible.split(",") if visible else []
         self._thread_counts = [name for name in _THREAD_COUNTS if name not in os.environ]
-        self._granted: tuple[list[int], int] | None = None
+        self._last_set: tuple[list[int], int] | None = None
 
-    def grant(self, task: Task) -> None:
+    def set_for(self, task: Task) -> None:
         gpus, threads = task.gpus, max(1, int(task.resources.get("CPU", 0)))
-        if (gpus, threads) == self._granted:
+        if (gpus, threads) == self._last_set:
             return
-        self._granted = gpus, threads
+        self._last_set = gpus, threads
         current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
-        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, current.gpu_ids)) or self._unasked
+        os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, current.gpu_ids)) or self._gpus_by_default
         os.environ.update(dict.fromkeys(self._thread_counts, str(threads)))
 
 
@@ -52,21 +52,21 @@ class _Worker:
         self._code_cache = code_cache
         self._unrelayed: tuple[int, int, int] | None = output
         self._label = f"pid={os.getpid()}, node={_native.identity()['address']}"
-        self._devices: _Devices | None = None
+        self._resource_variables: _ResourceVariables | None = None
         self._host: ActorHost | None = None
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
             return self._host.dispatch(task)
         self._label_output(task)
-        if self._devices is None:
-            setup = Setup.of_this_job()
-            setup.adopt(self._code_cache)
+        if self._resource_variables is None:
+            setup = JobSetup.of_this_job()
+            setup.apply(self._code_cache)
             if setup.as_ray:
                 install_as_ray()
-            self._devices = _Devices(setup)
-        # Before the function is unpickled, since that imports the libraries that read these settings.
-        self._devices.grant(task)
+            self._resource_variables = _ResourceVariables(setup)
+        # This must come before the function is unpickled, which imports the libraries that read these settings.
+        self._resource_variables.set_for(task)
         target: Callable[..., object] = task.function()
         if task.kind == "function":
             return target
@@ -83,7 +83,7 @@ class _Worker:
             _native.label_output(label)
         else:
             output, self._unrelayed = self._unrelayed, None
-            _native.relay_output(output, label, Setup.of_this_job().log_to_driver)
+            _native.relay_output(output, label, JobSetup.of_this_job().log_to_driver)
 
     def cancel(self, task_id: str) -> None:
         if self._host is not None:
@@ -103,7 +103,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
 
 
 def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None] | None:
-    """The error as its readers will get it, whether to retry, and the non-final loss that caused it, if one did.
+    """Returns the pickled error, whether to retry the task, and the non-final loss that caused it, if one did.
 
     Returns `None` to end the actor for good.
     """
@@ -118,7 +118,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
 
 
 def _crash(request: SystemExit) -> NoReturn:
-    """`sys.exit` ends the process, from whichever thread, and that counts as any other crash."""
+    """Ends the process for a `sys.exit` on any thread. The node treats that like any other crash of a worker."""
     if not isinstance(request.code, int | None):
         print(request.code, file=sys.stderr)
     _flush_output()
@@ -128,7 +128,7 @@ def _crash(request: SystemExit) -> NoReturn:
 
 def _flush_output() -> None:
     for stream in (sys.stdout, sys.stderr):
-        with contextlib.suppress(OSError, ValueError):  # Nobody is reading, or a task closed it.
+        with contextlib.suppress(OSError, ValueError):  # The pipe has no reader, or a task has closed the stream.
             stream.flush()
     _native.drain_output()
 
@@ -136,7 +136,7 @@ def _flush_output() -> None:
 def main(
     socket: str, key_file: str, node_id: str, number: int, code_cache: CodeCache, output: tuple[int, int, int]
 ) -> None:
-    """For a child of the zygote. Python has already given `random` a new seed, as it does after any fork."""
+    """Runs a worker in a new child of the zygote. Python has already reseeded `random`, as it does after any fork."""
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     try:

@@ -1,8 +1,8 @@
-"""The process that a node's workers are forked from: `python -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
+"""The process that workers are forked from: `python -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to its standard input, and reads `exit N REASON` and `stopped N` from
-descriptor 3. It never starts a thread, so that a child inherits no lock that is held. A node may have several, which
-differ in the libraries that they have imported (`_preloading`).
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `exit N REASON` and `stopped N` from the
+zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that is held. A node may have
+several zygotes, which differ in the libraries that they have imported (see `_runtime_env.preloading`).
 """
 
 from __future__ import annotations
@@ -20,34 +20,34 @@ from typing import NamedTuple, NoReturn
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._worker import process
-from treadle._worker.output_pipes import Pipes
+from treadle._worker.output_pipes import OutputPipes
 
-_ORDERS = 0
+_COMMANDS = 0
 _REPORTS = 3
-_SWEEP_SECONDS = 15.0
-# Imported once here, rather than once in every worker: they are light, and most tasks end up needing them.
+_EVICT_EVERY_SECONDS = 15.0
+# These modules are light, and most tasks need them, so they are imported once here instead of in every worker.
 _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "struct", "zlib")
 
 
 class _Child(NamedTuple):
     number: int
-    pipes: Pipes
+    pipes: OutputPipes
 
 
 class Zygote:
     def __init__(self, socket: str, key_file: str, node_id: str) -> None:
         self._node = (socket, key_file, node_id)
-        self._children: dict[int, _Child] = {}  # By pid.
+        self._children: dict[int, _Child] = {}  # The key is the child's pid.
         self._code_cache = CodeCache(os.path.dirname(socket))
         self._child_ended, self._wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def serve(self) -> None:
-        """Obeys the node until it is gone, and leaves no child behind."""
+        """Carries out the node's commands until the node is gone, and then kills every remaining worker."""
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGCHLD, lambda _number, _frame: None)
         signal.set_wakeup_fd(self._wake_up, warn_on_full_buffer=False)
         try:
-            self._obey_orders()
+            self._run_commands()
         except BrokenPipeError:
             pass  # The node died while a report was on its way.
         finally:
@@ -55,31 +55,31 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._children:
                 os.waitpid(pid, 0)
-            self._code_cache.sweep(keep_seconds=0)
+            self._code_cache.evict_unused(keep_seconds=0)
 
-    def _obey_orders(self) -> None:
-        unfinished, swept_at = b"", time.monotonic()
+    def _run_commands(self) -> None:
+        unfinished, evicted_at = b"", time.monotonic()
         while True:
-            readable, _, _ = select.select([_ORDERS, self._child_ended], [], [], _SWEEP_SECONDS)
-            if time.monotonic() - swept_at >= _SWEEP_SECONDS:
-                self._code_cache.sweep()
-                swept_at = time.monotonic()
+            readable, _, _ = select.select([_COMMANDS, self._child_ended], [], [], _EVICT_EVERY_SECONDS)
+            if time.monotonic() - evicted_at >= _EVICT_EVERY_SECONDS:
+                self._code_cache.evict_unused()
+                evicted_at = time.monotonic()
             if self._child_ended in readable:
                 os.read(self._child_ended, 65536)
                 self._reap()
-            if _ORDERS in readable:
-                received = os.read(_ORDERS, 65536)
+            if _COMMANDS in readable:
+                received = os.read(_COMMANDS, 65536)
                 if not received:
                     return
-                *orders, unfinished = (unfinished + received).split(b"\n")
-                for order in orders:
-                    verb, number = order.split()
+                *commands, unfinished = (unfinished + received).split(b"\n")
+                for command in commands:
+                    verb, number = command.split()
                     {b"fork": self._fork, b"kill": self._kill}[verb](int(number))
 
     def _fork(self, number: int) -> None:
         pipes = None
         try:
-            pipes = Pipes()
+            pipes = OutputPipes()
             pid = os.fork()
         except OSError as error:
             if pipes is not None:
@@ -101,16 +101,16 @@ class Zygote:
             pid, status = os.waitpid(-1, os.WNOHANG | os.WUNTRACED)
             if pid == 0:
                 return
-            if pid not in self._children:  # A script that started this Python may have left it others.
+            if pid not in self._children:  # A wrapper script that exec'd this Python may have left it other children.
                 continue
             if os.WIFSTOPPED(status):
                 os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
             else:
                 child = self._children.pop(pid)
-                _report(child.number, _describe(pid, status, child.pipes.last_words(pid)))
+                _report(child.number, _describe(pid, status, child.pipes.unrelayed_output(pid)))
 
-    def _become_worker(self, number: int, pipes: Pipes) -> NoReturn:
-        """Never returns to the zygote's loop, whose clean-up would kill this worker's siblings."""
+    def _become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
+        """Runs a worker in the child. It never returns, since the zygote's clean-up would kill the other workers."""
         status = 1
         try:
             signal.set_wakeup_fd(-1)
@@ -118,7 +118,7 @@ class Zygote:
             signal.signal(signal.SIGINT, signal.default_int_handler)
             output = pipes.attach()
             with open(os.devnull, "rb") as nothing:
-                os.dup2(nothing.fileno(), _ORDERS)
+                os.dup2(nothing.fileno(), _COMMANDS)
             gc.enable()
             preloading.reseed()
             process.main(*self._node, number, self._code_cache, output)
@@ -129,8 +129,8 @@ class Zygote:
             os._exit(status)
 
 
-def _describe(pid: int, status: int, last_words: str) -> str:
-    after = f", after printing {last_words!r}" if last_words else ""
+def _describe(pid: int, status: int, unrelayed_output: str) -> str:
+    after = f", after printing {unrelayed_output!r}" if unrelayed_output else ""
     code = os.waitstatus_to_exitcode(status)
     if code >= 0:
         return f"process {pid} exited with status {code}{after}"
@@ -146,7 +146,7 @@ def main() -> None:
     for module in _PRELOADED:
         importlib.import_module(module)
     preloading.preload()
-    # The collector writes to every object that it visits, which would give each worker its own copy of these pages.
+    # The garbage collector writes to every object that it visits, so each worker would get its own copy of these pages.
     gc.freeze()
     Zygote(*sys.argv[1:]).serve()
     os._exit(0)

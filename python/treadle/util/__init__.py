@@ -18,7 +18,7 @@ __all__ = [
 
 
 def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
-    """Refuses, by name."""
+    """Raises `UnsupportedError`, because Treadle has no placement groups."""
     raise UnsupportedError(
         "Treadle does not support placement groups. Use custom resources or NodeAffinitySchedulingStrategy."
     )
@@ -27,7 +27,7 @@ def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
 if not TYPE_CHECKING:
 
     def __getattr__(name):
-        """What is missing has a module that refuses to be imported."""
+        """Imports the stub of an unsupported helper, which raises an error that says what to use instead."""
         if module := {"ActorPool": "actor_pool", "queue": "queue"}.get(name):
             importlib.import_module(f"{__name__}.{module}")
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

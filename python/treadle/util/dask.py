@@ -56,7 +56,7 @@ def get(graph: Any, keys: Any, **_for_other_schedulers: object) -> Any:
 
 
 def _persist(collections: Sequence[Any], **options: Any) -> Any:
-    """Dask calls this for `persist`. The new collections hold refs to their chunks, which are saved when it returns."""
+    """Implements Dask's `persist`. It returns once the chunks are saved, and the new collections hold refs to them."""
 
     def get_nodes(graph: Any, keys: list[Key], **_for_other_schedulers: object) -> list[Persisted]:
         refs = _compute(graph, keys)
@@ -78,7 +78,7 @@ def _compute(graph: Any, keys: Any) -> dict[Key, ObjectRef[Any]]:
 
 
 def _refuse_shuffles_on_disk(nodes: dict[Key, Any]) -> None:
-    """Such a shuffle would silently lose the rows that other machines wrote, and repeat those of a task run twice."""
+    """Refuses a shuffle through local files, which would lose other machines' rows and repeat a retried task's rows."""
     if any(type(key) is tuple and len(key) == 1 and str(key[0]).startswith(("partd-", "zpartd-")) for key in nodes):
         raise UnsupportedError(
             "This graph shuffles through the files of one machine, which is not safe on a cluster. Call "
@@ -87,7 +87,7 @@ def _refuse_shuffles_on_disk(nodes: dict[Key, Any]) -> None:
 
 
 def _writable(result: Any) -> Any:
-    """A stored value is read in place, and Dask's users expect to be able to change what `compute` returns."""
+    """Copies a read-only result, because Dask's users expect to be able to change what `compute` returns."""
     is_read_only = getattr(getattr(result, "flags", None), "writeable", True) is False
     return result.copy() if is_read_only or is_dataframe_like(result) or is_series_like(result) else result
 
@@ -102,7 +102,11 @@ def _building_graph() -> Iterator[None]:
 
 
 def _wants_our_shuffle() -> bool:
-    """Some methods, such as `to_csv` and `to_delayed`, build their graphs before any scheduler is called."""
+    """Whether the graph being built will run on Treadle.
+
+    The configured scheduler counts too, because methods such as `to_csv` build their graphs before they call a
+    scheduler.
+    """
     return _is_building_graph.get() or dask.config.get("scheduler", None) is get
 
 

@@ -1,4 +1,7 @@
-"""A joblib backend, and so one for scikit-learn: `register_treadle()`, then `joblib.parallel_config("treadle")`."""
+"""A backend for joblib, and so for scikit-learn.
+
+Call `register_treadle()`, and then use `joblib.parallel_config("treadle")`.
+"""
 
 from __future__ import annotations
 
@@ -14,15 +17,15 @@ from treadle._options import TaskOptions
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
 
-# Where joblib's own backends start to share an array, read-only, rather than copy it.
+# From this size, joblib's own backends share an array read-only instead of copying it.
 _SHARED_FROM_BYTES = 1 << 20
 
 
 class _Shared:
-    """Arrives as the value of a `put`."""
+    """Stores a value once with `put`, and is unpickled as that value."""
 
     def __init__(self, value: object) -> None:
-        self._value = value  # Kept, so that nothing else can come to have its id.
+        self._value = value  # The value is kept alive, so that no other object can reuse its id.
         self._ref = treadle.put(value)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -30,7 +33,7 @@ class _Shared:
 
 
 class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]  # joblib has no types.
-    """Runs each batch as a task with these options. A large array crosses to each node once a `Parallel` call."""
+    """Runs each batch as a task with these options. A large array is sent to each node once per `Parallel` call."""
 
     default_n_jobs = -1
     supports_retrieve_callback = True
@@ -88,5 +91,5 @@ def register_treadle() -> None:
 
 
 def register_ray() -> None:
-    """Makes it known as "ray", for programs that were written for Ray."""
+    """Makes the backend known to joblib as "ray", for programs that were written for Ray."""
     joblib.register_parallel_backend("ray", TreadleBackend)

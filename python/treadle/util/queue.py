@@ -1,4 +1,4 @@
-"""Refuses, by name."""
+"""Treadle has no distributed `Queue`. Importing this module raises an error that says what to use instead."""
 
 from treadle.exceptions import UnsupportedError
 

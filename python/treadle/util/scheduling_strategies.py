@@ -6,9 +6,10 @@ _NODE_ID_DIGITS = 16
 
 
 class NodeAffinitySchedulingStrategy:
-    """Runs on the node with this id. If `soft`, any node will do when that one is gone or too small.
+    """Runs a task or an actor on the node with this id.
 
-    If not `soft`, work fails when the node is known to have died, and waits, with a warning, while it is only silent.
+    If `soft` is true, any other node is used when that node is gone or too small. Otherwise the work fails once the
+    node is known to have died, and waits, with a warning, while the node is only silent.
     """
 
     def __init__(self, node_id: str, soft: bool) -> None:
@@ -24,7 +25,7 @@ class NodeAffinitySchedulingStrategy:
 
 
 class PlacementGroupSchedulingStrategy:
-    """Refuses, by name."""
+    """Raises `UnsupportedError` when it is made, because Treadle has no placement groups."""
 
     def __init__(self, *_args: object, **_kwargs: object) -> None:
         raise UnsupportedError(

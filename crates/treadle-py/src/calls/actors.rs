@@ -1,4 +1,4 @@
-//! Creating, finding and ending actors. A handle to one is a ref to object zero of its constructor's record.
+//! Creates, finds and kills actors. A handle to an actor is a ref to object zero of its constructor's record.
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -9,7 +9,8 @@ use super::failure::Failure;
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 
-/// The new actor; or, if the name is taken, its holder and the holder's description.
+/// Returns the new actor's ref. If `name` is taken, this creates nothing, and returns the ref and the description of
+/// the actor that has the name.
 pub(super) fn create<'py>(
     py: Python<'py>,
     session: &Session,
@@ -35,14 +36,15 @@ pub fn find_actor(py: Python<'_>, name: String) -> PyResult<Option<(ObjectRef, B
     resolve(py, &*session::connect::current(py)?, name, None)
 }
 
+/// Looks up the actor that has this name. If there is none and `claim` is given, the name is registered for `claim`.
 fn resolve<'py>(
     py: Python<'py>,
     session: &Session,
     name: String,
     claim: Option<NamedActor>,
 ) -> PyResult<Option<(ObjectRef, Bound<'py, PyBytes>)>> {
-    // A name ends with the last handle, and the caller may have only just dropped that.
-    session.take_in_drops()?;
+    // A name is released with the actor's last handle, and the caller may have dropped that handle just now.
+    session.apply_drops()?;
     match session.ask(py, |owner| owner.resolve_name(name, claim))? {
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {

@@ -1,4 +1,4 @@
-//! Looking at the cluster, and at this owner.
+//! Reports the cluster's membership, each node's usage and this owner's table sizes, as Python dicts.
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -38,7 +38,7 @@ pub fn reports(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
 #[pyfunction]
 pub fn census(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     let session = session::connect::current(py)?;
-    session.take_in_drops()?;
+    session.apply_drops()?;
     session.flush();
     let (census, dict) = (session.with(|owner| owner.census())?, PyDict::new(py));
     fill!(dict, census, owned_records, borrowed_records, input_lists, loans, operations, backlog_bytes);

@@ -1,4 +1,4 @@
-//! Why an object has no value, laid out for Python to make an exception from.
+//! Describes why an object has no value, in plain fields from which Python builds the exception.
 
 use pyo3::prelude::*;
 use treadle_core::protocol::failure::{self, Interruption, Loss};
@@ -7,6 +7,7 @@ use treadle_core::protocol::wire;
 
 use crate::{clock, hooks};
 
+/// `Failure` in `_native.pyi` says which fields are set for each kind of failure.
 #[pyclass(frozen, get_all, module = "treadle._native")]
 #[derive(Debug, Default)]
 pub struct Failure {

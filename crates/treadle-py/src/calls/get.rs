@@ -1,4 +1,7 @@
-//! `get`: from refs to checked values.
+//! Implements `get`: waits for objects, verifies their checksums and decodes them.
+//!
+//! A long list is read in chunks, so that no single step holds the owner's lock for long. The owner decides where to
+//! read each object from, and when an object is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,17 +15,17 @@ use treadle_core::protocol::ids::{OperationId, Span};
 use treadle_core::protocol::piece::IdHash;
 use treadle_core::protocol::time::Time;
 
+use super::completion_queue::CompletionQueue;
 use super::failure::Failure;
-use super::feed::Feed;
 use crate::clock::{self, NEVER};
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
-use crate::refs::ledger::Dropped;
+use crate::session::drop_queue::Dropped;
 use crate::session::{CHUNK, Session};
-use crate::values::decode::{CAREFUL_READS, Checked};
+use crate::values::decode::{MOST_REREADS, VerifiedPiece};
 
-/// However short its timeout, a get of saved objects has this long to fetch them. Otherwise polling with a timeout of
-/// zero would start a fetch and abandon it, for ever.
+/// A `get` of objects that are already saved has this long to fetch them, however short its timeout. Otherwise a
+/// program that polls with a timeout of zero would start a fetch and abandon it, for ever.
 const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
 
 #[pyfunction]
@@ -32,11 +35,11 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
         let (object, session) = reference.get().locate()?;
         let spans = [object.span()];
-        let pieces =
-            Reading::new(py, &session, &spans, deadline)?.checked(&spans, |owner, retry| owner.get(&spans, retry))?;
+        let pieces = GetCall::new(py, &session, &spans, deadline)?
+            .fetch_verified(&spans, |owner, retry| owner.get(&spans, retry))?;
         return pieces[0].decode(py, &session);
     }
-    // The copy holds the refs, whatever other threads do to the list meanwhile.
+    // Copying the list keeps its refs alive, whatever other threads do to the original meanwhile.
     let refs = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
     let mut spans = Vec::new();
     for item in &refs {
@@ -44,7 +47,7 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     }
     let Some(first) = refs.iter().next() else { return Ok(refs.into_any()) };
     let (_, session) = first.cast_exact::<ObjectRef>()?.get().locate()?;
-    Ok(Reading::new(py, &session, &spans, deadline)?.values(&spans)?.into_any())
+    Ok(GetCall::new(py, &session, &spans, deadline)?.values(&spans)?.into_any())
 }
 
 fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
@@ -59,13 +62,15 @@ fn any_pending(owner: &Owner, spans: &[Span]) -> bool {
     spans.iter().any(|span| owner.status(span.record) == Status::Pending)
 }
 
-struct Reading<'py, 's> {
+/// One call of `get` that is in progress.
+struct GetCall<'py, 's> {
     py: Python<'py>,
     session: &'s Arc<Session>,
     deadline: Time,
 }
 
-/// The owner looks out for losses in the chunks that have yet to be read, until this is dropped.
+/// A `get` of several chunks. Until this is dropped, the owner watches for losses in the chunks that have not been
+/// read.
 struct LongGet<'s> {
     session: &'s Session,
     operation: OperationId,
@@ -73,14 +78,14 @@ struct LongGet<'s> {
 
 impl Drop for LongGet<'_> {
     fn drop(&mut self) {
-        self.session.ledger.push(Dropped::OperationId(self.operation));
+        self.session.drop_queue.push(Dropped::Operation(self.operation));
     }
 }
 
-impl<'py, 's> Reading<'py, 's> {
+impl<'py, 's> GetCall<'py, 's> {
     fn new(py: Python<'py>, session: &'s Arc<Session>, spans: &[Span], mut deadline: Time) -> PyResult<Self> {
         let pending = |owner: &Owner, span| any_pending(owner, &[span]).then_some(());
-        if deadline != NEVER && session.sift(spans, pending)?.is_empty() {
+        if deadline != NEVER && session.filter_map_spans(spans, pending)?.is_empty() {
             deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
         }
         Ok(Self { py, session, deadline })
@@ -88,14 +93,14 @@ impl<'py, 's> Reading<'py, 's> {
 
     fn values(&self, spans: &[Span]) -> PyResult<Bound<'py, PyList>> {
         let chunks = chunks(spans);
-        let long_get = (chunks.len() > 1).then(|| self.settle(spans, &chunks)).transpose()?;
+        let long_get = (chunks.len() > 1).then(|| self.wait_until_none_pending(spans, &chunks)).transpose()?;
         let values = PyList::empty(self.py);
         for (place, chunk) in chunks.iter().enumerate() {
             let question = |owner: &mut Owner, retry| match &long_get {
                 Some(long_get) => owner.get_chunk(long_get.operation, place, retry),
                 None => owner.get(chunk, retry),
             };
-            for piece in self.checked(chunk, question)? {
+            for piece in self.fetch_verified(chunk, question)? {
                 values.append(piece.decode(self.py, self.session)?)?;
             }
             self.py.check_signals()?;
@@ -103,15 +108,16 @@ impl<'py, 's> Reading<'py, 's> {
         Ok(values)
     }
 
-    /// Waits until nothing is pending, so that a failure in a late chunk is not held up by a slow task in an early one.
-    fn settle(&self, spans: &[Span], chunks: &[Arc<[Span]>]) -> PyResult<LongGet<'s>> {
-        let (feed, session) = (Feed::following(self.session, spans)?, self.session);
-        let operation = session.with(|owner| owner.begin_long_get(chunks.to_vec(), feed.operation()))?;
+    /// Waits until no object is pending, or until any has failed. Reading the chunks in order without this step would
+    /// let a slow task in an early chunk delay the report of a failure in a late one.
+    fn wait_until_none_pending(&self, spans: &[Span], chunks: &[Arc<[Span]>]) -> PyResult<LongGet<'s>> {
+        let (queue, session) = (CompletionQueue::watching(self.session, spans)?, self.session);
+        let operation = session.with(|owner| owner.begin_long_get(chunks.to_vec(), queue.operation()))?;
         let long_get = LongGet { session, operation };
         let mut left = spans.len();
         while left > 0 {
-            let tokens = feed.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;
-            // The first `get_chunk` gives the failure.
+            let tokens = queue.take_by(self.py, CHUNK, self.deadline)?.ok_or_else(timed_out)?;
+            // The caller's first `get_chunk` will return the failure.
             if tokens.contains(&LONG_GET_FAILED) {
                 break;
             }
@@ -126,20 +132,25 @@ impl<'py, 's> Reading<'py, 's> {
             Status::Failed(_) => Some(span),
             _ => owner.lost_parts(span).next().map(|(part, _)| part),
         };
-        // Asking raises the failure, unless it was a loss and the object has been found again.
-        for span in self.session.sift(spans, failed)? {
+        // Fetching a failed object raises its error, unless the object was lost and has been found again since.
+        for span in self.session.filter_map_spans(spans, failed)? {
             let first = [span.first().span()];
             self.fetch(&first, |owner| owner.get(&first, None))?;
         }
         Ok(())
     }
 
-    /// `question` asks for `spans`, and is given the outage so far if a checksum has failed.
-    fn checked(&self, spans: &[Span], question: impl Fn(&mut Owner, Option<Outage>) -> Step) -> PyResult<Vec<Checked>> {
+    /// Fetches the pieces of `spans`, and fetches them again if a checksum fails. `question` asks the owner for the
+    /// pieces. On a retry it is given the outage so far, so that the deadline for a loss does not start again.
+    fn fetch_verified(
+        &self,
+        spans: &[Span],
+        question: impl Fn(&mut Owner, Option<Outage>) -> Step,
+    ) -> PyResult<Vec<VerifiedPiece>> {
         let mut retry = None;
-        for _ in 0..=CAREFUL_READS {
+        for _ in 0..=MOST_REREADS {
             let (pieces, outage) = self.fetch(spans, |owner| question(owner, retry))?;
-            if let Some(pieces) = Checked::all(self.py, pieces, IdHash::of_spans(spans)) {
+            if let Some(pieces) = VerifiedPiece::all(self.py, pieces, IdHash::of_spans(spans)) {
                 return Ok(pieces);
             }
             retry = Some(outage);
@@ -148,7 +159,7 @@ impl<'py, 's> Reading<'py, 's> {
     }
 
     fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
-        match self.session.ask_idly(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
+        match self.session.ask_until(self.py, self.deadline, question, |owner| any_pending(owner, spans))? {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => Err(Failure::new(object, &failure).into_error(self.py)),
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
@@ -157,7 +168,7 @@ impl<'py, 's> Reading<'py, 's> {
     }
 }
 
-/// The same objects in the same order, at most [`CHUNK`] to a list.
+/// Splits `spans` into lists of at most [`CHUNK`] objects each, and keeps their order.
 fn chunks(spans: &[Span]) -> Vec<Arc<[Span]>> {
     let mut chunks = Vec::new();
     let (mut chunk, mut room) = (Vec::new(), CHUNK as u32);

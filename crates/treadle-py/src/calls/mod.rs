@@ -1,13 +1,16 @@
-//! What any process may ask of its owner: to make objects, and to find out about them.
+//! The functions and classes with which Python submits tasks, and makes, awaits and reads objects.
+//!
+//! Drivers and workers use them alike. Each call checks its arguments, encodes or decodes values, and passes the
+//! request to the owner through the session. Scheduling and recovery are left to the owner.
 
 pub mod actors;
 pub mod cluster;
+pub mod completion_queue;
 pub mod failure;
-pub mod feed;
 pub mod get;
-pub mod insight;
 pub mod objects;
-pub mod printed;
+pub mod observability;
+pub mod printed_lines;
 pub mod stream;
 pub mod template;
 pub mod wait;

@@ -1,4 +1,4 @@
-//! Calls about one object.
+//! Implements `put` and `cancel`, and the queries about an object's status that never block.
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -10,8 +10,9 @@ use super::wait;
 use crate::clock::NEVER;
 use crate::refs::ObjectRef;
 use crate::session;
-use crate::session::waiting::Slot;
+use crate::session::waiting::SlotPolicy;
 use crate::values::encode::Encoded;
+use crate::values::pack;
 
 #[pyfunction]
 #[pyo3(signature = (value, second_copy = true))]
@@ -20,13 +21,13 @@ pub fn put(py: Python<'_>, value: &Bound<'_, PyAny>, second_copy: bool) -> PyRes
         return Err(PyTypeError::new_err("put() was given an ObjectRef. To store the ref itself, wrap it in a list."));
     }
     let session = session::connect::current(py)?;
-    let reference = Encoded::with_hints(value, &session)?.put(py, &session, second_copy)?;
+    let reference = pack::put(py, &session, Encoded::with_hints(value, &session)?, second_copy)?;
     let object = reference.id()?;
     loop {
         match session.with(|owner| owner.status(object.record))? {
             Status::Saved => return Ok(reference),
             Status::Failed(failure) => return Err(Failure::new(object, &failure).into_error(py)),
-            Status::Pending => wait::until_ready(py, &session, &[object.span()], 1, NEVER, Slot::Keep)?,
+            Status::Pending => wait::until_ready(py, &session, &[object.span()], 1, NEVER, SlotPolicy::Keep)?,
         };
     }
 }

@@ -1,4 +1,4 @@
-//! The caller's end of a task that yields.
+//! The caller's side of a generator task, which hands out a ref for each item that the task yields.
 
 use std::sync::Arc;
 
@@ -6,23 +6,23 @@ use pyo3::prelude::*;
 use treadle_core::protocol::ids::RecordId;
 
 use crate::refs::ObjectRef;
-use crate::refs::ledger::{Dropped, Ledger};
 use crate::session::Session;
+use crate::session::drop_queue::{DropQueue, Dropped};
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
 pub struct Stream {
     task: RecordId,
-    ledger: Arc<Ledger>,
+    drop_queue: Arc<DropQueue>,
     #[pyo3(get)]
     completed: Py<ObjectRef>,
 }
 
 impl Stream {
-    /// Takes over the count on a task that was just submitted.
+    /// Takes over the reference count that the owner gave for a task that was just submitted.
     pub fn adopt(py: Python<'_>, session: &Session, task: RecordId) -> PyResult<Self> {
         let completed = Py::new(py, ObjectRef::adopt(session, task.object(0)))?;
-        Ok(Self { task, ledger: Arc::clone(&session.ledger), completed })
+        Ok(Self { task, drop_queue: Arc::clone(&session.drop_queue), completed })
     }
 }
 
@@ -44,6 +44,6 @@ impl Stream {
 impl Drop for Stream {
     // This runs before the fields are dropped, so the stream is closed before its task's record is released.
     fn drop(&mut self) {
-        self.ledger.push(Dropped::Stream(self.task));
+        self.drop_queue.push(Dropped::Stream(self.task));
     }
 }

@@ -1,4 +1,7 @@
-//! Submitting. All that calls have in common is prepared once, so that a call only encodes its arguments.
+//! Submits tasks, actors and method calls.
+//!
+//! A template holds everything that calls with the same function and options share. It is prepared once, so that each
+//! call has only its arguments to encode.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,14 +28,16 @@ use crate::session::{self, Session};
 use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
-use crate::worker::running;
+use crate::worker::task::running;
 
+/// A pickled function or class, with the refs that it has captured.
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
 pub struct Function {
     code: bytes::Bytes,
     captured: Vec<Py<ObjectRef>>,
-    /// Shared by every template, since nodes keep the code for as long as this lives. The first template gives the id.
+    /// All templates of this function share one value, because nodes keep the code for as long as that value lives. The
+    /// first template to submit a task sets its id.
     shared: OnceLock<Arc<task::Function>>,
 }
 
@@ -51,6 +56,7 @@ impl Function {
     }
 }
 
+/// The part of a template that does not depend on which actor it is bound to.
 #[derive(Debug)]
 struct Prepared {
     template: Arc<task::Template>,
@@ -135,12 +141,12 @@ impl Template {
         let py = args.py();
         self.check(args, kwargs)?;
         let session = self.session(py)?;
-        // These hold the refs that the task needs, until it is submitted.
+        // `arguments` keeps the refs that the task needs alive until the task has been submitted.
         let mut arguments = Arguments::encode(&session, args, kwargs)?;
         let task = session.submit(py, self.submission(py, &session, &mut arguments)?)?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
-                session.ledger.release(task.span(0..1));
+                session.drop_queue.release(task.span(0..1));
                 Ok(py.None())
             }
             Returns::Fixed(1) => ObjectRef::adopt(&session, task.object(0)).into_py_any(py),
@@ -173,6 +179,7 @@ impl Template {
         }
     }
 
+    /// Raises if the arguments do not fit the signature. Python is asked only about calls whose shape may be new.
     fn check(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
         let Prepared { check: Some(check), accepted, .. } = &*self.prepared else { return Ok(()) };
         let py = args.py();

@@ -1,5 +1,7 @@
-//! `wait`: splits a list of refs into ready and not. Programs call it in a loop on long lists, so it reads each ref
-//! once, stops asking at the last one that it needs, and builds its answer from slices.
+//! Implements `wait`, which splits a list of refs into those that are ready and the rest.
+//!
+//! Programs call `wait` in a loop on long lists. So this module reads each ref once, stops asking the owner as soon as
+//! enough are ready, and builds its result from slices of the list.
 
 use std::hash::BuildHasher;
 use std::iter;
@@ -17,14 +19,15 @@ use treadle_core::protocol::failure;
 use treadle_core::protocol::ids::{ObjectId, Span};
 use treadle_core::protocol::time::Time;
 
+use super::completion_queue::{CHECK_FOR_LOSSES_EVERY, CompletionQueue};
 use super::failure::Failure;
-use super::feed::{Feed, LOOK_AGAIN_AFTER};
 use crate::refs::ObjectRef;
-use crate::session::waiting::{Look, Slot};
+use crate::session::waiting::{Poll, SlotPolicy};
 use crate::session::{self, CHUNK, Session};
 use crate::{clock, hooks};
 
-/// Waiting on this many in one step would hold the owner for milliseconds.
+/// A list of this many spans is waited for through a completion queue, because giving the owner the whole list in one
+/// step would hold its lock for milliseconds.
 const LONG_LIST: usize = 8 * CHUNK;
 
 type Lists<'py> = (Bound<'py, PyList>, Bound<'py, PyList>);
@@ -34,7 +37,7 @@ type Lost = Vec<(Span, Arc<failure::Failure>)>;
 #[pyo3(signature = (refs, num_returns = 1, timeout = None))]
 pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64>) -> PyResult<Lists<'py>> {
     let py = refs.py();
-    // The copy holds the refs, whatever other threads do to the list meanwhile.
+    // Copying the list keeps its refs alive, whatever other threads do to the original meanwhile.
     let items = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
     let deadline = clock::deadline(timeout)?;
     if items.is_empty() {
@@ -53,9 +56,9 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
     let mut ready = first_ready(&session, &spans, needed)?;
     if count(&ready) < needed {
         let lost = if spans.len() < LONG_LIST {
-            until_ready(py, &session, &spans, needed, deadline, Slot::GiveUp)?
+            until_ready(py, &session, &spans, needed, deadline, SlotPolicy::Release)?
         } else {
-            until_ready_by_feed(py, &session, &spans, needed, deadline)?
+            until_ready_in_chunks(py, &session, &spans, needed, deadline)?
         };
         if !lost.is_empty() {
             return Err(lost_error(&items, &lost)?);
@@ -65,25 +68,26 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
     split(items, &ready)
 }
 
-/// Returns when enough are ready or time is up, or else with those that are lost.
+/// Blocks until `needed` objects are ready or the deadline passes, and then returns an empty list. If losses keep
+/// enough objects from being ready, this returns the lost ones instead.
 pub fn until_ready(
     py: Python<'_>,
     session: &Session,
     spans: &[Span],
     needed: usize,
     deadline: Time,
-    slot: Slot,
+    slot: SlotPolicy,
 ) -> PyResult<Lost> {
-    let lost = session.block_on(py, deadline, |state, visit| match state.owner.wait(spans, needed) {
-        Waited::Enough => Look::Found(Vec::new()),
-        Waited::Lost(lost) => Look::Found(lost),
-        Waited::Pending(operation) => visit.hold(&mut state.owner, operation, slot),
+    let lost = session.block_on(py, deadline, |state, guard| match state.owner.wait(spans, needed) {
+        Waited::Enough => Poll::Ready(Vec::new()),
+        Waited::Lost(lost) => Poll::Ready(lost),
+        Waited::Pending(operation) => guard.wait_for(&mut state.owner, operation, slot),
     })?;
     Ok(lost.unwrap_or_default())
 }
 
-/// The same, without ever showing the owner the whole list.
-fn until_ready_by_feed(
+/// Does what [`until_ready`] does, but gives the owner only one chunk of the list at a time.
+fn until_ready_in_chunks(
     py: Python<'_>,
     session: &Arc<Session>,
     spans: &[Span],
@@ -94,25 +98,26 @@ fn until_ready_by_feed(
         Status::Failed(failure) if failure.is_loss() => Some(vec![(span, failure)]),
         _ => Some(owner.lost_parts(span).collect::<Lost>()).filter(|parts| !parts.is_empty()),
     };
-    let (mut feed, mut heard) = (Feed::following(session, spans)?, 0);
+    let (mut queue, mut reported) = (CompletionQueue::watching(session, spans)?, 0);
     loop {
-        let look_at = deadline.min(clock::now() + LOOK_AGAIN_AFTER);
-        while heard < needed
-            && clock::now() < look_at
-            && let Some(tokens) = feed.take_by(py, CHUNK, look_at)?
+        let check_at = deadline.min(clock::now() + CHECK_FOR_LOSSES_EVERY);
+        while reported < needed
+            && clock::now() < check_at
+            && let Some(tokens) = queue.take_by(py, CHUNK, check_at)?
         {
-            heard += tokens.into_iter().map(|token| spans[token as usize].count()).sum::<usize>();
+            reported += tokens.into_iter().map(|token| spans[token as usize].count()).sum::<usize>();
         }
         if count(&first_ready(session, spans, needed)?) >= needed {
             return Ok(Vec::new());
         }
-        let lost = session.sift(spans, loss)?.concat();
+        let lost = session.filter_map_spans(spans, loss)?.concat();
         if !lost.is_empty() || clock::now() >= deadline {
             return Ok(lost);
         }
-        // What was heard of as lost has been found again, and is pending.
-        if heard >= needed {
-            (feed, heard) = (Feed::following(session, spans)?, 0);
+        // The queue has reported enough objects, yet too few are ready. So an object that was lost has become pending
+        // again, and a new queue must watch it.
+        if reported >= needed {
+            (queue, reported) = (CompletionQueue::watching(session, spans)?, 0);
         }
     }
 }
@@ -121,7 +126,7 @@ fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
     PyTypeError::new_err(format!("wait() takes a list of ObjectRefs or generators, but found {}.", found.get_type()))
 }
 
-/// The ref that an item stands for: itself, or a generator's next.
+/// Returns the item itself if it is a ref, or the ref of its next item if it is a generator.
 fn ref_of(item: Bound<'_, PyAny>) -> PyResult<Bound<'_, ObjectRef>> {
     item.cast_into_exact().or_else(|other| {
         let other = other.into_inner();
@@ -130,7 +135,7 @@ fn ref_of(item: Bound<'_, PyAny>) -> PyResult<Bound<'_, ObjectRef>> {
     })
 }
 
-/// The objects listed, and the refs that stand in for items which are not refs.
+/// Returns the listed objects as spans. The refs that stand for generators are returned too, to keep them alive.
 fn spans_of<'py>(items: &Bound<'py, PyList>) -> PyResult<(Vec<Span>, Vec<Bound<'py, ObjectRef>>)> {
     let (mut spans, mut stand_ins) = (Vec::with_capacity(items.len().min(1 << 14)), Vec::new());
     for item in items {
@@ -145,9 +150,10 @@ fn spans_of<'py>(items: &Bound<'py, PyList>) -> PyResult<(Vec<Span>, Vec<Bound<'
     Ok((spans, stand_ins))
 }
 
+/// Whether any object is listed twice.
 fn overlap(spans: &[Span]) -> bool {
     let apart = |before: &Span, after: &Span| (before.record, before.end) <= (after.record, after.start);
-    // Refs are mostly listed in the order that they were made.
+    // Programs usually list refs in the order in which they were made, so the list is usually sorted already.
     if spans.is_sorted_by(apart) || all_of_different_records(spans) {
         return false;
     }
@@ -156,13 +162,15 @@ fn overlap(spans: &[Span]) -> bool {
     !sorted.is_sorted_by(apart)
 }
 
-/// Several times quicker than sorting. It may say no when the answer is yes, but hardly ever does.
+/// Whether no two spans share a record. This compares hashes, which is several times quicker than sorting. A collision
+/// gives a false "no", which only costs the caller a sort.
 fn all_of_different_records(spans: &[Span]) -> bool {
     let mut seen = Set::with_capacity_and_hasher(2 * spans.len(), FxBuildHasher);
     spans.iter().all(|span| seen.insert(FxBuildHasher.hash_one(span.record)))
 }
 
-/// The places in the list of the first `needed` objects that are ready, or of all that are.
+/// Returns the list positions of the first `needed` objects that are ready, or of all the ready ones if there are
+/// fewer.
 fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult<Vec<Range<usize>>> {
     let mut ready: Vec<Range<usize>> = Vec::new();
     let mut place = 0;
@@ -170,7 +178,7 @@ fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult
         let owner = &session.state()?.owner;
         for span in chunk {
             if is_ready(&owner.status(span.record)) {
-                // The pieces between one lost part and the next are ready. Nearly always that is the whole span.
+                // The pieces between one lost part of the span and the next are ready. Nearly always, nothing is lost.
                 let mut from = span.start;
                 let gaps = owner.lost_parts(*span).map(|(part, _)| part.indices());
                 for gap in gaps.chain(iter::once(span.end..span.end)) {
@@ -205,6 +213,7 @@ fn count(places: &[Range<usize>]) -> usize {
     places.iter().map(Range::len).sum()
 }
 
+/// Splits `items` into a list of the items at the `ready` positions and a list of the rest.
 fn split<'py>(items: Bound<'py, PyList>, ready: &[Range<usize>]) -> PyResult<Lists<'py>> {
     if let [run] = ready {
         let taken = items.get_slice(run.start, run.end);

@@ -1,4 +1,5 @@
-//! The process's one session: starting it, finding it, ending it, and leaving it behind at a fork.
+//! Starts, finds and ends the process's one session. A forked child does not inherit the session, and may start its
+//! own.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -14,30 +15,32 @@ use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::task::Job;
 use treadle_net::{ClusterKey, Connection, Error, Hello};
 
-use super::intake::Intake;
+use super::drop_queue::DropQueue;
+use super::failover::Failover;
 use super::link::Link;
-use super::reattach::Reattachment;
-use super::turnstile::Turnstile;
-use super::{Session, State, background, origin};
+use super::state::State;
+use super::submit_queue::SubmitQueue;
+use super::{Session, background, job_origin};
+use crate::clock;
 use crate::convert::parse_node_id;
 use crate::hooks::{self, Problem};
-use crate::refs::ledger::Ledger;
-use crate::{clock, lock};
+use crate::sync::{FairMutex, lock};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A node that is paused, or swamped, still wants the worker that it asked for.
+/// A worker waits this long for its node, because a node that is paused or overloaded still needs the worker later.
 const WORKER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
-const LOOK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
+const CHECK_FOR_CREDIT_EVERY: Duration = Duration::from_millis(1);
 
-/// Locked only with the GIL held, so never at a fork.
+/// The current session. This is locked only while the GIL is held, so it is never locked when Python forks.
 static CURRENT: Mutex<Option<Arc<Session>>> = Mutex::new(None);
 
+/// Returns the current session, if this process is connected.
 pub fn existing() -> Option<Arc<Session>> {
-    lock(&CURRENT).clone().filter(|session| session.ledger.is_open())
+    lock(&CURRENT).clone().filter(|session| session.is_connected())
 }
 
-/// Has Python connect, if nothing has yet.
+/// Returns the current session. If there is none, this first has Python call `init`.
 pub fn current(py: Python<'_>) -> PyResult<Arc<Session>> {
     if let Some(session) = existing() {
         return Ok(session);
@@ -50,22 +53,22 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Session>> {
 pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, setup: Vec<u8>) -> PyResult<()> {
     let dial =
         || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
-    let (connection, key) = py.detach(dial).map_err(|error| explain(address, &error))?;
-    let driver = connection.welcome.owner.ok_or_else(|| explain(address, &Error::NotTreadle))?;
-    let job = Job { id: JobId { driver }, origin: origin::of_this_process(py), setup: setup.into() };
+    let (connection, key) = py.detach(dial).map_err(|error| connection_error(address, &error))?;
+    let driver = connection.welcome.owner.ok_or_else(|| connection_error(address, &Error::NotTreadle))?;
+    let job = Job { id: JobId { driver }, origin: job_origin::of_this_process(py), setup: setup.into() };
     let owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
     let given_address = (address != "auto").then(|| address.to_owned());
-    let reattachment = Reattachment::new(key.clone(), given_address, connection.welcome.member.id);
-    start(owner, connection, &key, Some(reattachment))
+    let failover = Failover::new(driver, key.clone(), given_address, connection.welcome.member.id);
+    start(owner, connection, &key, Some(failover))
 }
 
 #[pyfunction]
 pub fn connect_worker(socket: &str, key_file: PathBuf, node_id: &str, number: u32) -> PyResult<()> {
     let id = OwnerId { home: parse_node_id(node_id)?, number };
-    let key = ClusterKey::load(&key_file).map_err(|error| explain(socket, &error))?;
+    let key = ClusterKey::load(&key_file).map_err(|error| connection_error(socket, &error))?;
     let connection =
         treadle_net::connect_unix(Path::new(socket), &key, Hello::Worker { number }, WORKER_CONNECT_TIMEOUT)
-            .map_err(|error| explain(socket, &error))?;
+            .map_err(|error| connection_error(socket, &error))?;
     if connection.welcome.owner != Some(id) {
         return Err(Problem::Refused.error("The node that asked for this worker is gone, and another has its socket."));
     }
@@ -76,7 +79,7 @@ fn seed() -> u64 {
     u64::from_ne_bytes(treadle_net::random())
 }
 
-fn explain(address: &str, error: &Error) -> PyErr {
+fn connection_error(address: &str, error: &Error) -> PyErr {
     let problem = match error {
         Error::KeyFile { .. }
         | Error::MissingKey
@@ -92,26 +95,26 @@ fn start(
     owner: Owner,
     Connection { sender, receiver, .. }: Connection,
     key: &ClusterKey,
-    reattachment: Option<Reattachment>,
+    failover: Option<Failover>,
 ) -> PyResult<()> {
     if existing().is_some() {
         return Err(PyRuntimeError::new_err("Treadle is already connected. Call shutdown() first."));
     }
     watch_for_forks();
-    let ledger = Arc::new(Ledger::open()?);
+    let drop_queue = Arc::new(DropQueue::open()?);
     let is_worker = !owner.id().is_driver();
     let session = Arc::new(Session {
         arena: sender.arena(),
-        link: Link::new(sender, receiver, &ledger.alarm)?,
-        ledger,
+        link: Link::new(sender, receiver, &drop_queue.alarm)?,
+        drop_queue,
         cluster: key.fingerprint(),
         is_worker,
-        intake: Intake::new(owner.id()),
-        state: Turnstile::new(State::new(owner)),
+        submit_queue: SubmitQueue::new(owner.id()),
+        state: FairMutex::new(State::new(owner)),
         printed: Condvar::new(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),
-        reattachment,
+        failover,
     });
     background::start(Arc::clone(&session))?;
     *lock(&CURRENT) = Some(session);
@@ -120,7 +123,7 @@ fn start(
 
 fn watch_for_forks() {
     extern "C" fn in_child() {
-        Ledger::close_inherited();
+        DropQueue::close_inherited();
         Link::close_inherited();
     }
     treadle_net::memory::expect_forks();
@@ -136,7 +139,7 @@ pub fn flush(py: Python<'_>) {
     py.detach(|| {
         session.flush();
         while session.with(|owner| owner.has_unsent_reports()).unwrap_or(false) && Instant::now() < deadline {
-            thread::sleep(LOOK_FOR_CREDIT_EVERY);
+            thread::sleep(CHECK_FOR_CREDIT_EVERY);
         }
         session.flush_by(deadline);
     });
@@ -145,14 +148,14 @@ pub fn flush(py: Python<'_>) {
 #[pyfunction]
 pub fn disconnect(py: Python<'_>) {
     let Some(session) = existing() else { return };
-    let _a_stopped_job_has_no_goodbye_to_say = session.take_in_drops().and_then(|()| session.with(Owner::leave));
-    session.ledger.close();
+    let _a_stopped_job_has_no_goodbye_to_say = session.apply_drops().and_then(|()| session.with(Owner::leave));
+    session.drop_queue.close();
     lock(&CURRENT).take();
     py.detach(|| {
         let deadline = Instant::now() + GOODBYE_TIMEOUT;
         session.flush_by(deadline);
         session.link.close();
-        session.ledger.alarm.ring_by(clock::now());
+        session.drop_queue.alarm.ring_by(clock::now());
         session.wake_everyone();
     });
 }
@@ -165,7 +168,7 @@ pub fn is_connected() -> bool {
 #[pyfunction]
 pub fn identity(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     let session = current(py)?;
-    // Even a stopped job knows who it is.
+    // This locks the state directly, because a job that has been stopped can still report its identity.
     let (id, job, node) = {
         let owner = &session.state.lock().owner;
         (owner.id(), owner.job().cloned(), Arc::clone(owner.node()))

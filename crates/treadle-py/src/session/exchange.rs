@@ -1,6 +1,8 @@
-//! Between the owner and its link. Any thread may poll the owner, write to the link or read from it; the background
-//! thread does whatever they leave undone. Waking a thread costs more than most calls do, so a thread that has work for
-//! the link does that work itself, unless more is sure to follow.
+//! Moves frames between the owner and the link, and carries out the owner's other effects.
+//!
+//! Any thread may poll the owner, write to the link or read from it, and the background thread does whatever they leave
+//! undone. Waking another thread costs more than most calls do. So a thread that has something to send sends it itself,
+//! unless more is likely to follow at once.
 
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -12,52 +14,55 @@ use treadle_net::framing::Received;
 use super::{Session, warn};
 use crate::clock;
 
-/// Calls this close to the last packet, or to each other, are part of a burst, and share the next one.
+/// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
 const BURST: Duration = Duration::from_micros(200);
 /// The longest that the end of a burst waits to be sent.
 const LINGER: Duration = Duration::from_millis(1);
-/// How long a thread goes on polling, before it leaves the rest to the background thread, which reads in between.
+/// How long a thread keeps polling the owner. It then leaves the rest to the background thread, which also reads from
+/// the link between polls.
 const POLL_FOR: Duration = Duration::from_micros(500);
-/// How long a thread goes on reading before it polls. In a flood, reading must outrun the owner, so that the backlog
-/// forms in its tray, where questions can overtake it, and not in the socket.
+/// How long a thread keeps reading from the socket before it polls the owner. In a flood of messages, reading must
+/// outrun the owner, so that the backlog forms in the owner's inbound queue and not in the socket. Urgent questions can
+/// overtake the backlog only in that queue.
 const READ_FOR: Duration = Duration::from_millis(8);
 
 impl Session {
-    /// Flushes within a millisecond, at no cost to the caller.
+    /// Has the background thread flush within a millisecond, which costs the caller almost nothing.
     pub fn flush_later(&self) {
-        self.ledger.alarm.ring_by(clock::now() + LINGER);
+        self.drop_queue.alarm.ring_by(clock::now() + LINGER);
     }
 
-    /// Flushes now after a quiet moment, and later during a burst.
+    /// Flushes at once if the session has been quiet. During a burst of calls, this leaves it to the background thread.
     pub fn flush_soon(&self) {
         let now = clock::now();
         if now - Time(self.last_active.swap(now.0, Ordering::Relaxed)) < BURST {
-            self.ledger.alarm.ring_by(now + LINGER);
+            self.drop_queue.alarm.ring_by(now + LINGER);
         } else {
             self.flush();
         }
     }
 
-    /// Polls the owner and carries out what it asks. Never blocks on the link.
+    /// Polls the owner and carries out its effects. This never blocks on the link.
     pub fn flush(&self) {
-        let (started, mut due) = (clock::now(), self.turn());
+        let (started, mut due) = (clock::now(), self.poll_once());
         while due.is_some_and(|due| due <= clock::now()) && clock::now() - started < POLL_FOR {
-            due = self.turn();
+            due = self.poll_once();
         }
         if let Some(due) = due {
-            self.ledger.alarm.ring_by(due);
+            self.drop_queue.alarm.ring_by(due);
         }
     }
 
-    /// For a process that is about to end: waits until all is written, unless the node stops taking it.
+    /// Flushes until everything has been written or the deadline passes. This is for a process that is about to end.
     pub(super) fn flush_by(&self, deadline: Instant) {
-        while self.turn().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
+        while self.poll_once().is_some_and(|due| due <= clock::now()) && Instant::now() < deadline {}
         self.link.write_by(deadline);
     }
 
-    /// Polls once, and returns when to do so again.
-    pub(super) fn turn(&self) -> Option<Time> {
-        // Holding this from the poll to the write keeps frames in order, and leaves the owner free during the write.
+    /// Polls the owner once and carries out its effects. Returns when the owner should next be polled.
+    pub(super) fn poll_once(&self) -> Option<Time> {
+        // Holding the outbound lock from the poll until the write keeps frames in order. The owner's lock can then be
+        // released before the write.
         let mut outbound = self.link.outbound();
         if self.is_stopped() {
             return None;
@@ -65,22 +70,26 @@ impl Session {
         let mut effects = Vec::new();
         let mut state = self.state.lock();
         let now = clock::now();
-        let more_drops = self.settle_drops(&mut state.owner);
+        let more_drops = self.apply_drop_batch(&mut state.owner);
         let due = state.owner.poll(now, &mut effects);
-        let woken: Vec<_> = effects.iter().filter_map(|effect| state.note(effect)).collect();
-        let woken: Vec<_> = woken.into_iter().flat_map(|bell| state.sleepers.take(bell)).collect();
-        if state.owner.has_printed() || !self.ledger.is_open() {
+        let woken: Vec<_> = effects.iter().filter_map(|effect| state.record_effect(effect)).collect();
+        let woken: Vec<_> = woken.into_iter().flat_map(|key| state.blocked_threads.take(key)).collect();
+        if state.owner.has_printed() || !self.is_connected() {
             self.printed.notify_all();
         }
         drop(state);
 
-        woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
+        woken.iter().for_each(|blocked| blocked.wake(&self.link));
         let mut sent = false;
         for effect in effects {
             match effect {
                 Effect::Send(frame) => sent |= outbound.queue(&frame),
                 Effect::Warn(warning) => warn(&warning),
-                Effect::Reattach(nodes) => self.reattachment.iter().for_each(|driver| driver.request(&nodes, self)),
+                Effect::Reattach(nodes) => {
+                    if self.failover.as_ref().is_some_and(|failover| failover.request(&nodes)) {
+                        self.drop_queue.alarm.ring_by(now);
+                    }
+                }
                 Effect::Stopped => {
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();
@@ -95,7 +104,7 @@ impl Session {
         if more_drops { Some(now) } else { due }
     }
 
-    /// Hands the owner what has arrived. Flush afterwards.
+    /// Reads the frames that have arrived, and hands them to the owner. The caller must flush afterwards.
     pub(super) fn receive(&self) {
         let (mut inbound, mut frames, started) = (self.link.inbound(), Vec::new(), clock::now());
         let mut received = inbound.receive(&mut frames);
@@ -115,12 +124,14 @@ impl Session {
         }
     }
 
+    /// Ends a worker, which never outlives its link. In a driver, this tells the owner, which then asks for a failover.
     fn lose_link(&self, error: &treadle_net::Error) {
         if !matches!(error, treadle_net::Error::Closed) {
             warn(&format!("the link to this process's node broke: {error}"));
         }
-        if self.is_worker && self.ledger.is_open() {
-            // SAFETY: this ends the process and runs nothing on the way, which is why it needs no GIL or other lock.
+        if self.is_worker && self.is_connected() {
+            // SAFETY: `_exit` ends the process without running any other code, so it needs neither the GIL nor any
+            // lock.
             unsafe { libc::_exit(1) }
         }
         if self.link.mark_broken() {

@@ -1,17 +1,24 @@
-//! One owner and its link, which every thread of the process shares.
+//! The session: this process's owner and its link to a node, which all of the process's threads share.
+//!
+//! The session guarantees that the owner is polled when it asks to be, that frames leave in the order in which the
+//! owner made them, and that a blocked thread is woken when its answer arrives. It knows nothing of refs or values.
+//!
+//! The fields of [`Session`] are separate components, in `drop_queue`, `submit_queue`, `state`, `blocked_threads`,
+//! `link` and `failover`. The modules `exchange`, `waiting`, `submitting`, `background` and `connect` drive them.
 //!
 //! Locks are taken in this order: the link's outbound half, its inbound half, the state, and then any other.
 
-pub mod background;
+mod background;
+mod blocked_threads;
 pub mod connect;
+pub mod drop_queue;
 mod exchange;
-mod intake;
+mod failover;
+mod job_origin;
 mod link;
-mod origin;
-mod reattach;
-mod sleepers;
 mod state;
-mod turnstile;
+mod submit_queue;
+mod submitting;
 pub mod waiting;
 
 use std::io::{self, Write};
@@ -24,16 +31,17 @@ use treadle_core::protocol::ids::Span;
 use treadle_core::protocol::message::PrintedLines;
 use treadle_net::memory::SharedArena;
 
-use self::intake::Intake;
+pub use self::blocked_threads::WakeKey;
+use self::drop_queue::DropQueue;
+use self::failover::Failover;
 use self::link::Link;
-use self::reattach::Reattachment;
 pub use self::state::State;
-use self::turnstile::Turnstile;
-use self::waiting::Bell;
+use self::submit_queue::SubmitQueue;
 use crate::hooks::Problem;
-use crate::refs::ledger::Ledger;
+use crate::sync::FairMutex;
 
-/// How many objects the owner is asked about at once. It answers nobody else meanwhile, so long lists go in parts.
+/// The most objects that the owner is asked about in one step. The owner can answer nobody else while it is locked, so
+/// a long list is handled in chunks of this size.
 pub const CHUNK: usize = 4096;
 
 /// The fingerprint of a cluster's key.
@@ -41,38 +49,40 @@ pub type ClusterId = [u8; 8];
 
 #[derive(Debug)]
 pub struct Session {
-    pub ledger: Arc<Ledger>,
+    pub drop_queue: Arc<DropQueue>,
     pub cluster: ClusterId,
     pub is_worker: bool,
-    /// Where a worker makes its results.
+    /// The memory that this process shares with its node, in which a worker writes its small results.
     pub arena: Option<SharedArena>,
-    state: Turnstile<State>,
-    intake: Intake,
-    /// Rung when there are lines to show. Not a bell: its one waiter waits for ever, and must never take the lead.
+    state: FairMutex<State>,
+    submit_queue: SubmitQueue,
+    /// Signalled when there are printed lines to show. Their reader does not use [`Session::block_on`], because it
+    /// waits for the whole session, and so must never become the link's leader.
     printed: Condvar,
     link: Link,
-    /// When something was last sent, or left to be sent soon.
+    /// The time at which something was last sent, or was left to be sent soon.
     last_active: AtomicU64,
-    /// The cluster has ended the job. The session stays until `shutdown`, so that no call quietly starts another.
+    /// Whether the cluster has stopped the job. The session then stays until `shutdown`, so that no call silently
+    /// starts a new job.
     stopped: AtomicBool,
     /// `None` for a worker, which never outlives its node.
-    reattachment: Option<Reattachment>,
+    failover: Option<Failover>,
 }
 
-/// Why a session can no longer be used. Unlike a `PyErr` it is made without the GIL, so any thread may be told.
+/// Why a session can no longer be used. Unlike a `PyErr`, this can be made without the GIL, and so on any thread.
 #[derive(Clone, Copy, Debug)]
-pub enum Ended {
+pub enum SessionEnded {
     Disconnected,
     Stopped,
 }
 
-impl From<Ended> for PyErr {
-    fn from(ended: Ended) -> Self {
+impl From<SessionEnded> for PyErr {
+    fn from(ended: SessionEnded) -> Self {
         match ended {
-            Ended::Disconnected => {
+            SessionEnded::Disconnected => {
                 Problem::Disconnected.error("Treadle was shut down, or this process was forked. Call init() again.")
             }
-            Ended::Stopped => {
+            SessionEnded::Stopped => {
                 Problem::Stopped.error("This job was stopped. To start another, call shutdown() and init().")
             }
         }
@@ -80,29 +90,40 @@ impl From<Ended> for PyErr {
 }
 
 impl Session {
-    /// The caller must run no Python until it lets go.
-    pub fn state(&self) -> Result<MutexGuard<'_, State>, Ended> {
+    /// False once the session has been shut down, and in a forked child.
+    #[inline]
+    pub fn is_connected(&self) -> bool {
+        self.drop_queue.is_open()
+    }
+
+    /// Locks the state. The caller must run no Python code until it drops the guard.
+    pub fn state(&self) -> Result<MutexGuard<'_, State>, SessionEnded> {
         self.check_open()?;
         let mut state = self.state.lock();
-        self.intake.empty_into(&mut state.owner);
+        self.submit_queue.empty_into(&mut state.owner);
         Ok(state)
     }
 
-    /// Says whether there are more. A task takes hold of its inputs before any drop that came after it is applied.
-    fn settle_drops(&self, owner: &mut Owner) -> bool {
-        let (dropped, more) = self.ledger.take();
-        self.intake.empty_into(owner);
+    /// Applies one batch of drops, and says whether more are left. Queued tasks are submitted first, so that a task
+    /// holds its inputs before a later drop can free them.
+    fn apply_drop_batch(&self, owner: &mut Owner) -> bool {
+        let (dropped, more) = self.drop_queue.take();
+        self.submit_queue.empty_into(owner);
         dropped.into_iter().for_each(|item| item.apply(owner));
         more
     }
 
-    /// `call` must run no Python. Nothing is sent until a flush.
-    pub fn with<T>(&self, call: impl FnOnce(&mut Owner) -> T) -> Result<T, Ended> {
+    /// Runs `call` with the owner locked. `call` must run no Python code. Nothing is sent until the next flush.
+    pub fn with<T>(&self, call: impl FnOnce(&mut Owner) -> T) -> Result<T, SessionEnded> {
         Ok(call(&mut self.state()?.owner))
     }
 
-    /// Asks about a list of any length, and collects the answers that are not `None`.
-    pub fn sift<T>(&self, spans: &[Span], ask: impl Fn(&Owner, Span) -> Option<T>) -> Result<Vec<T>, Ended> {
+    /// Calls `ask` for each span, and collects the answers that are not `None`. The lock is released between chunks.
+    pub fn filter_map_spans<T>(
+        &self,
+        spans: &[Span],
+        ask: impl Fn(&Owner, Span) -> Option<T>,
+    ) -> Result<Vec<T>, SessionEnded> {
         let mut answers = Vec::new();
         for chunk in spans.chunks(CHUNK) {
             self.with(|owner| answers.extend(chunk.iter().filter_map(|&span| ask(owner, span))))?;
@@ -110,24 +131,25 @@ impl Session {
         Ok(answers)
     }
 
-    /// Counts refs that were just decoded.
-    pub fn acquire(&self, spans: &[Span], hints: Vec<Hints>) -> Result<(), Ended> {
+    /// Adds a reference count for each ref that was just decoded. `hints` has one entry for each chunk of `spans`.
+    pub fn acquire(&self, spans: &[Span], hints: Vec<Hints>) -> Result<(), SessionEnded> {
         let mut hints = hints.into_iter();
         spans
             .chunks(CHUNK)
             .try_for_each(|chunk| self.with(|owner| owner.acquire(chunk, hints.next().unwrap_or_default())))
     }
 
-    /// The hints for each chunk of these refs.
-    pub fn hints(&self, spans: &[Span]) -> Result<Vec<Hints>, Ended> {
+    /// Returns what the owner knows about each chunk of these refs, which travels with them so that readers need not
+    /// ask.
+    pub fn hints(&self, spans: &[Span]) -> Result<Vec<Hints>, SessionEnded> {
         spans.chunks(CHUNK).map(|chunk| self.with(|owner| owner.hints(chunk))).collect()
     }
 
-    fn check_open(&self) -> Result<(), Ended> {
-        if !self.ledger.is_open() {
-            return Err(Ended::Disconnected);
+    fn check_open(&self) -> Result<(), SessionEnded> {
+        if !self.is_connected() {
+            return Err(SessionEnded::Disconnected);
         }
-        if self.is_stopped() { Err(Ended::Stopped) } else { Ok(()) }
+        if self.is_stopped() { Err(SessionEnded::Stopped) } else { Ok(()) }
     }
 
     fn is_stopped(&self) -> bool {
@@ -135,35 +157,35 @@ impl Session {
     }
 
     fn wake_everyone(&self) {
-        let sleepers = self.state.lock().sleepers.take_all();
+        let blocked_threads = self.state.lock().blocked_threads.take_all();
         self.printed.notify_all();
-        sleepers.iter().for_each(|sleeper| sleeper.wake(&self.link));
+        blocked_threads.iter().for_each(|blocked| blocked.wake(&self.link));
     }
 
     /// Tells the owner of every ref dropped so far.
-    pub fn take_in_drops(&self) -> Result<(), Ended> {
-        while self.with(|owner| self.settle_drops(owner))? {}
+    pub fn apply_drops(&self) -> Result<(), SessionEnded> {
+        while self.with(|owner| self.apply_drop_batch(owner))? {}
         Ok(())
     }
 
-    /// Wakes the threads that wait for this bell.
-    pub fn ring(&self, bell: Bell) {
-        let woken = self.state.lock().sleepers.take(bell);
-        woken.iter().for_each(|sleeper| sleeper.wake(&self.link));
+    /// Wakes the threads that are blocked on this key.
+    pub fn wake(&self, key: WakeKey) {
+        let woken = self.state.lock().blocked_threads.take(key);
+        woken.iter().for_each(|blocked| blocked.wake(&self.link));
     }
 
-    /// Blocks until there are lines to show. Empty once the session has ended, and the last have been taken.
+    /// Blocks until there are printed lines to show. Returns none once the session has ended and all have been taken.
     pub fn await_printed(&self) -> Vec<PrintedLines> {
-        let is_quiet = |state: &mut State| !state.owner.has_printed() && self.ledger.is_open();
+        let is_quiet = |state: &mut State| !state.owner.has_printed() && self.is_connected();
         let mut state = self.printed.wait_while(self.state.lock(), is_quiet).expect("no holder of the state panicked");
-        if !self.ledger.is_open() {
+        if !self.is_connected() {
             state.owner.report_omissions();
         }
         state.owner.take_printed()
     }
 }
 
-/// Straight to standard error, since Python's logging would need the GIL.
+/// Writes a warning straight to standard error, because Python's logging would need the GIL.
 fn warn(warning: &str) {
     let _nobody_to_tell = io::stderr().write_all(format!("treadle: warning: {warning}\n").as_bytes());
 }

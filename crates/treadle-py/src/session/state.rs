@@ -1,4 +1,4 @@
-//! All that is behind the session's lock: the owner, and what this process's threads are told by it.
+//! Everything that the session's main lock protects: the owner, and what it has told this process's threads.
 
 use std::sync::Arc;
 
@@ -6,48 +6,48 @@ use treadle_core::Map;
 use treadle_core::owner::{Effect, Owner};
 use treadle_core::protocol::ids::RecordId;
 
-use super::sleepers::Sleepers;
-use super::waiting::Bell;
-use crate::worker::running::Cancellation;
+use super::blocked_threads::{BlockedThreads, WakeKey};
+use crate::cancellation::Cancellation;
 
 #[derive(Debug)]
 pub struct State {
     pub owner: Owner,
-    pub(super) sleepers: Sleepers,
-    /// The tasks that this worker has taken and not ended.
+    pub(super) blocked_threads: BlockedThreads,
+    /// The tasks that this worker has taken from the owner and has not finished.
     pub running: Map<RecordId, Arc<Cancellation>>,
-    /// Those of them whose cancellation Python has not heard of.
+    /// The running tasks that have been cancelled, and whose cancellation Python has not yet been told of.
     pub newly_cancelled: Vec<RecordId>,
-    /// How many may run at once. The rest stay with the owner, which checks the lease and can give them back unrun.
+    /// How many tasks may run at once. Further tasks stay with the owner, which checks an actor's lease before each
+    /// starts, and can return them to the node unstarted.
     pub concurrency: usize,
-    /// Whether this worker should exit.
-    pub dismissed: bool,
+    /// Whether the owner has told this worker to exit.
+    pub should_exit: bool,
 }
 
 impl State {
     pub(super) fn new(owner: Owner) -> Self {
         Self {
             owner,
-            sleepers: Sleepers::default(),
+            blocked_threads: BlockedThreads::default(),
             running: Map::default(),
             newly_cancelled: vec![],
             concurrency: 1,
-            dismissed: false,
+            should_exit: false,
         }
     }
 
-    /// Records an effect that is meant for this process's threads, and says who should hear of it.
-    pub(super) fn note(&mut self, effect: &Effect) -> Option<Bell> {
+    /// Records an effect that is meant for this process's threads, and returns the key of the threads to wake.
+    pub(super) fn record_effect(&mut self, effect: &Effect) -> Option<WakeKey> {
         match effect {
-            Effect::Wake(operation) => return Some(Bell::OperationId(*operation)),
+            Effect::Wake(operation) => return Some(WakeKey::Operation(*operation)),
             Effect::TaskArrived => {}
-            Effect::Exit => self.dismissed = true,
+            Effect::Exit => self.should_exit = true,
             Effect::Interrupt(task) => {
-                self.running.get(task)?.ask();
+                self.running.get(task)?.request();
                 self.newly_cancelled.push(*task);
             }
             Effect::Send(_) | Effect::Warn(_) | Effect::Reattach(_) | Effect::Stopped => return None,
         }
-        Some(Bell::Work)
+        Some(WakeKey::WorkerLoop)
     }
 }

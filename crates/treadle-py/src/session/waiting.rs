@@ -1,5 +1,8 @@
-//! Blocking. Every call that waits is a look at the state, repeated whenever a bell rings. A thread signs up for the
-//! bell under the same lock as its look, so it cannot miss it.
+//! Blocks a Python thread until the owner has what it is waiting for.
+//!
+//! Every blocking call is a poll of the state, which is repeated each time the thread is woken. The thread registers to
+//! be woken under the same lock as its poll, so it cannot miss a wake-up. While it is blocked it releases the GIL,
+//! handles signals such as Ctrl-C, and may release its task's slot.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -11,15 +14,18 @@ use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::OperationId;
 use treadle_core::protocol::time::Time;
 
-use super::sleepers::Sleeper;
-use super::{Session, State};
+use super::Session;
+use super::blocked_threads::{BlockedThread, WakeKey};
+use super::state::State;
 use crate::clock::{self, NEVER};
-use crate::worker::running;
+use crate::threads;
 
-/// How long the main thread can miss a signal that the kernel gave to another thread.
-const SIGNAL_SLICE: Duration = Duration::from_millis(100);
-/// A task may poll for children that need its slot. So its first fruitless poll in each period waits a moment, and
-/// lends the slot meanwhile. Periods are the same for all of a node's workers, so that their loans add up.
+/// How often a blocked main thread checks for signals. A signal that the kernel gave to another thread does not wake
+/// it.
+const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
+/// A task may poll, with a timeout of zero, for children that need its slot. So the first unsuccessful poll in each
+/// period of this length blocks for [`POLL_LENDS_FOR`], and releases the slot meanwhile. All the workers of a node use
+/// the same periods, so that a child which needs several slots finds them free together.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
 
@@ -27,50 +33,48 @@ thread_local! {
     static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Bell {
-    OperationId(OperationId),
-    /// Something for a worker's main loop.
-    Work,
-}
-
+/// What a blocking call found when it polled the state.
 #[derive(Debug)]
-pub enum Look<T> {
-    Found(T),
-    Again(Bell),
+pub enum Poll<T> {
+    Ready(T),
+    /// The call must be polled again when this key is woken.
+    Pending(WakeKey),
 }
 
 /// What a function task does with its slot while it waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Slot {
+pub enum SlotPolicy {
     Keep,
-    /// It waits for other tasks, which may need the slot.
-    GiveUp,
+    /// Release the slot, because the call waits for other tasks, which may need it.
+    Release,
 }
 
-/// What one blocking call has left with the owner. However the call ends, this takes it back.
+/// Holds a blocking call's pending operation, and remembers whether the call has released its task's slot. However the
+/// call ends, dropping the guard cancels the operation and takes the slot back.
 #[derive(Debug)]
-pub struct Visit<'s> {
+pub struct WaitGuard<'s> {
     session: &'s Session,
     deadline: Time,
     operation: Option<OperationId>,
-    gave_up_slot: bool,
+    released_slot: bool,
 }
 
-impl Visit<'_> {
-    /// Waits for this ticket, in place of any earlier one.
-    pub fn hold<T>(&mut self, owner: &mut Owner, operation: OperationId, slot: Slot) -> Look<T> {
+impl WaitGuard<'_> {
+    /// Makes the call wait for this operation. Any operation that it waited for before is cancelled.
+    pub fn wait_for<T>(&mut self, owner: &mut Owner, operation: OperationId, slot: SlotPolicy) -> Poll<T> {
         if let Some(earlier) = self.operation.replace(operation) {
             owner.forget(earlier);
         }
-        if slot == Slot::GiveUp {
-            self.give_up_slot(owner);
+        if slot == SlotPolicy::Release {
+            self.release_slot(owner);
         }
-        Look::Again(Bell::OperationId(operation))
+        Poll::Pending(WakeKey::Operation(operation))
     }
 
-    pub fn give_up_slot(&mut self, owner: &mut Owner) {
-        if self.gave_up_slot || !running::holds_slot() {
+    /// Tells the node that the running task is blocked, so that another task may use its slot. This does nothing on a
+    /// thread that holds no slot.
+    pub fn release_slot(&mut self, owner: &mut Owner) {
+        if self.released_slot || !threads::holds_slot() {
             return;
         }
         let now = clock::now();
@@ -81,21 +85,21 @@ impl Visit<'_> {
             NEXT_POLL_PERIOD.set(Time((now.0 + 1).next_multiple_of(POLL_PERIOD.as_micros() as u64)));
             self.deadline = now + POLL_LENDS_FOR;
         }
-        self.gave_up_slot = true;
+        self.released_slot = true;
         owner.set_blocked(true);
     }
 }
 
-impl Drop for Visit<'_> {
+impl Drop for WaitGuard<'_> {
     fn drop(&mut self) {
-        if (self.operation.is_none() && !self.gave_up_slot) || !self.session.ledger.is_open() {
+        if (self.operation.is_none() && !self.released_slot) || !self.session.is_connected() {
             return;
         }
         let mut state = self.session.state.lock();
         if let Some(operation) = self.operation {
             state.owner.forget(operation);
         }
-        if self.gave_up_slot {
+        if self.released_slot {
             state.owner.set_blocked(false);
         }
         drop(state);
@@ -104,95 +108,103 @@ impl Drop for Visit<'_> {
 }
 
 impl Session {
-    /// Looks until `look` finds something, or once more after time has run out. `look` must run no Python.
+    /// Calls `poll` each time the thread is woken, until it is ready. After the deadline it polls once more, and then
+    /// returns `None`. `poll` runs with the state locked, so it must run no Python code.
     pub fn block_on<T>(
         &self,
         py: Python<'_>,
         deadline: Time,
-        mut look: impl FnMut(&mut State, &mut Visit<'_>) -> Look<T>,
+        mut poll: impl FnMut(&mut State, &mut WaitGuard<'_>) -> Poll<T>,
     ) -> PyResult<Option<T>> {
-        let mut visit = Visit { session: self, deadline, operation: None, gave_up_slot: false };
+        let mut guard = WaitGuard { session: self, deadline, operation: None, released_slot: false };
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
-            let bell = match look(&mut state, &mut visit) {
-                Look::Found(found) => return Ok(Some(found)),
-                Look::Again(_) if woke_at >= Some(visit.deadline) => return Ok(None),
-                Look::Again(bell) => bell,
+            let key = match poll(&mut state, &mut guard) {
+                Poll::Ready(found) => return Ok(Some(found)),
+                Poll::Pending(_) if woke_at >= Some(guard.deadline) => return Ok(None),
+                Poll::Pending(key) => key,
             };
-            let sleeper = state.sleepers.add_this_thread(bell);
+            let blocked = state.blocked_threads.add_this_thread(key);
             drop(state);
-            let slept = self.sleep(py, &sleeper, bell, visit.deadline);
-            if !sleeper.is_woken() {
-                self.state()?.sleepers.remove(bell, &sleeper);
+            let slept = self.sleep(py, &blocked, key, guard.deadline);
+            if !blocked.is_woken() {
+                self.state()?.blocked_threads.remove(key, &blocked);
             }
             slept?;
             woke_at = (deadline != NEVER).then(clock::now);
         }
     }
 
-    /// Asks the owner something that it may not know yet.
+    /// Asks the owner a question, and blocks until the owner has the answer. The running task keeps its slot.
     pub fn ask(&self, py: Python<'_>, question: impl FnOnce(&mut Owner) -> Step) -> PyResult<Answer> {
-        Ok(self.ask_idly(py, NEVER, question, |_| false)?.expect("there was no deadline"))
+        Ok(self.ask_until(py, NEVER, question, |_| false)?.expect("there was no deadline"))
     }
 
-    /// Gives up the slot if `idle` says that the answer waits for other tasks. `None` if time ran out.
-    pub fn ask_idly(
+    /// Asks the owner a question, and returns `None` if there is no answer by the deadline. The running task releases
+    /// its slot if `waits_for_tasks` says that the answer depends on other tasks.
+    pub fn ask_until(
         &self,
         py: Python<'_>,
         deadline: Time,
         question: impl FnOnce(&mut Owner) -> Step,
-        idle: impl Fn(&Owner) -> bool,
+        waits_for_tasks: impl Fn(&Owner) -> bool,
     ) -> PyResult<Option<Answer>> {
         let mut question = Some(question);
-        self.block_on(py, deadline, |State { owner, .. }, visit| match visit.operation {
+        self.block_on(py, deadline, |State { owner, .. }, guard| match guard.operation {
             Some(operation) => {
-                owner.take_answer(operation).map_or(Look::Again(Bell::OperationId(operation)), Look::Found)
+                owner.take_answer(operation).map_or(Poll::Pending(WakeKey::Operation(operation)), Poll::Ready)
             }
-            None => match question.take().expect("the first look leaves a ticket")(owner) {
-                Step::Done(answer) => Look::Found(answer),
+            None => match question.take().expect("the first poll leaves a ticket")(owner) {
+                Step::Done(answer) => Poll::Ready(answer),
                 Step::Pending(operation) => {
-                    let slot = if running::holds_slot() && idle(owner) { Slot::GiveUp } else { Slot::Keep };
-                    visit.hold(owner, operation, slot)
+                    let slot = if threads::holds_slot() && waits_for_tasks(owner) {
+                        SlotPolicy::Release
+                    } else {
+                        SlotPolicy::Keep
+                    };
+                    guard.wait_for(owner, operation, slot)
                 }
             },
         })
     }
 
-    /// Until woken or out of time, or a signal's handler raises.
-    fn sleep(&self, py: Python<'_>, sleeper: &Arc<Sleeper>, bell: Bell, deadline: Time) -> PyResult<()> {
-        // Only the main thread runs signal handlers, and an idle worker should not wake just to look for some.
-        let sliced = bell != Bell::Work && running::on_main_thread();
+    /// Sleeps until the thread is woken, the deadline passes, the session ends or a signal handler raises.
+    fn sleep(&self, py: Python<'_>, blocked: &Arc<BlockedThread>, key: WakeKey, deadline: Time) -> PyResult<()> {
+        // Only the main thread runs signal handlers. An idle worker does not check for signals, so that it uses no CPU.
+        let checks_signals = key != WakeKey::WorkerLoop && threads::on_main_thread();
         loop {
-            let until = if sliced { deadline.min(clock::now() + SIGNAL_SLICE) } else { deadline };
-            py.detach(|| self.doze(sleeper, until));
+            let until = if checks_signals { deadline.min(clock::now() + CHECK_SIGNALS_EVERY) } else { deadline };
+            py.detach(|| self.sleep_without_gil(blocked, until));
             py.check_signals()?;
             self.check_open()?;
-            if sleeper.is_woken() || clock::now() >= deadline {
+            if blocked.is_woken() || clock::now() >= deadline {
                 return Ok(());
             }
         }
     }
 
-    /// May return early.
-    fn doze(&self, sleeper: &Sleeper, until: Time) {
-        // Before the flush, so that even the quickest reply does not wake the background thread.
-        let lead = self.link.take_lead();
-        sleeper.set_leading(lead.is_some());
+    /// Flushes, and then sleeps as the link's leader or else parked. This returns early if a signal arrives.
+    fn sleep_without_gil(&self, blocked: &BlockedThread, until: Time) {
+        // The thread becomes the leader before it flushes, so that even the quickest reply does not wake the background
+        // thread.
+        let leader = self.link.try_become_leader();
+        blocked.set_is_leader(leader.is_some());
         self.flush();
-        let is_waiting = || !sleeper.is_woken() && clock::now() < until;
-        // The background thread does not read while there is a leader, so a leader reads even if it need not wait. In an
-        // error cascade every flush wakes its own thread, and other processes' questions would lie unread until the end.
-        if lead.is_some() && !is_waiting() {
+        let is_waiting = || !blocked.is_woken() && clock::now() < until;
+        // The background thread does not read while there is a leader, so a leader must read even if it need not wait.
+        // When a failure spreads through many tasks, every flush wakes the flushing thread. Without this read, the
+        // questions of other processes would stay unread until all those failures had been handled.
+        if leader.is_some() && !is_waiting() {
             self.receive();
             self.flush();
         }
         while is_waiting() {
-            let Some(lead) = &lead else {
+            let Some(leader) = &leader else {
                 thread::park_timeout(until - clock::now());
                 continue;
             };
-            let Some(readable) = lead.wait(until - clock::now()) else { return };
+            let Some(readable) = leader.wait(until - clock::now()) else { return };
             if readable {
                 self.receive();
                 self.flush();

@@ -1,5 +1,8 @@
-//! A call's arguments, as a row of pieces. A ref that is a whole argument leaves only a gap, and neighbouring gaps
-//! are one piece. The last gap goes without saying, so a call with only refs has no bytes of arguments.
+//! Encodes a call's arguments as a row of pieces, and decodes them in the worker.
+//!
+//! A ref that is a whole argument becomes an input of the task. The row has only a placeholder for it, and consecutive
+//! placeholders share one piece. Placeholders at the end of the row are left out, so the row of a call that has only
+//! refs as arguments is empty.
 
 use std::{iter, mem};
 
@@ -10,22 +13,24 @@ use smallvec::SmallVec;
 use treadle_core::protocol::ids::{ObjectId, Span};
 use treadle_core::protocol::piece::{self, Header};
 
-use super::decode::{Checked, malformed};
-use super::encode::{Encoded, Part};
-use super::{Tag, pack};
+use super::decode::VerifiedPiece;
+use super::encode::Encoded;
+use super::format::{Part, Tag, malformed};
+use super::pack;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
-/// A larger argument is put, and passed as an input, so that it does not sit in queues and cross again at each retry.
+/// An argument larger than this is stored with `put` and passed as an input. Otherwise it would take up room in queues,
+/// and would be sent again at each retry.
 const INLINE_BYTES: usize = 100 << 10;
 
 #[derive(Debug, Default)]
 pub struct Arguments {
     row: SmallVec<[Encoded; 2]>,
-    /// How many of the last inputs have no gap in `row` yet.
-    gap: u64,
+    /// How many of the latest inputs have no placeholder in `row` yet.
+    unwritten_inputs: u64,
     pub inputs: Vec<ObjectId>,
-    /// The large arguments, which must live until the task is submitted.
+    /// Refs to the large arguments, which must stay alive until the task is submitted.
     puts: Vec<ObjectRef>,
     pub put_bytes: u64,
 }
@@ -34,7 +39,8 @@ impl Arguments {
     pub fn encode(session: &Session, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
         let mut arguments = Self::default();
         for value in args.iter_borrowed() {
-            // The same as `add` would do, in a loop tight enough for the cache misses of many refs to overlap.
+            // This repeats the first case of `add`, in a loop that is tight enough for the cache misses of many refs to
+            // overlap.
             if let Ok(reference) = value.cast_exact::<ObjectRef>() {
                 arguments.inputs.reserve_exact(if arguments.inputs.is_empty() { args.len() } else { 0 });
                 arguments.add_input(reference.get())?;
@@ -56,11 +62,11 @@ impl Arguments {
         let mut encoded = Encoded::with_hints(value, session)?;
         if encoded.body_bytes() <= INLINE_BYTES {
             // Pickling a later argument may run code that changes this one.
-            encoded.detach();
+            encoded.copy_shared_memory();
             self.append(encoded);
         } else {
             self.put_bytes += encoded.body_bytes() as u64;
-            let reference = encoded.put(value.py(), session, true)?;
+            let reference = pack::put(value.py(), session, encoded, true)?;
             self.add_input(&reference)?;
             self.puts.push(reference);
         }
@@ -71,13 +77,14 @@ impl Arguments {
     fn add_input(&mut self, reference: &ObjectRef) -> PyResult<()> {
         reference.check()?;
         self.inputs.push(reference.object());
-        self.gap += 1;
+        self.unwritten_inputs += 1;
         Ok(())
     }
 
     fn append(&mut self, encoded: Encoded) {
-        if self.gap > 0 {
-            self.row.push(Encoded::simple(Tag::Inputs, Part::Word(mem::take(&mut self.gap).to_le_bytes())));
+        if self.unwritten_inputs > 0 {
+            self.row
+                .push(Encoded::simple(Tag::Inputs, Part::Word(mem::take(&mut self.unwritten_inputs).to_le_bytes())));
         }
         self.row.push(encoded);
     }
@@ -86,7 +93,7 @@ impl Arguments {
         pack::pieces(py, &self.row)
     }
 
-    /// The refs inside the arguments.
+    /// Returns the refs that are nested inside the arguments.
     pub fn nested(&self) -> Vec<Span> {
         let mut spans = Vec::new();
         self.row.iter().for_each(|encoded| spans.extend_from_slice(&encoded.nested.spans));
@@ -94,19 +101,24 @@ impl Arguments {
     }
 }
 
-/// The pieces of a row, if each is as it was written.
-pub fn check(py: Python<'_>, mut row: Bytes) -> Option<SmallVec<[Checked; 2]>> {
+/// Splits a row into its pieces. Returns `None` if any piece fails its checksum.
+pub fn check(py: Python<'_>, mut row: Bytes) -> Option<SmallVec<[VerifiedPiece; 2]>> {
     let mut pieces = SmallVec::new();
     while !row.is_empty() {
         let length = piece::padded_len(Header::split(&row)?.0.body_bytes).min(row.len());
-        pieces.push(Checked::new(py, row.split_to(length))?);
+        pieces.push(VerifiedPiece::new(py, row.split_to(length))?);
     }
     Some(pieces)
 }
 
 pub type Call<'py> = (Bound<'py, PyTuple>, Option<Bound<'py, PyDict>>);
 
-pub fn decode<'py>(py: Python<'py>, session: &Session, row: &[Checked], inputs: &[Checked]) -> PyResult<Call<'py>> {
+pub fn decode<'py>(
+    py: Python<'py>,
+    session: &Session,
+    row: &[VerifiedPiece],
+    inputs: &[VerifiedPiece],
+) -> PyResult<Call<'py>> {
     let mut args = Vec::with_capacity(row.len() + inputs.len());
     let mut names = Vec::new();
     let mut inputs = inputs.iter();

@@ -1,6 +1,8 @@
-//! NumPy arrays of plain numbers, without pickle, which costs a small one many times more than its bytes do.
+//! Encodes NumPy arrays of plain numbers without pickle, whose overhead is many times the cost of copying a small
+//! array.
 //!
-//! The body is a row of words (the type's letter, the number of dimensions, and each dimension), and then the items.
+//! The body starts with 64-bit words: the type's format letter, the number of dimensions, and each dimension. The
+//! array's items follow.
 
 use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
@@ -10,16 +12,16 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyTuple, PyType};
 use treadle_core::protocol::piece::ALIGNMENT;
 
-use super::decode::malformed;
-use super::encode::Part;
+use super::format::{Part, malformed};
 use super::view::View;
 
-/// Letters that mean the same to Python's buffers and to NumPy.
+/// The format letters that mean the same type in Python's buffer protocol and in NumPy.
 const PLAIN_FORMATS: &[u8] = b"?bBhHiIlLqQefd";
 
 static NDARRAY: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 
-/// `None` unless the value is exactly an `ndarray`, in C order, that its letter and shape describe in full.
+/// Returns `None` unless the value is exactly an `ndarray`, in C order, whose format letter and shape describe it
+/// fully.
 pub(super) fn encode(value: &Bound<'_, PyAny>) -> Option<[Part; 2]> {
     let py = value.py();
     if !is_ndarray(&value.get_type()) {
@@ -35,18 +37,18 @@ pub(super) fn encode(value: &Bound<'_, PyAny>) -> Option<[Part; 2]> {
     Some([Part::Owned(words.flat_map(|word| (word as u64).to_le_bytes()).collect()), Part::Buffer(items)])
 }
 
-/// Goes by the name at first, so that a program without arrays never imports NumPy.
+/// Compares the class's name first, so that a program that uses no arrays never imports NumPy.
 fn is_ndarray(class: &Bound<'_, PyType>) -> bool {
     let py = class.py();
     let may_be = NDARRAY.get(py).is_some() || class.name().is_ok_and(|name| name == "ndarray");
     may_be && NDARRAY.import(py, "numpy", "ndarray").is_ok_and(|ndarray| ndarray.is(class))
 }
 
-/// A read-only array on the body's own bytes.
+/// Returns a read-only array that reads the body's bytes in place.
 pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
     let [letter, dimensions, rest @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no shape")) };
     let dimensions = u64::from_le_bytes(*dimensions) as usize;
     let shape = PyTuple::new(py, rest[..dimensions].iter().map(|word| u64::from_le_bytes(*word)))?;
-    let items = View::lasting(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..))?;
+    let items = View::long_lived(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..))?;
     NDARRAY.import(py, "numpy", "ndarray")?.call1((shape, char::from(letter[0]), items))
 }

@@ -1,6 +1,4 @@
-//! Pieces to values. Only a piece that has passed its checksum can be decoded.
-
-use std::fmt::Display;
+//! Decodes pieces into Python values. The types ensure that a piece is decoded only after it has passed its checksum.
 
 use bytes::{Buf, Bytes};
 use pyo3::intern;
@@ -11,32 +9,34 @@ use treadle_core::protocol::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, 
 use treadle_core::protocol::wire;
 use treadle_net::memory;
 
+use super::format::{Envelope, RELEASE_GIL_FROM_BYTES, Tag, malformed};
 use super::view::View;
-use super::{DETACH_FROM_BYTES, Envelope, Tag, array, frame, table};
-use crate::hooks::Problem;
+use super::{array, frame, table};
 use crate::interpreter;
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
-/// Reads after a checksum has failed. Each lets the nodes find and drop a bad copy.
-pub const CAREFUL_READS: usize = 3;
+/// How many more times a value is read after its checksum fails. On each of these reads the nodes verify their
+/// replicas, and drop any that is corrupt.
+pub const MOST_REREADS: usize = 3;
 
-/// A piece that is as it was written.
+/// A piece that has passed its checksum.
 #[derive(Debug)]
-pub struct Checked {
+pub struct VerifiedPiece {
     pub(super) tag: Tag,
     pub(super) body: Bytes,
-    /// The value, if it is only a copy of the body. That is made at once, while summing has the body in the cache.
+    /// The decoded value, if it is a `bytes` object. It is copied straight after the checksum, while the body is still
+    /// in the CPU's cache.
     copy: Option<Py<PyBytes>>,
 }
 
-impl Checked {
-    /// For a piece that is not an object, such as an argument or a function.
+impl VerifiedPiece {
+    /// Verifies a piece that is not an object, and so has no id, such as an argument or a function.
     pub fn new(py: Python<'_>, piece: Bytes) -> Option<Self> {
         Self::identify(py, piece).filter(|(id, _)| *id == IdHash::default()).map(|(_, checked)| checked)
     }
 
-    /// For objects. `ids` is the hash of the ids that they are expected to have, in order.
+    /// Verifies the pieces of objects. `ids` is the hash of the ids that the pieces must have, in order.
     pub fn all(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> Option<Vec<Self>> {
         let (mut all, mut found) = (Vec::with_capacity(pieces.len()), IdHash::default());
         for piece in pieces {
@@ -47,16 +47,17 @@ impl Checked {
         (found == ids).then_some(all)
     }
 
-    /// For a value that lies inside a piece which has been checked.
-    pub(super) fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
+    /// Wraps a value that lies inside a piece which has already been verified.
+    fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
         Self { tag, copy: (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind()), body }
     }
 
-    /// The piece may be used only if the id that comes with it is the expected one.
+    /// Computes a piece's checksum, and derives from it the hash of the id that the piece was written for. The piece is
+    /// valid only if that hash is the expected one, which the caller must check.
     fn identify(py: Python<'_>, mut piece: Bytes) -> Option<(IdHash, Self)> {
         let (header, body) = Header::split(&piece)?;
         let (tag, compute) = (Tag::from_repr(header.tag)?, || header_of(header.tag, body));
-        let computed = if body.len() < DETACH_FROM_BYTES { compute() } else { py.detach(compute) };
+        let computed = if body.len() < RELEASE_GIL_FROM_BYTES { compute() } else { py.detach(compute) };
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, body).unbind());
         piece.advance(HEADER_BYTES);
         piece.truncate(header.body_bytes);
@@ -73,56 +74,58 @@ impl Checked {
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Array => array::decode(py, &self.body)?,
             Tag::Table => table::decode(py, &self.body)?,
-            Tag::Frame => frame::decode(py, session, &self.body)?,
+            Tag::Frame => {
+                frame::decode(py, &self.body, |tag, body| Self::inside_another(py, tag, body).decode(py, session))?
+            }
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;
                 session.flush_later();
                 ObjectRef::adopt_all(py, session, &refs)?.into_any()
             }
-            Tag::Pickle => interpreter::call(loads(py)?, (View::brief(self.body.clone()),), None)?,
-            Tag::RoutedFrame => self.unpack_routed_frame(py, session)?,
+            Tag::Pickle => interpreter::call(loads(py)?, (View::temporary(self.body.clone()),), None)?,
+            Tag::PickleWithEnvelope => self.unpickle_with_envelope(py, session)?,
             Tag::Inputs | Tag::Keyword => return Err(malformed("it is part of a task's arguments")),
         })
     }
 
     pub fn has_refs(&self) -> PyResult<bool> {
-        Ok(matches!(self.tag, Tag::Refs | Tag::RoutedFrame) && !self.envelope()?.0.refs.is_empty())
+        Ok(matches!(self.tag, Tag::Refs | Tag::PickleWithEnvelope) && !self.envelope()?.0.refs.is_empty())
     }
 
-    fn unpack_routed_frame<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+    fn unpickle_with_envelope<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
         let (Envelope { refs, hints, lengths }, mut end) = self.envelope()?;
         let mut parts = lengths.into_iter().map(|length| {
             let start = end.next_multiple_of(ALIGNMENT);
             end = start + length;
             self.body.slice(start..end)
         });
-        let pickle = View::brief(parts.next().ok_or_else(|| malformed("it has no pickle"))?);
-        let buffers = parts.map(|buffer| View::lasting(buffer)?.into_memoryview(py));
+        let pickle = View::temporary(parts.next().ok_or_else(|| malformed("it has no pickle"))?);
+        let buffers = parts.map(|buffer| View::long_lived(buffer)?.into_memoryview(py));
         let options = PyDict::new(py);
         options.set_item(intern!(py, "buffers"), buffers.collect::<PyResult<Vec<_>>>()?)?;
-        // Each ref counts itself as it is unpickled. These counts only keep the hints until then.
+        // Each ref adds its own reference count as it is unpickled. These extra counts only keep the hints until then.
         if !refs.is_empty() {
             session.acquire(&refs, hints)?;
         }
         let value = loads(py).and_then(|loads| interpreter::call(loads, (pickle,), Some(&options)));
-        refs.into_iter().for_each(|span| session.ledger.release(span));
+        refs.into_iter().for_each(|span| session.drop_queue.release(span));
         value
     }
 
-    /// The first eight bytes.
+    /// Returns the first eight bytes of the body.
     pub(super) fn word(&self) -> PyResult<[u8; 8]> {
         self.body.first_chunk().copied().ok_or_else(|| malformed("it is too short"))
     }
 
-    /// The envelope, and where it ends.
+    /// Returns the body's envelope, and the offset at which the envelope ends.
     fn envelope(&self) -> PyResult<(Envelope, usize)> {
         let end = 8 + u64::from_le_bytes(self.word()?) as usize;
         Ok((wire::from_bytes(&self.body[8..end]).map_err(malformed)?, end))
     }
 }
 
-/// [`Header::of`], on several threads if the body is long.
+/// Computes [`Header::of`], on several threads if the body is long.
 fn header_of(tag: u8, body: &[u8]) -> Header {
     if body.len() <= 2 * BLOCK_BYTES {
         return Header::of(tag, body);
@@ -133,8 +136,4 @@ fn header_of(tag: u8, body: &[u8]) -> Header {
 fn loads(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
     static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     LOADS.import(py, "pickle", "loads")
-}
-
-pub(super) fn malformed(why: impl Display) -> PyErr {
-    Problem::Corrupt.error(format_args!("A value cannot be decoded: {why}. Run the same Treadle on every machine."))
 }

@@ -1,81 +1,48 @@
-//! Takes a value apart into slices of memory. Nothing large is copied until [`super::pack`] writes it.
+//! Chooses a value's encoding, and takes the value apart into slices of memory.
+//!
+//! Nothing large is copied here. [`super::pack`] later copies the slices straight into the buffer that carries them.
 
-use std::{mem, slice};
-
-use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 use treadle_core::protocol::ids::Span;
-use treadle_core::protocol::piece::{self, ALIGNMENT, IdHash};
+use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_core::protocol::wire;
 
-use super::pack::Unfrozen;
+use super::format::{Envelope, Part, Parts, Tag};
 use super::table::{self, LastSchema};
-use super::{Envelope, Tag, array, frame, pack};
-use crate::refs::{ObjectRef, pickling};
+use super::{array, frame};
+use crate::refs::{self, ObjectRef};
 use crate::session::Session;
 use crate::{hooks, interpreter};
 
 const PICKLE_PROTOCOL: u8 = 5;
-/// Past these, cloudpickle's cost of starting no longer shows, so it is not worth looking further.
+/// The search for a value that the C pickler can take directly stops at this many items, and at this depth. In a larger
+/// value, cloudpickle's fixed cost no longer matters.
 const PLAIN_ITEMS: usize = 256;
 const PLAIN_DEPTH: usize = 8;
-/// A put this small is written while the owner is locked, in memory that the owner provides. That takes microseconds.
-const WRITE_UNDER_LOCK_BYTES: usize = 16 << 10;
-
-#[derive(Debug)]
-pub(super) enum Part {
-    Word([u8; 8]),
-    Owned(Vec<u8>),
-    Bytes(PyBackedBytes),
-    Str(PyBackedStr),
-    Buffer(PyUntypedBuffer),
-    /// Memory of an Arrow array. It may be a NumPy array's too, and so may change.
-    Shared(Bytes),
-}
-
-pub(super) type Parts = SmallVec<[Part; 1]>;
-
-/// What has been learned about the schemas and the classes of a task's earlier returns.
+/// Remembers the schemas and classes of a task's earlier return values, so that each is encoded only once.
 #[derive(Debug, Default)]
-pub struct Schemas {
-    /// The classes that the pickler has written for them. `None` if the task's code may change a class between returns.
+pub struct EncodingCache {
+    /// The classes that the pickler has written so far. `None` if the task's code may change a class between returns.
     pickled_classes: Option<Py<PyDict>>,
-    /// For the values of pyarrow and Polars.
-    last: LastSchema,
+    /// The schema of the last value of pyarrow or Polars.
+    last_schema: LastSchema,
     /// The `split` method of a `treadle._serialization.pandas_frames.Splitter`.
-    pub(super) split_pandas: Option<Py<PyAny>>,
+    split_pandas: Option<Py<PyAny>>,
 }
 
-impl Schemas {
-    /// For returns that all exist before the first is encoded.
+impl EncodingCache {
+    /// Makes a cache for return values that all exist before the first is encoded, so that no class can change.
     pub fn of_finished_returns(py: Python<'_>) -> Self {
         Self { pickled_classes: Some(PyDict::new(py).unbind()), ..Self::default() }
     }
 }
 
-impl Part {
-    fn as_slice(&self) -> &[u8] {
-        match self {
-            Self::Word(word) => word,
-            Self::Owned(bytes) => bytes,
-            Self::Bytes(bytes) => bytes,
-            Self::Shared(bytes) => bytes,
-            Self::Str(text) => text.as_bytes(),
-            Self::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
-            // SAFETY: only contiguous memory is made a part, and it stays in place while we hold the export. We
-            // only copy it and then sum the copy, so a thread that writes to it meanwhile spoils only its own value.
-            Self::Buffer(buffer) => unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) },
-        }
-    }
-}
-
-/// A value, ready to be written as a piece. It keeps the refs inside the value alive.
+/// A value that is ready to be written as a piece. It keeps the refs inside the value alive.
 #[derive(Debug)]
 pub struct Encoded {
     pub(super) tag: Tag,
@@ -83,6 +50,7 @@ pub struct Encoded {
     pub nested: Nested,
 }
 
+/// The refs inside a value, both as spans of ids and as the Python objects that keep them alive.
 #[derive(Debug, Default)]
 pub struct Nested {
     pub spans: Vec<Span>,
@@ -98,7 +66,8 @@ impl Nested {
         Ok(Self { spans, refs })
     }
 
-    /// If the value is a list of nothing but refs. Each is visited once, since in a column every visit is a cache miss.
+    /// Returns the refs if the value is a list of nothing but refs. Each ref is visited only once, because the refs in
+    /// a shuffle's column lie far apart in memory, and every visit is a cache miss.
     fn of_list(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
         let Ok(list) = value.cast_exact::<PyList>() else { return Ok(None) };
         let mut nested = Self::default();
@@ -112,28 +81,30 @@ impl Nested {
 }
 
 impl Encoded {
-    /// For a result. The same value gives the same bytes, so a rerun gives the same digest.
-    pub fn repeatable(value: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::repeatable_among(value, &mut Schemas::default())
+    /// Encodes a task's result. Equal values give equal bytes, so a task that runs again gives the same digest.
+    pub fn deterministic(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Self::deterministic_with_cache(value, &mut EncodingCache::default())
     }
 
-    /// For one of several results, which may share a schema.
-    pub fn repeatable_among(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Self> {
-        Self::new(value, None, schemas)
+    /// Does what [`Self::deterministic`] does, for one of several results that may share a schema or a class.
+    pub fn deterministic_with_cache(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Self> {
+        Self::new(value, None, cache)
     }
 
-    /// The arrays that it captured are in the pickle, so that each worker has its own, which it may change.
+    /// Encodes a function or a class. Any arrays that it has captured are copied into the pickle, so that each worker
+    /// has its own, which it may change.
     pub fn function(target: &Bound<'_, PyAny>, dumps: &Bound<'_, PyAny>) -> PyResult<Self> {
-        let (pickle, refs) = pickling::collecting(|| interpreter::call(dumps, (target,), None));
+        let (pickle, refs) = refs::collect_pickled(|| interpreter::call(dumps, (target,), None));
         Self::pickled(vec![Part::Bytes(pickle?.extract()?)], refs, None)
     }
 
-    /// For an argument or a put. What is known of the refs inside goes along, so that the reader need not ask.
+    /// Encodes an argument or a `put`. What the owner knows about the refs inside is included, so that the reader need
+    /// not ask for it.
     pub fn with_hints(value: &Bound<'_, PyAny>, session: &Session) -> PyResult<Self> {
-        Self::new(value, Some(session), &mut Schemas::default())
+        Self::new(value, Some(session), &mut EncodingCache::default())
     }
 
-    fn new(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, schemas: &mut Schemas) -> PyResult<Self> {
+    fn new(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, cache: &mut EncodingCache) -> PyResult<Self> {
         if let Some(scalar) = Self::scalar(value) {
             return Ok(scalar);
         }
@@ -146,42 +117,38 @@ impl Encoded {
             return Ok(Self::simple(Tag::Pickle, Part::Bytes(pickle.extract()?)));
         }
         if has_serializer(value)? {
-            return Self::general(value, hints_from, schemas);
+            return Self::general(value, hints_from, cache);
         }
         let (tag, parts) = if let Some(parts) = array::encode(value) {
             (Tag::Array, parts.into_iter().collect())
-        } else if let Some(parts) = table::encode(value, &mut schemas.last)? {
+        } else if let Some(parts) = table::encode(value, &mut cache.last_schema)? {
             (Tag::Table, parts)
-        } else if let Some(parts) = frame::encode(value, schemas)? {
+        } else if let Some(parts) = encode_pandas(value, cache)? {
             (Tag::Frame, parts)
         } else {
-            return Self::general(value, hints_from, schemas);
+            return Self::general(value, hints_from, cache);
         };
         Ok(Self { tag, parts, nested: Nested::default() })
     }
 
-    /// The encoding that can take any value.
-    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, schemas: &Schemas) -> PyResult<Self> {
-        let (parts, refs) = pickling::collecting(|| cloudpickle(value, schemas.pickled_classes.as_ref()));
+    /// Encodes the value with cloudpickle, which can take any value.
+    fn general(value: &Bound<'_, PyAny>, hints_from: Option<&Session>, cache: &EncodingCache) -> PyResult<Self> {
+        let (parts, refs) = refs::collect_pickled(|| cloudpickle(value, cache.pickled_classes.as_ref()));
         Self::pickled(parts?, refs, hints_from)
-    }
-
-    pub(super) fn into_parts(self) -> Parts {
-        self.parts
     }
 
     fn pickled(mut parts: Vec<Part>, refs: Vec<Py<ObjectRef>>, hints_from: Option<&Session>) -> PyResult<Self> {
         if parts.len() == 1 && refs.is_empty() {
             return Ok(Self::simple(Tag::Pickle, parts.remove(0)));
         }
-        Self::enveloped(Tag::RoutedFrame, parts, Nested::of(refs)?, hints_from)
+        Self::enveloped(Tag::PickleWithEnvelope, parts, Nested::of(refs)?, hints_from)
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {
         Self { tag, parts: smallvec![body], nested: Nested::default() }
     }
 
-    /// Only exact types: a subclass must come back as itself.
+    /// Encodes a value of a builtin scalar type. A subclass is left to pickle, because it must come back as itself.
     fn scalar(value: &Bound<'_, PyAny>) -> Option<Self> {
         let (tag, body) = if let Ok(bytes) = value.cast_exact::<PyBytes>() {
             (Tag::Bytes, Part::Bytes(bytes.clone().into()))
@@ -211,29 +178,14 @@ impl Encoded {
         Ok(Self { tag, parts: [head].into_iter().chain(parts).collect(), nested })
     }
 
-    /// Copies the memory that it shares with the value, which may then change.
-    pub fn detach(&mut self) {
+    /// Copies any memory that this shares with the original value, after which the value may be changed.
+    pub fn copy_shared_memory(&mut self) {
         for part in self.parts.iter_mut().filter(|part| matches!(part, Part::Buffer(_) | Part::Shared(_))) {
             *part = Part::Owned(part.as_slice().to_vec());
         }
     }
 
-    /// Makes it an object. Does not wait for a large one to be stored.
-    pub fn put(mut self, py: Python<'_>, session: &Session, second_copy: bool) -> PyResult<ObjectRef> {
-        let (nested, length) = (mem::take(&mut self.nested.spans), pack::piece_bytes(&self));
-        let written = (length > WRITE_UNDER_LOCK_BYTES).then(|| Unfrozen::write(py, slice::from_ref(&self), None));
-        let written = written.transpose()?;
-        let object = session.with(|owner| {
-            let object = owner.next_put_id(length, !nested.is_empty());
-            let mut piece = written.unwrap_or_else(|| Unfrozen::write_in(owner.buffer_for_put(object, length), &self));
-            piece::bind(piece.bytes(), IdHash::of(object));
-            owner.put(piece.freeze(), nested, second_copy)
-        })?;
-        session.flush_later();
-        Ok(ObjectRef::adopt(session, object))
-    }
-
-    /// Each part, and where in the body it starts.
+    /// Returns each part, with the offset in the body at which it starts.
     pub(super) fn layout(&self) -> impl Iterator<Item = (usize, &[u8])> {
         self.parts.iter().map(Part::as_slice).scan(0_usize, |end, part| {
             let start = end.next_multiple_of(ALIGNMENT);
@@ -245,6 +197,20 @@ impl Encoded {
     pub fn body_bytes(&self) -> usize {
         self.layout().last().map_or(0, |(start, part)| start + part.len())
     }
+}
+
+/// Returns `None` if the value is not exactly a pandas frame or series, or if it must be pickled.
+fn encode_pandas(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Option<Parts>> {
+    let Some(items) = frame::split(value, &mut cache.split_pandas)? else { return Ok(None) };
+    let mut body = frame::Body::new(items.len());
+    for item in &items {
+        let encoded = Encoded::deterministic_with_cache(item, cache)?;
+        if !encoded.nested.refs.is_empty() {
+            return Ok(None); // Refs are listed in an envelope, which only a whole value has.
+        }
+        body.push(encoded.tag, encoded.body_bytes(), encoded.parts);
+    }
+    Ok(Some(body.finish()))
 }
 
 /// Whether the value is made only of builtin containers and scalars, which the C pickler can take directly.

@@ -1,7 +1,8 @@
-//! Encodes pandas frames and series as a row of simpler values. `treadle._serialization.pandas_frames` takes them apart and makes them again.
+//! Encodes pandas frames and series as a row of simpler values. `treadle._serialization.pandas_frames` takes them
+//! apart, and assembles them again.
 //!
-//! The body is the number of items and then each item's tag and length, as 64-bit words. The bodies of the items follow,
-//! each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
+//! The body starts with 64-bit words: the number of items, and then each item's tag and length. The bodies of the items
+//! follow, each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
 
 use bytes::Bytes;
 use pyo3::intern;
@@ -11,50 +12,65 @@ use pyo3::types::PyTuple;
 use smallvec::smallvec;
 use treadle_core::protocol::piece::ALIGNMENT;
 
-use super::Tag;
-use super::decode::{Checked, malformed};
-use super::encode::{Encoded, Part, Parts, Schemas};
+use super::format::{Part, Parts, Tag, malformed};
 use crate::interpreter;
-use crate::session::Session;
 
-/// `None` if the value is not exactly a pandas frame or series, or must be pickled.
-pub(super) fn encode(value: &Bound<'_, PyAny>, schemas: &mut Schemas) -> PyResult<Option<Parts>> {
+/// Takes a frame or a series apart into its items. Returns `None` for any other value, or if it must be pickled.
+///
+/// `splitter` caches the `split` method of a `Splitter`, which remembers the schema of the last frame.
+pub(super) fn split<'py>(
+    value: &Bound<'py, PyAny>,
+    splitter: &mut Option<Py<PyAny>>,
+) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
     static SPLITTER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let (py, class) = (value.py(), value.get_type());
-    // Before pandas 3, whose internals differ, these classes named modules further inside the package.
+    // Before pandas 3, whose internals differ, these classes had longer module names, so they do not match here.
     let is_named = |names: &[&str]| class.name().is_ok_and(|name| names.iter().any(|wanted| name == *wanted));
     if !class.module().is_ok_and(|module| module == "pandas") || !is_named(&["DataFrame", "Series"]) {
         return Ok(None);
     }
-    let split = match &schemas.split_pandas {
+    let split = match splitter {
         Some(split) => split,
         None => {
-            let splitter =
+            let new =
                 interpreter::call(SPLITTER.import(py, "treadle._serialization.pandas_frames", "Splitter")?, (), None)?;
-            schemas.split_pandas.insert(splitter.getattr(intern!(py, "split"))?.unbind())
+            splitter.insert(new.getattr(intern!(py, "split"))?.unbind())
         }
     };
-    let Some(items) = interpreter::call(split.bind(py), (value,), None)?.extract::<Option<Vec<Bound<'_, PyAny>>>>()?
-    else {
-        return Ok(None);
-    };
-    let mut head = (items.len() as u64).to_le_bytes().to_vec();
-    let mut parts: Parts = smallvec![Part::Owned(Vec::new())];
-    for item in &items {
-        let encoded = Encoded::repeatable_among(item, schemas)?;
-        if !encoded.nested.refs.is_empty() {
-            return Ok(None); // Refs are listed in an envelope, which only a whole value has.
-        }
-        head.extend(((encoded.body_bytes() as u64) << 8 | encoded.tag as u64).to_le_bytes());
-        parts.extend(encoded.into_parts());
-    }
-    parts[0] = Part::Owned(head);
-    Ok(Some(parts))
+    interpreter::call(split.bind(py), (value,), None)?.extract()
 }
 
-pub(super) fn decode<'py>(py: Python<'py>, session: &Session, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
+/// Builds a frame's body from its encoded items.
+pub(super) struct Body {
+    head: Vec<u8>,
+    /// The first part is a placeholder for `head`.
+    parts: Parts,
+}
+
+impl Body {
+    pub fn new(items: usize) -> Self {
+        Self { head: (items as u64).to_le_bytes().to_vec(), parts: smallvec![Part::Owned(Vec::new())] }
+    }
+
+    pub fn push(&mut self, tag: Tag, body_bytes: usize, parts: Parts) {
+        self.head.extend(((body_bytes as u64) << 8 | tag as u64).to_le_bytes());
+        self.parts.extend(parts);
+    }
+
+    pub fn finish(mut self) -> Parts {
+        self.parts[0] = Part::Owned(self.head);
+        self.parts
+    }
+}
+
+/// Assembles a frame or a series. `decode_item` decodes one of its items from the item's tag and body.
+pub(super) fn decode<'py>(
+    py: Python<'py>,
+    body: &Bytes,
+    decode_item: impl Fn(Tag, Bytes) -> PyResult<Bound<'py, PyAny>>,
+) -> PyResult<Bound<'py, PyAny>> {
     static ASSEMBLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    // Otherwise each column would be copied by itself.
+    // The body leaves the shared arena as a whole, because each column would otherwise be copied separately.
     let body = treadle_net::memory::copy_out_of_arena(body.clone())?;
     let [count, words @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no items")) };
     let count = u64::from_le_bytes(*count) as usize;
@@ -63,7 +79,7 @@ pub(super) fn decode<'py>(py: Python<'py>, session: &Session, body: &Bytes) -> P
         let tag = Tag::from_repr(word[0]).ok_or_else(|| malformed("one of its items is of an unknown kind"))?;
         let start = end.next_multiple_of(ALIGNMENT);
         end = start + (u64::from_le_bytes(*word) >> 8) as usize;
-        items.push(Checked::inside_another(py, tag, body.slice(start..end)).decode(py, session)?);
+        items.push(decode_item(tag, body.slice(start..end))?);
     }
     interpreter::call(
         ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble")?,

@@ -1,6 +1,6 @@
-//! Writes encoded values as pieces, straight into the one buffer that will carry them.
+//! Writes encoded values as pieces with checksums, straight into the one buffer that will carry them.
 
-use std::{io, mem};
+use std::{io, mem, slice};
 
 use bytes::{Bytes, BytesMut};
 use pyo3::prelude::*;
@@ -11,61 +11,69 @@ use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::{self, Buffer, SharedArena};
 
-use super::DETACH_FROM_BYTES;
 use super::encode::Encoded;
+use super::format::RELEASE_GIL_FROM_BYTES;
+use crate::refs::ObjectRef;
+use crate::session::Session;
 
-/// A frozen [`Buffer`] takes a second allocation, which would outweigh the arguments of most tasks.
-const BARE_UNDER_BYTES: usize = 512;
+/// Pieces of less than this size in all are written to plain bytes. Freezing a [`Buffer`] takes a second allocation,
+/// which would be larger than the arguments of most tasks.
+const PLAIN_UNDER_BYTES: usize = 512;
+
+/// A `put` of at most this size is written while the owner is locked, into memory that the owner provides. Writing it
+/// takes only microseconds.
+const WRITE_UNDER_LOCK_BYTES: usize = 16 << 10;
 
 /// Pieces that have been written, and can still be bound to their objects' ids.
 #[derive(Debug)]
-pub enum Unfrozen {
-    Bare(BytesMut),
+enum WrittenPieces {
+    Plain(BytesMut),
     Buffer(Buffer),
 }
 
-impl Unfrozen {
-    pub fn write(py: Python<'_>, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Self> {
+impl WrittenPieces {
+    fn write(py: Python<'_>, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Self> {
         Ok(match values.iter().map(piece_bytes).sum() {
-            total @ ..BARE_UNDER_BYTES => {
+            total @ ..PLAIN_UNDER_BYTES => {
                 let mut bytes = BytesMut::zeroed(total);
                 write_each(values, &mut bytes);
-                Self::Bare(bytes)
+                Self::Plain(bytes)
             }
-            total @ ..DETACH_FROM_BYTES => Self::Buffer(write_all(values, total, arena)?),
+            total @ ..RELEASE_GIL_FROM_BYTES => Self::Buffer(write_all(values, total, arena)?),
             total => Self::Buffer(py.detach(|| write_all(values, total, arena))?),
         })
     }
 
-    /// `buffer` must be as long as [`piece_bytes`] says.
-    pub fn write_in(mut buffer: BytesMut, value: &Encoded) -> Self {
+    /// Writes one value into `buffer`, which must be as long as [`piece_bytes`] says.
+    fn write_in(mut buffer: BytesMut, value: &Encoded) -> Self {
         write(value, &mut buffer);
-        Self::Bare(buffer)
+        Self::Plain(buffer)
     }
 
-    pub fn bytes(&mut self) -> &mut [u8] {
+    fn bytes(&mut self) -> &mut [u8] {
         match self {
-            Self::Bare(bytes) => bytes,
+            Self::Plain(bytes) => bytes,
             Self::Buffer(buffer) => buffer,
         }
     }
 
-    pub fn freeze(self) -> Bytes {
+    fn freeze(self) -> Bytes {
         match self {
-            Self::Bare(bytes) => bytes.freeze(),
+            Self::Plain(bytes) => bytes.freeze(),
             Self::Buffer(buffer) => buffer.freeze(),
         }
     }
 }
 
-/// The pieces of values that are not objects, such as a task's arguments, back to back.
+/// Writes values that are not objects, such as a task's arguments, as consecutive pieces.
 pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
-    Ok(Unfrozen::write(py, values, None)?.freeze())
+    Ok(WrittenPieces::write(py, values, None)?.freeze())
 }
 
-/// A task's returns, as the objects of `record`. Only its node keeps them, so they are made where that can read them.
+/// Writes a task's return values as the objects of `record`. Only the worker's node keeps them, so they are written in
+/// memory that the node can read.
 pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Segment> {
-    let (mut pieces, first) = (Unfrozen::write(py, values, arena)?, IdHash::of(record.object(0)));
+    let (mut pieces, first) = (WrittenPieces::write(py, values, arena)?, IdHash::of(record.object(0)));
     let (mut ends, mut start) = (SmallVec::<[u64; 1]>::with_capacity(values.len()), 0);
     for (index, value) in (0..).zip(values) {
         piece::bind(&mut pieces.bytes()[start..], first.later(index));
@@ -75,7 +83,23 @@ pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Opti
     Ok(Segment::new(ends, pieces.freeze()))
 }
 
-pub fn piece_bytes(value: &Encoded) -> usize {
+/// Stores the value as a new object. This does not wait until a large value is saved.
+pub fn put(py: Python<'_>, session: &Session, mut value: Encoded, second_copy: bool) -> PyResult<ObjectRef> {
+    let (nested, length) = (mem::take(&mut value.nested.spans), piece_bytes(&value));
+    let written = (length > WRITE_UNDER_LOCK_BYTES).then(|| WrittenPieces::write(py, slice::from_ref(&value), None));
+    let written = written.transpose()?;
+    let object = session.with(|owner| {
+        let object = owner.next_put_id(length, !nested.is_empty());
+        let mut piece =
+            written.unwrap_or_else(|| WrittenPieces::write_in(owner.buffer_for_put(object, length), &value));
+        piece::bind(piece.bytes(), IdHash::of(object));
+        owner.put(piece.freeze(), nested, second_copy)
+    })?;
+    session.flush_later();
+    Ok(ObjectRef::adopt(session, object))
+}
+
+fn piece_bytes(value: &Encoded) -> usize {
     piece::padded_len(value.body_bytes())
 }
 
@@ -83,7 +107,8 @@ fn write_all(values: &[Encoded], total: usize, arena: Option<&SharedArena>) -> i
     let shared = values.iter().any(|value| piece_bytes(value) >= SHARE_FROM_BYTES);
     let unshared = || arena.and_then(|arena| arena.buffer(total)).map_or_else(|| Buffer::private(total), Ok);
     let mut buffer = if shared { Buffer::recycled(total)? } else { unshared()? };
-    // A longer body is filled by several threads, which between them get its pages sooner.
+    // Pages are faulted in beforehand only for short bodies. A long body is filled by several threads, which fault its
+    // pages in faster between them.
     if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {
         buffer.prepare(0..total);
     }
@@ -99,7 +124,7 @@ fn write_each(values: &[Encoded], mut rest: &mut [u8]) {
     }
 }
 
-/// Sums each block right after copying it, while it is in the cache.
+/// Writes one piece. Each block's checksum is taken straight after the block is copied, while it is in the CPU's cache.
 fn write(value: &Encoded, piece: &mut [u8]) {
     let (header, rest) = piece.split_at_mut(HEADER_BYTES);
     let (body, padding) = rest.split_at_mut(value.body_bytes());

@@ -1,4 +1,4 @@
-//! Lends stored bytes to Python, uncopied and read-only.
+//! Lends stored bytes to Python through the buffer protocol, read-only and without a copy.
 
 use std::ffi::c_int;
 
@@ -10,23 +10,24 @@ use pyo3::{ffi, intern};
 use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_net::memory;
 
-/// It owns its bytes, so an array made on it outlives the ref, the session and the node.
+/// A view keeps its bytes alive, so an array that is made on it can outlive the ref, the session and the node.
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
 pub struct View(Bytes);
 
 impl View {
-    /// For a value that goes on using these bytes.
-    pub fn lasting(bytes: Bytes) -> PyResult<Self> {
+    /// Makes a view for a value that keeps using the bytes. If they are in the shared arena, they are copied
+    /// out first, because the arena is reused.
+    pub fn long_lived(bytes: Bytes) -> PyResult<Self> {
         Ok(Self(memory::copy_out_of_arena(bytes)?))
     }
 
-    /// For a pickle, which is only read while it is loaded.
-    pub fn brief(bytes: Bytes) -> Self {
+    /// Makes a view for bytes that are read only briefly, such as a pickle while it is loaded.
+    pub fn temporary(bytes: Bytes) -> Self {
         Self(bytes)
     }
 
-    /// The bytes of a buffer that pickle hands back. They are copied unless the buffer is the whole of a view.
+    /// Returns the bytes of a buffer that pickle hands back. They are copied unless the buffer is the whole of a view.
     pub fn bytes_of(buffer: &Bound<'_, PyAny>) -> PyResult<Bytes> {
         let py = buffer.py();
         if buffer.is_instance_of::<PyMemoryView>()
@@ -38,7 +39,7 @@ impl View {
         Ok(PyBuffer::<u8>::get(buffer)?.to_vec(py)?.into())
     }
 
-    /// The same bytes, copied if they do not start at a multiple of [`ALIGNMENT`].
+    /// Returns the same bytes, copied only if they do not start at a multiple of [`ALIGNMENT`].
     pub fn aligned(bytes: Bytes) -> Bytes {
         if bytes.as_ptr().addr().is_multiple_of(ALIGNMENT) { bytes } else { Self::aligned_copy(&bytes) }
     }

@@ -1,5 +1,7 @@
-//! The functions that this worker has unpickled. Each is loaded once, so its globals last from call to call.
-//! One that captured refs is loaded for each task instead, since keeping it would keep their objects and actors alive.
+//! The cache of functions and classes that this worker has unpickled.
+//!
+//! Each function is loaded once, so its globals last from call to call. A function that has captured refs is loaded for
+//! each task instead, because caching it would keep their objects and actors alive.
 
 use std::sync::{Arc, LazyLock, Mutex, Weak};
 
@@ -9,12 +11,12 @@ use treadle_core::protocol::ids::FunctionId;
 use treadle_core::protocol::task::Function;
 
 use crate::hooks::Problem;
-use crate::lock;
 use crate::session::Session;
-use crate::values::decode::Checked;
+use crate::sync::lock;
+use crate::values::decode::VerifiedPiece;
 
-/// From this many, loading another drops those that the owner no longer has.
-const KEEP_ANYWAY: usize = 64;
+/// Once the cache has this many functions, loading another evicts those that the owner no longer holds.
+const EVICT_FROM_COUNT: usize = 64;
 
 #[derive(Debug)]
 struct Loaded {
@@ -24,7 +26,7 @@ struct Loaded {
 
 static LOADED: LazyLock<Mutex<Map<FunctionId, Loaded>>> = LazyLock::new(Mutex::default);
 
-pub fn is_kept(function: FunctionId) -> bool {
+pub fn is_cached(function: FunctionId) -> bool {
     lock(&LOADED).contains_key(&function)
 }
 
@@ -32,7 +34,7 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyRe
     if let Some(loaded) = lock(&LOADED).get(&function.id) {
         return Ok(loaded.object.clone_ref(py));
     }
-    let code = Checked::new(py, function.code.0.clone());
+    let code = VerifiedPiece::new(py, function.code.0.clone());
     let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
     let object = code.decode(py, session)?.unbind();
     if code.has_refs()? {
@@ -40,11 +42,11 @@ pub fn load(py: Python<'_>, session: &Session, function: &Arc<Function>) -> PyRe
     }
 
     let mut loaded = lock(&LOADED);
-    let crowded = loaded.len() >= KEEP_ANYWAY;
-    let unused: Vec<_> = loaded.extract_if(|_, entry| crowded && entry.source.strong_count() == 0).collect();
+    let is_full = loaded.len() >= EVICT_FROM_COUNT;
+    let unused: Vec<_> = loaded.extract_if(|_, entry| is_full && entry.source.strong_count() == 0).collect();
     let replaced =
         loaded.insert(function.id, Loaded { source: Arc::downgrade(function), object: object.clone_ref(py) });
-    // Dropping a function can run any Python, so the lock goes first.
+    // Dropping a function can run any Python code, so the lock is released first.
     drop((loaded, unused, replaced));
     Ok(object)
 }

@@ -1,9 +1,11 @@
-//! The worker's side: taking tasks from the owner, running them, and handing back how they ended.
+//! The part of the extension that only workers use: it takes tasks from the owner, runs them, and reports how they
+//! ended.
+//!
+//! Each task is ended exactly once, and a cancellation interrupts only the call that it was meant for. Python decides
+//! what to call for a task and on which thread, in `treadle._worker`.
 
 pub mod output;
-pub mod running;
 pub mod serve;
 pub mod task;
 
-mod ending;
 mod functions;

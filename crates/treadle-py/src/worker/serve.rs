@@ -1,4 +1,7 @@
-//! A worker's main loop. Python is asked what to call once for each kind of task, and then the loop calls it directly.
+//! A worker's main loop.
+//!
+//! The loop asks Python what to call for the first task of each kind, and caches the answer. Later tasks of that kind
+//! are called directly, with no Python code in between.
 
 use std::sync::Arc;
 
@@ -8,23 +11,23 @@ use treadle_core::owner::{Assignment, Owner};
 use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
 
-use super::running::{self, Cancellation};
-use super::task::Task;
-use super::{ending, functions};
+use super::functions;
+use super::task::{Task, finish, running};
+use crate::cancellation::Cancellation;
 use crate::clock::{self, NEVER};
-use crate::session::waiting::{Bell, Look};
-use crate::session::{self, State};
+use crate::session::waiting::Poll;
+use crate::session::{self, State, WakeKey};
 
 enum Next {
     Run(Assignment, Arc<Cancellation>),
-    TellOfCancel(RecordId),
+    ReportCancellation(RecordId),
     Exit,
 }
 
-fn next(state: &mut State) -> Look<Next> {
+fn next(state: &mut State) -> Poll<Next> {
     while let Some(task) = state.newly_cancelled.pop() {
         if state.running.contains_key(&task) {
-            return Look::Found(Next::TellOfCancel(task));
+            return Poll::Ready(Next::ReportCancellation(task));
         }
     }
     let has_room = state.running.len() < state.concurrency;
@@ -32,10 +35,10 @@ fn next(state: &mut State) -> Look<Next> {
         Some(assignment) => {
             let cancellation = Arc::<Cancellation>::default();
             state.running.insert(assignment.task, Arc::clone(&cancellation));
-            Look::Found(Next::Run(assignment, cancellation))
+            Poll::Ready(Next::Run(assignment, cancellation))
         }
-        None if state.dismissed => Look::Found(Next::Exit),
-        None => Look::Again(Bell::Work),
+        None if state.should_exit => Poll::Ready(Next::Exit),
+        None => Poll::Pending(WakeKey::WorkerLoop),
     }
 }
 
@@ -60,45 +63,46 @@ pub fn serve<'py>(dispatch: &Bound<'py, PyAny>, on_cancel: &Bound<'py, PyAny>) -
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
     disable_malloc_fastbins();
-    let mut routes = Routes::default();
+    let mut dispatch_cache = DispatchCache::default();
     loop {
         match session.block_on(py, NEVER, |state, _| next(state))? {
             Some(Next::Run(assignment, cancellation)) => {
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
-                match routes.find(&task, dispatch) {
+                match dispatch_cache.find(&task, dispatch) {
                     Ok(Some(function)) => Task::run(&task, &function)?,
                     Ok(None) => {}
-                    Err(error) => ending::raised(&task, error)?,
+                    Err(error) => finish::with_error(&task, error)?,
                 }
             }
-            Some(Next::TellOfCancel(task)) => drop(on_cancel.call1((task.to_string(),))?),
+            Some(Next::ReportCancellation(task)) => drop(on_cancel.call1((task.to_string(),))?),
             Some(Next::Exit) | None => return Ok(()),
         }
     }
 }
 
-/// What Python said to call for a task, and so for any like it.
-struct Route<'py> {
+/// What Python said to call for a task. It also serves later tasks with the same template and the same GPUs.
+struct CachedDispatch<'py> {
     template: Arc<Template>,
     gpus: Vec<u32>,
     function: Bound<'py, PyAny>,
 }
 
-impl Route<'_> {
+impl CachedDispatch<'_> {
     fn serves(&self, task: &Task) -> bool {
         (Arc::ptr_eq(&self.template, &task.template) || self.template == task.template) && self.gpus == task.gpus
     }
 }
 
-/// One for each of an actor's methods. Otherwise only the last, since dispatching a function sets up the process for it.
+/// Holds an entry for each of an actor's methods, but only for the latest function. Dispatching a function sets the
+/// process's environment up for it, so a change of function must go through Python again.
 #[derive(Default)]
-struct Routes<'py>(Map<FunctionId, Route<'py>>);
+struct DispatchCache<'py>(Map<FunctionId, CachedDispatch<'py>>);
 
-impl<'py> Routes<'py> {
+impl<'py> DispatchCache<'py> {
     fn find(&mut self, task: &Bound<'py, Task>, dispatch: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let Task { template, gpus, .. } = task.get();
-        if let Some(route) = self.0.get(&template.function).filter(|route| route.serves(task.get())) {
-            return Ok(Some(route.function.clone()));
+        if let Some(cached) = self.0.get(&template.function).filter(|cached| cached.serves(task.get())) {
+            return Ok(Some(cached.function.clone()));
         }
         if template.kind != Kind::Method {
             self.0.clear();
@@ -107,17 +111,18 @@ impl<'py> Routes<'py> {
         if function.is_none() {
             return Ok(None);
         }
-        if template.kind == Kind::Method || functions::is_kept(template.function) {
-            let route = Route { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
-            self.0.insert(template.function, route);
+        if template.kind == Kind::Method || functions::is_cached(template.function) {
+            let cached =
+                CachedDispatch { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
+            self.0.insert(template.function, cached);
         }
         Ok(Some(function))
     }
 }
 
-/// A task with thousands of Arrow tables frees tens of thousands of small C++ objects at once. glibc would put them in
-/// its fastbins, and visit them all again at the next large allocation, which took a sixth of such a task's time. The
-/// cache that each thread has in front of those bins is not affected.
+/// Turns off glibc's fastbins. A task with thousands of Arrow tables frees tens of thousands of small C++ objects at
+/// once. glibc would put them in its fastbins and visit them all again at the next large allocation, which took a sixth
+/// of such a task's time. Each thread's own cache of free chunks is not affected.
 fn disable_malloc_fastbins() {
     #[cfg(target_env = "gnu")]
     // SAFETY: this only changes a setting of the allocator, under the allocator's own lock.

@@ -1,21 +1,19 @@
-//! The structs of Arrow's [C data interface](https://arrow.apache.org/docs/format/CDataInterface.html), through
-//! which pyarrow and Polars lend us their memory and borrow ours.
+//! The structs of Arrow's [C data interface](https://arrow.apache.org/docs/format/CDataInterface.html), through which
+//! this crate shares memory with pyarrow and Polars.
 //!
 //! A value of one of these types is either released, with every field zero, or valid as the specification defines it.
-//! Dropping it releases it. A consumer that takes one over marks it as released, so that we do not release it again.
+//! Dropping a value releases it. A consumer that takes a value over marks it as released, so it is not released twice.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::{mem, ptr, slice, vec};
+use std::{mem, ptr, slice};
 
-use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 
-use super::schema::Field;
 use crate::interpreter;
 
-const STREAM_CAPSULE: &CStr = c"arrow_array_stream";
+pub const STREAM_CAPSULE: &CStr = c"arrow_array_stream";
 
 #[derive(Debug)]
 #[repr(C)]
@@ -67,11 +65,11 @@ impl ArrowDeviceArray {
 #[derive(Debug)]
 #[repr(C)]
 pub struct ArrowArrayStream {
-    get_schema: Option<unsafe extern "C" fn(*mut Self, *mut ArrowSchema) -> c_int>,
-    get_next: Option<unsafe extern "C" fn(*mut Self, *mut ArrowArray) -> c_int>,
-    get_last_error: Option<unsafe extern "C" fn(*mut Self) -> *const c_char>,
-    release: Option<unsafe extern "C" fn(*mut Self)>,
-    private_data: *mut c_void,
+    pub get_schema: Option<unsafe extern "C" fn(*mut Self, *mut ArrowSchema) -> c_int>,
+    pub get_next: Option<unsafe extern "C" fn(*mut Self, *mut ArrowArray) -> c_int>,
+    pub get_last_error: Option<unsafe extern "C" fn(*mut Self) -> *const c_char>,
+    pub release: Option<unsafe extern "C" fn(*mut Self)>,
+    pub private_data: *mut c_void,
 }
 
 macro_rules! released_on_drop {
@@ -124,7 +122,7 @@ pub fn address<T>(target: &mut T) -> usize {
     ptr::from_mut(target).expose_provenance()
 }
 
-/// The children and the dictionary of a struct that we export, with the row of pointers that the struct refers to.
+/// The children or the dictionary of a struct that this crate exports, with the array of pointers to them.
 pub struct Dependents<T> {
     structs: Vec<T>,
     pointers: Vec<*mut T>,
@@ -139,9 +137,9 @@ impl<T> Dependents<T> {
         Self { structs, pointers }
     }
 
-    /// The `n_children`, `children` and `dictionary` of a struct of this field. A dictionary's field has no children.
-    pub fn links(&mut self, field: &Field) -> (i64, *mut *mut T, *mut T) {
-        if field.is_dictionary {
+    /// Returns the `n_children`, `children` and `dictionary` of the parent struct. A dictionary array has no children.
+    pub fn links(&mut self, is_dictionary: bool) -> (i64, *mut *mut T, *mut T) {
+        if is_dictionary {
             (0, ptr::null_mut(), self.pointers[0])
         } else {
             (self.structs.len() as i64, self.pointers.as_mut_ptr(), ptr::null_mut())
@@ -171,17 +169,11 @@ impl ArrowArray {
         unsafe { self.dictionary.as_ref() }
     }
 
-    /// `None` if the array has no such buffer, or if it is null.
+    /// Returns `None` if the array has no such buffer, or if the buffer's pointer is null.
     pub fn buffer(&self, index: usize) -> Option<*const u8> {
         // SAFETY: a valid array has `n_buffers` pointers.
         unsafe { items(self.buffers, self.n_buffers as usize) }.get(index).copied().filter(|start| !start.is_null())
     }
-}
-
-/// What a stream of ours has left to give.
-struct Queued {
-    field: Field,
-    arrays: vec::IntoIter<ArrowArray>,
 }
 
 impl ArrowArrayStream {
@@ -189,7 +181,7 @@ impl ArrowArrayStream {
     pub fn of(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         let capsule = interpreter::call(&value.getattr(intern!(value.py(), "__arrow_c_stream__"))?, (), None)?;
         let stream = capsule.cast::<PyCapsule>()?.pointer_checked(Some(STREAM_CAPSULE))?;
-        // SAFETY: a capsule of this name holds a stream, and we leave a released one in its place.
+        // SAFETY: a capsule of this name holds a stream, and a released stream is left in its place.
         Ok(unsafe { stream.cast::<Self>().replace(Self::default()) })
     }
 
@@ -199,7 +191,7 @@ impl ArrowArrayStream {
         (unsafe { self.get_schema?(self, &raw mut schema) } == 0).then_some(schema)
     }
 
-    /// All that are left, or `None` if the producer reports an error.
+    /// Takes all the remaining arrays. Returns `None` if the producer reports an error.
     pub fn arrays(&mut self) -> Option<Vec<ArrowArray>> {
         let mut arrays = Vec::with_capacity(1);
         loop {
@@ -213,61 +205,5 @@ impl ArrowArrayStream {
             }
             arrays.push(array);
         }
-    }
-
-    fn new(queued: Queued) -> Self {
-        /// # Safety
-        ///
-        /// `this` must be a stream that was made here, and `out` must be valid for writing.
-        unsafe extern "C" fn get_schema(this: *mut ArrowArrayStream, out: *mut ArrowSchema) -> c_int {
-            // SAFETY: the consumer passes our own stream, and a place for the result.
-            unsafe { out.write((*(*this).private_data.cast::<Queued>()).field.export()) };
-            0
-        }
-        /// # Safety
-        ///
-        /// `this` must be a stream that was made here, and `out` must be valid for writing.
-        unsafe extern "C" fn get_next(this: *mut ArrowArrayStream, out: *mut ArrowArray) -> c_int {
-            // SAFETY: the consumer passes our own stream, and a place for the result.
-            unsafe { out.write((*(*this).private_data.cast::<Queued>()).arrays.next().unwrap_or_default()) };
-            0
-        }
-        extern "C" fn get_last_error(_: *mut ArrowArrayStream) -> *const c_char {
-            ptr::null()
-        }
-        let mut stream = Self {
-            get_schema: Some(get_schema),
-            get_next: Some(get_next),
-            get_last_error: Some(get_last_error),
-            ..Self::default()
-        };
-        stream.own(Box::new(queued));
-        stream
-    }
-}
-
-/// Offers arrays, once, to any library that reads Arrow's PyCapsule interface.
-#[pyclass(module = "treadle._native")]
-#[derive(Debug)]
-pub struct StreamSource(Option<ArrowArrayStream>);
-
-impl StreamSource {
-    pub fn new(field: Field, arrays: Vec<ArrowArray>) -> Self {
-        Self(Some(ArrowArrayStream::new(Queued { field, arrays: arrays.into_iter() })))
-    }
-}
-
-#[pymethods]
-impl StreamSource {
-    #[pyo3(signature = (requested_schema = None))]
-    fn __arrow_c_stream__<'py>(
-        &mut self,
-        py: Python<'py>,
-        requested_schema: Option<&Bound<'py, PyAny>>,
-    ) -> PyResult<Bound<'py, PyCapsule>> {
-        // The interface lets a producer ignore the request.
-        let _ = requested_schema;
-        let stream = self.0.take().ok_or_else(|| PyValueError::new_err("This stream has already been read."))?;
-        PyCapsule::new_with_value(py, stream, STREAM_CAPSULE)
     }
 }

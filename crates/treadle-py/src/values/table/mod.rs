@@ -1,8 +1,9 @@
 //! Encodes the tables and columns of pyarrow and Polars without pickle, through Arrow's C data interface.
 //!
 //! A decoded value equals the encoded one, and reads its buffers in place. The bytes depend only on the value's schema,
-//! chunks and rows. Whatever this module cannot promise that for, it declines, and the caller pickles it. No library is
-//! imported until one of its values is met. journal/tables.md says why this is not Arrow's IPC format.
+//! chunks and rows. This module declines any value for which it cannot guarantee both, and the caller then pickles that
+//! value. No library is imported until one of its values is met. journal/tables.md says why the format is not Arrow's
+//! IPC format.
 //!
 //! The body is a sequence of items, each padded to 16 bytes:
 //!
@@ -16,6 +17,7 @@ mod polars;
 mod pyarrow;
 mod read;
 mod schema;
+mod stream;
 mod write;
 
 use std::sync::Arc;
@@ -24,88 +26,21 @@ use bytes::Bytes;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use serde::{Deserialize, Serialize};
 use treadle_net::memory;
 
-use self::ffi::ArrowArray;
-use self::schema::Schema;
-use super::encode::{Part, Parts};
+use self::schema::Class;
+pub use self::schema::LastSchema;
+use super::format::{Part, Parts};
 use super::view::View;
 
-/// The Python class of an encoded value. The first four are pyarrow's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Class {
-    Table,
-    RecordBatch,
-    Array,
-    ChunkedArray,
-    PolarsFrame,
-    PolarsSeries,
-}
-
-impl Class {
-    /// Goes by names, so that nothing is imported. A user's subclass is in another module, and so is pickled.
-    fn of(value: &Bound<'_, PyAny>) -> Option<Self> {
-        let (module, name) = (value.get_type().module().ok()?, value.get_type().name().ok()?);
-        match (module.to_str().ok()?, name.to_str().ok()?) {
-            ("pyarrow.lib", "Table") => Some(Self::Table),
-            ("pyarrow.lib", "RecordBatch") => Some(Self::RecordBatch),
-            ("pyarrow.lib", "ChunkedArray") => Some(Self::ChunkedArray),
-            ("pyarrow.lib", name) if name.ends_with("Array") => Some(Self::Array),
-            ("polars.dataframe.frame" | "polars", "DataFrame") => Some(Self::PolarsFrame),
-            ("polars.series.series" | "polars", "Series") => Some(Self::PolarsSeries),
-            _ => None,
-        }
-    }
-
-    fn is_polars(self) -> bool {
-        matches!(self, Self::PolarsFrame | Self::PolarsSeries)
-    }
-
-    /// Whether a value without rows is given one empty batch, as the library itself would have made it.
-    fn needs_batch(self) -> bool {
-        self != Self::ChunkedArray
-    }
-}
-
-/// A value's schema and its batches, which still belong to its library.
-type Source = (Arc<Schema>, Vec<ArrowArray>);
-
-/// Remembers the schema of the last value, so that the returns of a task describe theirs only once.
-///
-/// It must not outlive the task. Schemas that a library calls equal may differ in their bytes, for example in the order
-/// of their metadata, and a result must not depend on what the worker ran before.
-#[derive(Debug, Default)]
-pub struct LastSchema(Option<(Class, Py<PyAny>, Option<Arc<Schema>>)>);
-
-impl LastSchema {
-    /// `own_schema` is the library's object for the schema. The result is `None` if the schema is left to pickle.
-    fn reuse_or(
-        &mut self,
-        class: Class,
-        own_schema: &Bound<'_, PyAny>,
-        are_equal: impl FnOnce(&Bound<'_, PyAny>, &Bound<'_, PyAny>) -> PyResult<bool>,
-        describe: impl FnOnce() -> PyResult<Option<Arc<Schema>>>,
-    ) -> PyResult<Option<Arc<Schema>>> {
-        if let Some((last_class, last, schema)) = &self.0
-            && *last_class == class
-            && are_equal(own_schema, last.bind(own_schema.py()))?
-        {
-            return Ok(schema.clone());
-        }
-        let schema = describe()?;
-        self.0 = Some((class, own_schema.clone().unbind(), schema.clone()));
-        Ok(schema)
-    }
-}
-
-/// `None` if the value is not a table or a column, or must be pickled.
+/// Returns `None` if the value is not a table or a column, or if it must be pickled.
 pub(super) fn encode(value: &Bound<'_, PyAny>, last: &mut LastSchema) -> PyResult<Option<Parts>> {
     let Some(class) = Class::of(value) else { return Ok(None) };
     let take_apart = if class.is_polars() { polars::take_apart } else { pyarrow::take_apart };
     match take_apart(value, class, last) {
         Ok(source) => Ok(source.and_then(|(schema, batches)| write::table(&schema, batches))),
-        // The library cannot export this value, or is too old to export any. An interrupt is not an `Exception`.
+        // The library cannot export this value, or is too old to export any. `KeyboardInterrupt` is not an `Exception`,
+        // so it is still raised.
         Err(error) if error.is_instance_of::<PyException>(value.py()) => Ok(None),
         Err(error) => Err(error),
     }
@@ -126,12 +61,12 @@ fn assemble(py: Python<'_>, parts: Arc<[Bytes]>) -> PyResult<Bound<'_, PyAny>> {
     polars::assemble(py, &schema, batches)
 }
 
-/// For a table inside a value that is being pickled: the buffers from which [`restore_table`] makes it again.
+/// Encodes a table that is inside a value being pickled. [`restore_table`] rebuilds the table from the buffers.
 #[pyfunction]
 pub fn table_buffers(value: &Bound<'_, PyAny>) -> PyResult<Option<Vec<View>>> {
     let lend = |part| match part {
-        Part::Owned(bytes) => View::brief(bytes.into()),
-        Part::Shared(bytes) => View::brief(bytes),
+        Part::Owned(bytes) => View::temporary(bytes.into()),
+        Part::Shared(bytes) => View::temporary(bytes),
         _ => unreachable!("a table is written only in owned and shared parts"),
     };
     Ok(encode(value, &mut LastSchema::default())?.map(|parts| parts.into_iter().map(lend).collect()))

@@ -1,13 +1,13 @@
-//! Takes Polars' frames and series apart, and makes them again. Neither step needs pyarrow.
+//! Takes Polars frames and series apart into Arrow arrays, and assembles them again. Neither step needs pyarrow.
 
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyList;
 
-use super::ffi::{ArrowArray, ArrowArrayStream, StreamSource};
-use super::schema::Schema;
-use super::{Class, LastSchema, Source};
+use super::ffi::{ArrowArray, ArrowArrayStream};
+use super::schema::{Class, LastSchema, Schema, Source};
+use super::stream::StreamSource;
 use crate::{hooks, interpreter};
 
 pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
@@ -20,7 +20,7 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
     };
     let own_schema = (&names, &types).into_pyobject(py)?.into_any();
     let describe = || {
-        // This comes first because Polars panics, inside a C callback, when it is asked to export some schemas.
+        // The types are checked first, because Polars panics inside a C callback when it exports some schemas.
         if !hooks::call(py, "polars_survives_arrow", (&names, &types))?.is_truthy()? {
             return Ok(None);
         }

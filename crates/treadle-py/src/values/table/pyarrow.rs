@@ -1,4 +1,4 @@
-//! Takes pyarrow's tables, record batches, arrays and chunked arrays apart, and makes them again.
+//! Takes pyarrow's tables, record batches, arrays and chunked arrays apart, and assembles them again.
 
 use std::sync::Arc;
 
@@ -8,12 +8,11 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyList};
 
 use super::ffi::{ArrowArray, ArrowDeviceArray, ArrowSchema, address};
-use super::schema::Schema;
-use super::{Class, LastSchema, Source};
+use super::schema::{Class, LastSchema, Schema, Source};
 use crate::interpreter::call;
-use crate::values::decode::malformed;
+use crate::values::format::malformed;
 
-/// What we call in pyarrow, looked up once.
+/// The functions of pyarrow that this module calls. They are looked up once.
 struct Functions {
     import_schema: Py<PyAny>,
     import_type: Py<PyAny>,
@@ -61,9 +60,9 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
     Ok((!spoils_dictionary).then_some((schema, batches)))
 }
 
-/// For a record batch or an array. `None` if it is not in main memory.
+/// Exports a record batch or an array. Returns `None` if its buffers are not in main memory.
 ///
-/// Asking a table for `is_cpu` or for a stream would cost more than all the rest of its encoding.
+/// Asking a whole table for `is_cpu` or for a stream instead would cost more than all the rest of its encoding.
 fn export(batch: &Bound<'_, PyAny>) -> PyResult<Option<ArrowArray>> {
     let mut exported = ArrowDeviceArray::default();
     call(&batch.getattr(intern!(batch.py(), "_export_to_c_device"))?, (address(&mut exported),), None)?;
@@ -74,7 +73,8 @@ fn export_each(batches: &Bound<'_, PyAny>) -> PyResult<Option<Vec<ArrowArray>>> 
     batches.cast::<PyList>()?.iter().map(|batch| export(&batch)).collect()
 }
 
-/// `None` unless the reader would get an equal schema. The C data interface cuts a name at a NUL, for example.
+/// Describes a schema, or returns `None` if the reader would not get an equal one back. For example, the C data
+/// interface cuts a name short at a NUL.
 fn describe(class: Class, own_schema: &Bound<'_, PyAny>) -> PyResult<Option<Arc<Schema>>> {
     let py = own_schema.py();
     let mut exported = ArrowSchema::default();

@@ -11,12 +11,13 @@ use treadle_core::protocol::piece::ALIGNMENT;
 use super::ffi::{ArrowArray, Dependents};
 use super::schema::{Field, Layout, Schema};
 use super::write::number;
-use crate::values::decode::malformed;
+use crate::values::format::malformed;
 
-/// Stands for every buffer of an array without rows. As offsets, it holds the single zero that Arrow asks for.
+/// Every buffer of an array without rows points here. Read as offsets, this is the single zero that Arrow requires.
 static ZEROS: u128 = 0;
 
-/// The body may be whole, or in the parts that it was written in. Each part must be aligned to [`ALIGNMENT`].
+/// Reads a table's schema and batches. `parts` is either the whole body, or the parts in which the body was written.
+/// Each part must be aligned to [`ALIGNMENT`].
 pub fn table(parts: &Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
     let truncated = || malformed("its table is cut short");
     let mut reader = Reader { rest: &[], later_parts: parts, source: parts };
@@ -34,7 +35,7 @@ struct Reader<'a> {
 
 type Buffers = SmallVec<[*const u8; 4]>;
 
-/// Whatever the pointers of one exported array refer to.
+/// Owns everything that the pointers of one exported array refer to.
 struct Memory {
     buffers: Buffers,
     dependents: Dependents<ArrowArray>,
@@ -57,7 +58,7 @@ impl<'a> Reader<'a> {
         let mut array = ArrowArray::default();
         (array.length, array.null_count) = (rows as i64, nulls as i64);
         (array.n_buffers, array.buffers) = (memory.buffers.len() as i64, memory.buffers.as_mut_ptr());
-        (array.n_children, array.children, array.dictionary) = memory.dependents.links(field);
+        (array.n_children, array.children, array.dictionary) = memory.dependents.links(field.is_dictionary);
         array.own(memory);
         Some(array)
     }
@@ -97,7 +98,7 @@ impl<'a> Reader<'a> {
         Some((number(first), number(second)))
     }
 
-    /// The next buffer. The padding after it is skipped.
+    /// Takes the next buffer, and skips the padding after it.
     fn take(&mut self, length: usize) -> Option<&'a [u8]> {
         if length == 0 {
             return Some(&zeros()[..0]);

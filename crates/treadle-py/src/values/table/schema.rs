@@ -1,4 +1,5 @@
-//! A table's schema: as the C data interface describes it, as bytes in a piece, and parsed in a cache.
+//! A table's schema in its three forms: as the C data interface describes it, as the bytes that are stored in a piece,
+//! and parsed. Parsed schemas are cached, because all the pieces of a shuffle share one.
 
 use std::ffi::{CStr, CString, c_char};
 use std::sync::{Arc, Mutex};
@@ -10,15 +11,52 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use treadle_core::protocol::wire;
 
-use super::Class;
-use super::ffi::{ArrowSchema, Dependents, items};
-use crate::lock;
-use crate::values::decode::malformed;
+use super::ffi::{ArrowArray, ArrowSchema, Dependents, items};
+use crate::sync::lock;
+use crate::values::format::malformed;
 
-/// The cache is emptied when the stored form of its schemas exceeds this. Parsed, they take some twenty times as much.
+/// The cache is emptied when its schemas take more than this in their stored form. Parsed schemas take about twenty
+/// times as much memory.
 const CACHE_BYTES: usize = 512 << 10;
 /// A field with this key in its metadata has an extension type, whose class only pickle can bring to the reader.
 const EXTENSION_KEY: &[u8] = b"ARROW:extension:name";
+
+/// The Python class of an encoded value. The first four are pyarrow's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    Table,
+    RecordBatch,
+    Array,
+    ChunkedArray,
+    PolarsFrame,
+    PolarsSeries,
+}
+
+impl Class {
+    /// Recognises the class by its name, so that no library is imported. A user's subclass is in another module, so it
+    /// is not recognised, and is pickled.
+    pub fn of(value: &Bound<'_, PyAny>) -> Option<Self> {
+        let (module, name) = (value.get_type().module().ok()?, value.get_type().name().ok()?);
+        match (module.to_str().ok()?, name.to_str().ok()?) {
+            ("pyarrow.lib", "Table") => Some(Self::Table),
+            ("pyarrow.lib", "RecordBatch") => Some(Self::RecordBatch),
+            ("pyarrow.lib", "ChunkedArray") => Some(Self::ChunkedArray),
+            ("pyarrow.lib", name) if name.ends_with("Array") => Some(Self::Array),
+            ("polars.dataframe.frame" | "polars", "DataFrame") => Some(Self::PolarsFrame),
+            ("polars.series.series" | "polars", "Series") => Some(Self::PolarsSeries),
+            _ => None,
+        }
+    }
+
+    pub fn is_polars(self) -> bool {
+        matches!(self, Self::PolarsFrame | Self::PolarsSeries)
+    }
+
+    /// Whether a value without rows is given one empty batch, as the library itself would have made it.
+    pub fn needs_batch(self) -> bool {
+        self != Self::ChunkedArray
+    }
+}
 
 /// Which buffers an array has after its validity bitmap, by Arrow's columnar format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +81,7 @@ pub enum Layout {
 }
 
 impl Layout {
-    /// `None` for the types that are left to pickle: unions, list views, run-end encoding, and any that Arrow adds.
+    /// Returns `None` for the types that are left to pickle: unions, list views, run-end encoding and any unknown type.
     fn of(format: &str) -> Option<Self> {
         let fixed = |width| Self::Fixed { width };
         Some(match format.split_once(':').unwrap_or((format, "")) {
@@ -74,11 +112,11 @@ impl Layout {
 struct Description {
     format: CString,
     name: CString,
-    /// In the C data interface's own encoding, or empty.
+    /// The metadata in the C data interface's own encoding. It is empty if there is none.
     metadata: Vec<u8>,
     flags: u8,
     is_dictionary: bool,
-    /// The children, or else the dictionary's values.
+    /// The field's children, or the field of its values if it is a dictionary.
     dependents: Vec<Self>,
 }
 
@@ -102,7 +140,7 @@ impl Description {
     }
 }
 
-/// `None` if the metadata names an extension type.
+/// Copies a field's metadata. Returns `None` if the metadata names an extension type.
 ///
 /// # Safety
 ///
@@ -131,7 +169,7 @@ pub struct Field(Arc<ParsedField>);
 pub struct ParsedField {
     pub layout: Layout,
     pub is_dictionary: bool,
-    /// The children, or else the dictionary's values.
+    /// The field's children, or the field of its values if it is a dictionary.
     pub dependents: Vec<Field>,
     format: CString,
     name: CString,
@@ -167,13 +205,13 @@ impl Field {
             flags: self.flags.into(),
             ..ArrowSchema::default()
         };
-        (schema.n_children, schema.children, schema.dictionary) = memory.1.links(self);
+        (schema.n_children, schema.children, schema.dictionary) = memory.1.links(self.is_dictionary);
         schema.own(memory);
         schema
     }
 }
 
-/// All that the pieces of one shuffle have in common.
+/// A parsed schema, with the Python class of the values that have it.
 pub struct Schema {
     pub stored: Arc<[u8]>,
     pub class: Class,
@@ -198,7 +236,7 @@ impl Cache {
 }
 
 impl Schema {
-    /// `None` if one of the types is left to pickle.
+    /// Parses an exported schema. Returns `None` if one of its types is left to pickle.
     pub fn describe(class: Class, schema: &ArrowSchema) -> Option<Arc<Self>> {
         Self::cached(&wire::to_bytes(&(class, Description::of(schema)?)))
     }
@@ -223,5 +261,37 @@ impl Schema {
         drop(cache);
         drop((evicted, replaced));
         Some(schema)
+    }
+}
+
+/// A value's schema and its batches, which still belong to its library.
+pub type Source = (Arc<Schema>, Vec<ArrowArray>);
+
+/// Remembers the schema of the last value, so that a task's return values describe a shared schema only once.
+///
+/// This must not outlive the task. Schemas that a library calls equal may differ in their bytes, for example in the
+/// order of their metadata, and a result must not depend on what the worker ran before.
+#[derive(Debug, Default)]
+pub struct LastSchema(Option<(Class, Py<PyAny>, Option<Arc<Schema>>)>);
+
+impl LastSchema {
+    /// Returns the remembered schema if `own_schema`, the library's object for it, equals the last one. Otherwise this
+    /// calls `describe`. The result is `None` if values of this schema must be pickled.
+    pub fn reuse_or(
+        &mut self,
+        class: Class,
+        own_schema: &Bound<'_, PyAny>,
+        are_equal: impl FnOnce(&Bound<'_, PyAny>, &Bound<'_, PyAny>) -> PyResult<bool>,
+        describe: impl FnOnce() -> PyResult<Option<Arc<Schema>>>,
+    ) -> PyResult<Option<Arc<Schema>>> {
+        if let Some((last_class, last, schema)) = &self.0
+            && *last_class == class
+            && are_equal(own_schema, last.bind(own_schema.py()))?
+        {
+            return Ok(schema.clone());
+        }
+        let schema = describe()?;
+        self.0 = Some((class, own_schema.clone().unbind(), schema.clone()));
+        Ok(schema)
     }
 }

@@ -1,7 +1,7 @@
 //! Writes Arrow arrays in their canonical form, which depends only on the rows that they hold.
 //!
-//! Every offset starts at zero, and no byte of a neighbouring row is written. Padding, the spare bits of a bitmap and the
-//! fixed-width values under nulls are zero. So a slice stores only its rows, and memory that a library left
+//! Every offset starts at zero, and no byte of a neighbouring row is written. Padding, the spare bits of a bitmap and
+//! the fixed-width values under nulls are zero. So a slice stores only its rows, and memory that a library left
 //! uninitialised cannot change a digest. Large buffers that are already canonical are borrowed and not copied.
 
 use std::ops::Range;
@@ -13,15 +13,15 @@ use treadle_core::protocol::piece::ALIGNMENT;
 
 use super::ffi::{ArrowArray, items};
 use super::schema::{Field, Layout, Schema};
-use crate::values::encode::{Part, Parts};
+use crate::values::format::{Part, Parts};
 
-/// A smaller buffer is cheaper to copy than to keep track of.
+/// A buffer of at least this size is borrowed. A smaller one is cheaper to copy than to keep track of.
 const BORROW_FROM_BYTES: usize = 16 << 10;
 const VIEW_BYTES: usize = 16;
 /// A string of at most this length lies inside its view.
 const INLINE_STRING_BYTES: usize = 12;
 
-/// The parts of the body. `None` if an array does not have the buffers or the children that its type calls for.
+/// Returns the parts of the body, or `None` if an array lacks the buffers or the children that its type calls for.
 pub fn table(schema: &Schema, batches: Vec<ArrowArray>) -> Option<Parts> {
     let batches = Arc::new(batches);
     let mut writer = Writer { parts: Parts::new(), open: Vec::with_capacity(4 << 10), source: Arc::clone(&batches) };
@@ -57,7 +57,7 @@ impl AsRef<[u8]> for Borrowed {
     }
 }
 
-/// These bytes of one of an array's buffers. Every caller derives the range from the array's own rows and layout.
+/// Returns a range of one of an array's buffers. Callers must derive the range from the array's own rows and layout.
 fn bytes_of(array: &ArrowArray, buffer: usize, range: Range<usize>) -> Option<&[u8]> {
     if range.is_empty() {
         return Some(&[]);
@@ -66,7 +66,7 @@ fn bytes_of(array: &ArrowArray, buffer: usize, range: Range<usize>) -> Option<&[
     Some(unsafe { items(array.buffer(buffer)?.add(range.start), range.len()) })
 }
 
-/// These bits of a bitmap, moved to start at bit zero, with the spare bits of the last byte cleared.
+/// Returns the bits of a bitmap for these rows, shifted to start at bit zero. The spare bits of the last byte are zero.
 fn bits_of(array: &ArrowArray, buffer: usize, rows: &Range<usize>) -> Option<Vec<u8>> {
     let (source, shift) = (bytes_of(array, buffer, rows.start / 8..rows.end.div_ceil(8))?, rows.start % 8);
     let byte_at = |at: usize| (u16::from_le_bytes([source[at], *source.get(at + 1).unwrap_or(&0)]) >> shift) as u8;
@@ -96,7 +96,7 @@ pub fn number(bytes: &[u8]) -> usize {
 }
 
 impl Writer {
-    /// `rows` does not include the array's own offset.
+    /// Writes these rows of an array, and then its children. `rows` does not include the array's own offset.
     fn array(&mut self, field: &Field, array: &ArrowArray, rows: Range<usize>) -> Option<()> {
         if rows.end > array.length as usize {
             return None;
@@ -242,8 +242,8 @@ impl Writer {
         self.pad();
     }
 
-    /// A large buffer becomes a part of its own, just as if it had needed no edit. Inside a pickle each part is listed,
-    /// so the division into parts must not depend on bytes that are edited away.
+    /// Writes an edited copy of a buffer. A large buffer becomes a part of its own, just as if it had needed no edit. A
+    /// pickle lists each part, so the division into parts must not depend on bytes that the edit removes.
     fn copy_and_edit(&mut self, bytes: &[u8], edit: impl FnOnce(&mut [u8])) {
         if bytes.len() < BORROW_FROM_BYTES {
             let start = self.open.len();
@@ -256,13 +256,14 @@ impl Writer {
         self.parts.push(Part::Owned(copy));
     }
 
-    /// `bytes` must come from [`bytes_of`].
+    /// Borrows a large buffer, and copies a small one. `bytes` must come from [`bytes_of`].
     fn borrow_or_copy(&mut self, bytes: &[u8]) {
         if bytes.len() < BORROW_FROM_BYTES {
             return self.copy(bytes);
         }
         self.close_part();
-        // SAFETY: the bytes belong to the source arrays, and the owner holds those for as long as it lends them.
+        // SAFETY: the bytes belong to the source arrays, which `Borrowed` keeps alive for as long as it lends the
+        // bytes.
         let bytes = unsafe { items(bytes.as_ptr(), bytes.len()) };
         self.parts.push(Part::Shared(Bytes::from_owner(Borrowed { bytes, _source: Arc::clone(&self.source) })));
     }

@@ -1,23 +1,23 @@
-//! From bytes to lines, and from lines to the node's log.
+//! Splits a worker's output into lines, and writes them to the node's log.
 
 use std::io::{self, Write};
 use std::mem;
 
 use rustix::pipe::PIPE_BUF;
 
-/// A longer line is split, between two characters if it is text.
+/// A line longer than this is split. UTF-8 text is split only between characters.
 const LINE_BYTES: usize = 4096;
 
-/// The start of a line whose end has not come.
+/// The start of a line whose newline has not arrived yet.
 #[derive(Default)]
-pub struct Unfinished(Vec<u8>);
+pub struct PartialLine(Vec<u8>);
 
-impl Unfinished {
+impl PartialLine {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Returns the lines that are then complete.
+    /// Appends a chunk of output, and returns the lines that it completes.
     pub fn add(&mut self, chunk: &[u8]) -> Vec<String> {
         let mut lines = Vec::new();
         for &byte in chunk {
@@ -34,7 +34,8 @@ impl Unfinished {
     }
 }
 
-/// All of a node's workers share one pipe, which keeps a write in one piece only up to `PIPE_BUF`.
+/// Writes each line after its label. All of a node's workers share one pipe, and only a write of at most `PIPE_BUF`
+/// bytes is atomic, so the lines are written in batches of that size.
 pub fn write_labelled(log: &mut impl Write, label: &str, lines: &[String]) -> io::Result<()> {
     let mut batch = String::new();
     for line in lines {

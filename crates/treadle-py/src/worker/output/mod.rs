@@ -1,8 +1,11 @@
-//! A worker's standard output and error are pipes, so that what C code and child processes write is caught too.
-//! A thread that needs no GIL copies each line to the node's log and hands it to the owner, for the driver.
+//! Relays what a worker prints, to its node's log and to its job's driver.
+//!
+//! Standard output and standard error are pipes, so the output of C code and of child processes is captured too. A
+//! thread that never takes the GIL reads the pipes, logs each line and hands it to the owner. The owner limits how many
+//! lines go to the driver.
 
 mod lines;
-mod peephole;
+mod pipe_peeker;
 
 use std::fs::File;
 use std::os::fd::{FromRawFd, RawFd};
@@ -15,15 +18,17 @@ use pyo3::prelude::*;
 use rustix::event::{self, PollFd, PollFlags};
 use treadle_core::protocol::message::PrintedLines;
 
-use self::lines::Unfinished;
-use self::peephole::Peephole;
-use crate::session::{self, Session, background};
-use crate::{clock, lock};
+use self::lines::PartialLine;
+use self::pipe_peeker::PipePeeker;
+use crate::session::{self, Session};
+use crate::sync::lock;
+use crate::{clock, threads};
 
-/// How long a line without an end waits for one.
-const UNFINISHED_FOR: Duration = Duration::from_millis(100);
-/// Enough to empty a pipe of the largest usual size, and yet return while another thread floods it.
-const CHUNKS_A_DRAIN: usize = 16;
+/// How long a partial line waits for its newline before it is passed on as it is.
+const PARTIAL_LINE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The most chunks that one drain reads. This empties a pipe of the largest usual size, and still lets the drain return
+/// while another thread floods the pipe.
+const MOST_CHUNKS_PER_DRAIN: usize = 16;
 const STDOUT: usize = 0;
 const STDERR: usize = 1;
 
@@ -38,15 +43,18 @@ struct Relay {
     copier: Mutex<Copier>,
 }
 
+/// The state that the relay's thread shares with the threads that drain the pipes.
 struct Copier {
-    peephole: Peephole,
-    unfinished: [Unfinished; 2],
-    outlet: Outlet,
+    peeker: PipePeeker,
+    partial_lines: [PartialLine; 2],
+    destination: Destination,
 }
 
-struct Outlet {
+/// Where lines are logged, and under which label.
+struct Destination {
     log: File,
     label: String,
+    /// Whether any line has been handed to the owner since the last drain.
     has_printed: bool,
 }
 
@@ -56,8 +64,8 @@ pub fn relay_output(py: Python<'_>, descriptors: [RawFd; 3], label: String, to_d
     let (session, flushes) = (session::connect::current(py)?, [flush("stdout")?, flush("stderr")?]);
     // SAFETY: the caller gives these up, and they are never closed, since a static is never dropped.
     let [stdout, stderr, log] = descriptors.map(|descriptor| unsafe { File::from_raw_fd(descriptor) });
-    let outlet = Outlet { log, label, has_printed: false };
-    let copier = Mutex::new(Copier { peephole: Peephole::default(), unfinished: Default::default(), outlet });
+    let destination = Destination { log, label, has_printed: false };
+    let copier = Mutex::new(Copier { peeker: PipePeeker::default(), partial_lines: Default::default(), destination });
     let relay = Relay { session, pipes: [stdout, stderr], flushes, to_driver, copier };
     RELAY.set(relay).map_err(|_| PyRuntimeError::new_err("This worker's output is already being relayed."))?;
     buffer_c_output_by_line();
@@ -69,21 +77,21 @@ pub fn relay_output(py: Python<'_>, descriptors: [RawFd; 3], label: String, to_d
 pub fn label_output(label: String) {
     if let Some(relay) = RELAY.get() {
         relay.drain();
-        lock(&relay.copier).outlet.label = label;
+        lock(&relay.copier).destination.label = label;
     }
 }
 
 /// Passes on all that has been printed, so that it reaches the driver ahead of the task's result.
 #[pyfunction]
 pub fn drain_output(py: Python<'_>) {
-    // A forked child has none of this process's threads, and one of them may have been holding the copier.
-    if let Some(relay) = RELAY.get().filter(|relay| relay.session.ledger.is_open()) {
+    // A forked child skips this. It has none of its parent's threads, and one of them may have held the copier's lock.
+    if let Some(relay) = RELAY.get().filter(|relay| relay.session.is_connected()) {
         relay.flushes.iter().for_each(|flush| drop(flush.call0(py))); // A task may have closed its stream.
         relay.drain();
     }
 }
 
-/// The C library would otherwise hold a pipe's output back until it had a page of it.
+/// Makes the C library flush its standard output after each line. On a pipe it would otherwise wait for a full page.
 fn buffer_c_output_by_line() {
     unsafe extern "C" {
         static stdout: *mut libc::FILE;
@@ -93,21 +101,23 @@ fn buffer_c_output_by_line() {
 }
 
 impl Relay {
-    /// The zygote keeps no writing end, so this ends if a task closes both streams.
+    /// Copies output until both pipes are closed, which happens only if a task closes both of its streams.
     fn serve(&self) {
-        background::leave_signals_to_python();
+        threads::block_signals();
         let mut open = vec![STDOUT, STDERR];
         while !open.is_empty() {
-            let is_unfinished = lock(&self.copier).unfinished.iter().any(|line| !line.is_empty());
+            let has_partial_line = lock(&self.copier).partial_lines.iter().any(|line| !line.is_empty());
             let mut watched: Vec<_> = open.iter().map(|&at| PollFd::new(&self.pipes[at], PollFlags::IN)).collect();
-            if event::poll(&mut watched, is_unfinished.then(|| clock::timespec(UNFINISHED_FOR)).as_ref()) == Ok(0) {
+            if event::poll(&mut watched, has_partial_line.then(|| clock::timespec(PARTIAL_LINE_TIMEOUT)).as_ref())
+                == Ok(0)
+            {
                 self.finish_lines(&mut lock(&self.copier));
             }
             open.retain(|&stream| self.copy_chunk(&mut lock(&self.copier), stream).is_ok());
         }
     }
 
-    /// One system call, when nothing was printed.
+    /// Passes on everything that is in the pipes now. This costs one system call if nothing was printed.
     fn drain(&self) {
         let mut watched = self.pipes.each_ref().map(|pipe| PollFd::new(pipe, PollFlags::IN));
         let is_quiet = event::poll(&mut watched, Some(&clock::timespec(Duration::ZERO))) == Ok(0);
@@ -116,35 +126,41 @@ impl Relay {
             [STDOUT, STDERR].into_iter().for_each(|stream| self.copy_all(&mut copier, stream));
         }
         self.finish_lines(&mut copier);
-        if mem::take(&mut copier.outlet.has_printed) {
+        if mem::take(&mut copier.destination.has_printed) {
             let _the_session_has_ended = self.session.with(|owner| owner.report_omissions());
         }
     }
 
     fn copy_all(&self, copier: &mut Copier, stream: usize) {
-        for _ in 0..CHUNKS_A_DRAIN {
+        for _ in 0..MOST_CHUNKS_PER_DRAIN {
             if !self.copy_chunk(copier, stream).unwrap_or(false) {
                 return;
             }
         }
     }
 
-    /// Says whether there was one. An error is the end of the stream.
-    fn copy_chunk(&self, Copier { peephole, unfinished, outlet }: &mut Copier, stream: usize) -> io::Result<bool> {
-        peephole.consume(&self.pipes[stream], |chunk| self.pass_on(outlet, stream, unfinished[stream].add(chunk)))
+    /// Passes on one chunk of a stream, and says whether there was one. An error means that the stream has ended.
+    fn copy_chunk(
+        &self,
+        Copier { peeker, partial_lines, destination }: &mut Copier,
+        stream: usize,
+    ) -> io::Result<bool> {
+        peeker.consume(&self.pipes[stream], |chunk| self.pass_on(destination, stream, partial_lines[stream].add(chunk)))
     }
 
-    fn finish_lines(&self, Copier { unfinished, outlet, .. }: &mut Copier) {
-        for (stream, line) in unfinished.iter_mut().enumerate().filter(|(_, line)| !line.is_empty()) {
-            self.pass_on(outlet, stream, line.add(b"\n"));
+    fn finish_lines(&self, Copier { partial_lines, destination, .. }: &mut Copier) {
+        for (stream, line) in partial_lines.iter_mut().enumerate().filter(|(_, line)| !line.is_empty()) {
+            self.pass_on(destination, stream, line.add(b"\n"));
         }
     }
 
-    fn pass_on(&self, outlet: &mut Outlet, stream: usize, lines: Vec<String>) {
-        let _a_full_disk_must_not_stop_the_task = lines::write_labelled(&mut outlet.log, &outlet.label, &lines);
+    fn pass_on(&self, destination: &mut Destination, stream: usize, lines: Vec<String>) {
+        let _a_full_disk_must_not_stop_the_task =
+            lines::write_labelled(&mut destination.log, &destination.label, &lines);
         if self.to_driver && !lines.is_empty() {
-            outlet.has_printed = true;
-            let printed = PrintedLines { label: outlet.label.clone(), is_stderr: stream == STDERR, lines, omitted: 0 };
+            destination.has_printed = true;
+            let printed =
+                PrintedLines { label: destination.label.clone(), is_stderr: stream == STDERR, lines, omitted: 0 };
             if self.session.with(|owner| owner.print(clock::now(), printed)).is_ok() {
                 self.session.flush();
             }

@@ -1,4 +1,4 @@
-//! Asking the cluster why a future is pending, and what has run.
+//! Asks the cluster why an object is pending, for `why`, and which tasks have run, for `timeline`.
 
 use std::time::Duration;
 
@@ -14,29 +14,35 @@ use crate::convert::{amounts, parse_node_id};
 use crate::refs::ObjectRef;
 use crate::session::{self, Session};
 
-/// A party that takes longer to answer is reported as silent.
-const PATIENCE: Duration = Duration::from_secs(3);
-const MOST_CLUES: usize = 100_000;
+/// A node or a process that takes longer than this to answer is reported as silent.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const LONGEST_CHAIN: usize = 100_000;
 
-fn inquire(py: Python<'_>, session: &Session, ask: impl FnOnce(&mut Owner) -> Step) -> PyResult<Option<Answer>> {
-    session.ask_idly(py, clock::now() + PATIENCE, ask, |_| false)
+fn ask_with_timeout(
+    py: Python<'_>,
+    session: &Session,
+    ask: impl FnOnce(&mut Owner) -> Step,
+) -> PyResult<Option<Answer>> {
+    session.ask_until(py, clock::now() + ANSWER_TIMEOUT, ask, |_| false)
 }
 
+/// Follows the chain of reasons that keep a ref pending. Each owner, node or worker that is asked names the next to
+/// ask.
 #[pyfunction]
 pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'py, PyDict>>> {
     let (object, session) = r#ref.locate()?;
     session.flush();
     let (mut chain, mut seen, mut next) = (Vec::new(), Set::default(), Some(ExplainTarget::Owner(object.record)));
-    while let Some(target) = next.take().filter(|_| chain.len() < MOST_CLUES) {
+    while let Some(target) = next.take().filter(|_| chain.len() < LONGEST_CHAIN) {
         if !seen.insert(target) {
-            chain.push(describe_clue(py, target, "cycle")?);
+            chain.push(describe_step(py, target, "cycle")?);
             break;
         }
-        chain.push(match inquire(py, &session, |owner| owner.explain(target))? {
-            None => describe_clue(py, target, "silent")?,
+        chain.push(match ask_with_timeout(py, &session, |owner| owner.explain(target))? {
+            None => describe_step(py, target, "silent")?,
             Some(Answer::Finding(explanation)) => {
                 next = explanation.next;
-                describe_finding(py, target, &explanation)?
+                describe_explanation(py, target, &explanation)?
             }
             Some(answer) => unreachable!("a finding came as {answer:?}"),
         });
@@ -44,24 +50,24 @@ pub fn explain<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Vec<Bound<'p
     Ok(chain)
 }
 
-fn describe_clue<'py>(py: Python<'py>, target: ExplainTarget, cause: &str) -> PyResult<Bound<'py, PyDict>> {
+fn describe_step<'py>(py: Python<'py>, target: ExplainTarget, cause: &str) -> PyResult<Bound<'py, PyDict>> {
     let node: NodeId = match target.endpoint() {
         Endpoint::Node(node) => node,
         Endpoint::Owner(owner) => owner.home,
     };
-    let witness = match target {
+    let asked = match target {
         ExplainTarget::Owner(_) => "owner",
         ExplainTarget::Node(..) => "node",
         ExplainTarget::Worker(..) => "worker",
     };
-    let clue = PyDict::new(py);
-    clue.set_item("witness", witness)?;
-    clue.set_item("node_id", node.to_string())?;
-    clue.set_item("cause", cause)?;
-    Ok(clue)
+    let step = PyDict::new(py);
+    step.set_item("asked", asked)?;
+    step.set_item("node_id", node.to_string())?;
+    step.set_item("cause", cause)?;
+    Ok(step)
 }
 
-fn describe_finding<'py>(
+fn describe_explanation<'py>(
     py: Python<'py>,
     target: ExplainTarget,
     explanation: &Explanation,
@@ -79,14 +85,15 @@ fn describe_finding<'py>(
         PendingReason::Running => (if explanation.next.is_some() { "blocked" } else { "running" }, None),
         PendingReason::InTransit => ("in_transit", None),
     };
-    let clue = describe_clue(py, target, cause)?;
-    clue.set_item("name", &explanation.name)?;
-    clue.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
-    clue.set_item("demand", demand.map(amounts))?;
-    Ok(clue)
+    let step = describe_step(py, target, cause)?;
+    step.set_item("name", &explanation.name)?;
+    step.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
+    step.set_item("demand", demand.map(amounts))?;
+    Ok(step)
 }
 
-/// Name, worker, microseconds since it ended, microseconds that it took, and whether it failed.
+/// A finished attempt: its name, its worker's number, the microseconds since it ended, the microseconds that it took,
+/// and whether it failed.
 type Run = (String, u32, u128, u128, bool);
 
 #[pyfunction]
@@ -96,7 +103,7 @@ pub fn history(py: Python<'_>, node_id: &str, before: u64) -> PyResult<Option<(V
         let worker = OwnerId { home: node, number: run.worker }.nth();
         (run.name.to_string(), worker, run.ended_ago.as_micros(), run.took.as_micros(), run.failed)
     };
-    Ok(inquire(py, &session, |owner| owner.history(node, before))?.map(|answer| match answer {
+    Ok(ask_with_timeout(py, &session, |owner| owner.history(node, before))?.map(|answer| match answer {
         Answer::History(page) => (page.runs.iter().map(describe).collect(), page.earlier),
         answer => unreachable!("history came as {answer:?}"),
     }))

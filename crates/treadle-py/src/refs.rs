@@ -1,31 +1,40 @@
-//! `ObjectRef`: 32 bytes that stand for one count on one object. A shuffle makes millions, so the refs of one record
-//! share everything but their index, and the garbage collector never sees them.
+//! `ObjectRef`, the Python object that stands for one reference count on one object.
+//!
+//! A shuffle makes millions of refs. So a ref takes only 32 bytes, the refs of one record share everything but their
+//! index, and the garbage collector does not track them. The owner keeps the counts themselves.
+//!
+//! When Treadle's own encoder pickles a value, the refs inside are collected, and the encoded value keeps them alive.
+//! When any other code pickles a ref, there is no telling when the pickle is gone. The ref is then leaked, which keeps
+//! its object for as long as this process lives.
 
-pub mod ledger;
-pub mod pickling;
-
+use std::cell::RefCell;
 use std::hash::BuildHasher;
+use std::mem;
 use std::sync::Arc;
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyGenericAlias, PyList, PyTuple, PyType};
 use rustc_hash::FxBuildHasher;
 use treadle_core::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
+use treadle_core::protocol::wire;
 
-use self::ledger::Ledger;
 use crate::hooks::{self, Problem};
-use crate::session::{self, Session};
+use crate::session::drop_queue::DropQueue;
+use crate::session::{self, ClusterId, Session};
 
 fn nil_object() -> ObjectId {
     let owner = OwnerId { home: NodeId::from_bits(u64::MAX), number: u32::MAX };
     RecordId { owner, serial: u64::MAX, item: u32::MAX }.object(u32::MAX)
 }
 
+/// What the refs to the objects of one record share.
 #[derive(Debug)]
 struct Record {
     id: RecordId,
-    /// Where the counts go back. `None` for refs that were never counted: nil, or from another cluster.
-    ledger: Option<Arc<Ledger>>,
+    /// Where a dropped ref returns its count. `None` for refs that were never counted: nil, or from another cluster.
+    drop_queue: Option<Arc<DropQueue>>,
 }
 
 #[pyclass(frozen, module = "treadle")]
@@ -38,12 +47,12 @@ pub struct ObjectRef {
 const _: () = assert!(size_of::<ObjectRef>() == 16, "with Python's header, a ref fits the allocator's 32-byte class");
 
 impl ObjectRef {
-    /// Takes over one count that the owner has given.
+    /// Makes a ref that takes over a reference count which the owner has already added.
     pub fn adopt(session: &Session, object: ObjectId) -> Self {
         Self { record: Record::counted(session, object.record), index: object.index }
     }
 
-    /// Takes over one count on each of these objects.
+    /// Makes a list of refs, each of which takes over a reference count that the owner has already added.
     pub fn adopt_all<'py>(py: Python<'py>, session: &Session, spans: &[Span]) -> PyResult<Bound<'py, PyList>> {
         let refs = PyList::empty(py);
         for span in spans {
@@ -55,7 +64,7 @@ impl ObjectRef {
         Ok(refs)
     }
 
-    /// Counts one more ref to an object that is known to be alive.
+    /// Adds a reference count to an object that is known to be alive, and makes a ref for it.
     pub fn acquire(session: &Session, object: ObjectId) -> PyResult<Self> {
         session.with(|owner| owner.acquire(&[object.span()], Default::default()))?;
         session.flush_later();
@@ -63,7 +72,7 @@ impl ObjectRef {
     }
 
     fn uncounted(object: ObjectId) -> Self {
-        Self { record: Arc::new(Record { id: object.record, ledger: None }), index: object.index }
+        Self { record: Arc::new(Record { id: object.record, drop_queue: None }), index: object.index }
     }
 
     #[inline]
@@ -71,28 +80,29 @@ impl ObjectRef {
         self.record.id.object(self.index)
     }
 
-    /// The id, if the ref is of any use now.
+    /// Returns the object's id, or raises if the ref is nil or stale.
     #[inline]
     pub fn id(&self) -> PyResult<ObjectId> {
         self.check().map(|()| self.object())
     }
 
+    /// Raises if the ref is nil, or does not belong to the current session.
     #[inline]
     pub fn check(&self) -> PyResult<()> {
-        match &self.record.ledger {
-            Some(ledger) if ledger.is_open() => Ok(()),
+        match &self.record.drop_queue {
+            Some(drop_queue) if drop_queue.is_open() => Ok(()),
             _ => Err(self.stale()),
         }
     }
 
-    /// The id, and the session to use it in.
+    /// Returns the object's id and the current session, or raises if the ref is nil or stale.
     pub fn locate(&self) -> PyResult<(ObjectId, Arc<Session>)> {
         Ok((self.id()?, session::connect::existing().ok_or_else(|| self.stale())?))
     }
 
     #[cold]
     fn stale(&self) -> PyErr {
-        let why = match self.record.ledger {
+        let why = match self.record.drop_queue {
             _ if self.is_nil() => "is nil, and stands for no object",
             None => "belongs to a cluster that this process was not connected to. Compute the object again here",
             Some(_) => "was made before the last shutdown(), or before this process forked. Compute the object again",
@@ -103,14 +113,14 @@ impl ObjectRef {
 
 impl Record {
     fn counted(session: &Session, id: RecordId) -> Arc<Self> {
-        Arc::new(Self { id, ledger: Some(Arc::clone(&session.ledger)) })
+        Arc::new(Self { id, drop_queue: Some(Arc::clone(&session.drop_queue)) })
     }
 }
 
 impl Drop for ObjectRef {
     fn drop(&mut self) {
-        if let Some(ledger) = &self.record.ledger {
-            ledger.release(self.object().span());
+        if let Some(drop_queue) = &self.record.drop_queue {
+            drop_queue.release(self.object().span());
         }
     }
 }
@@ -167,7 +177,7 @@ impl ObjectRef {
     }
 
     fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
-        pickling::reduce(slf)
+        reduce(slf)
     }
 
     fn __copy__(slf: Py<Self>) -> Py<Self> {
@@ -186,5 +196,45 @@ impl ObjectRef {
         item: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyGenericAlias>> {
         PyGenericAlias::new(class.py(), class, item)
+    }
+}
+
+thread_local! {
+    /// The refs that this thread has pickled inside the innermost call of [`collect_pickled`], if there is one.
+    static COLLECTED: RefCell<Option<Vec<Py<ObjectRef>>>> = const { RefCell::new(None) };
+}
+
+/// Runs `pickle`, and returns its result with the refs that it pickled. Calls may be nested.
+pub fn collect_pickled<T>(pickle: impl FnOnce() -> T) -> (T, Vec<Py<ObjectRef>>) {
+    let outer = COLLECTED.replace(Some(Vec::new()));
+    let result = pickle();
+    (result, COLLECTED.replace(outer).unwrap_or_default())
+}
+
+fn reduce<'py>(reference: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyTuple>> {
+    static RESTORE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = reference.py();
+    let cluster = if reference.get().is_nil() { None } else { Some(keep_alive(reference)?) };
+    let state = PyBytes::new(py, &wire::to_bytes(&(cluster, reference.get().object())));
+    (RESTORE.import(py, "treadle._native", "_restore_ref")?, (state,)).into_pyobject(py)
+}
+
+fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
+    let (_, session) = reference.get().locate()?;
+    let held = reference.clone().unbind();
+    COLLECTED.with_borrow_mut(|collected| match collected {
+        Some(collected) => collected.push(held),
+        None => mem::forget(held),
+    });
+    Ok(session.cluster)
+}
+
+#[pyfunction(name = "_restore_ref")]
+pub fn restore_ref(state: &[u8]) -> PyResult<ObjectRef> {
+    let (cluster, object): (Option<ClusterId>, ObjectId) =
+        wire::from_bytes(state).map_err(|error| PyValueError::new_err(format!("Not a pickled ObjectRef: {error}.")))?;
+    match session::connect::existing() {
+        Some(session) if cluster == Some(session.cluster) => ObjectRef::acquire(&session, object),
+        _ => Ok(ObjectRef::uncounted(object)),
     }
 }

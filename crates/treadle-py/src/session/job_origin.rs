@@ -1,4 +1,4 @@
-//! How this driver's job appears in `treadle jobs` and on the dashboard.
+//! Collects the name, user, host and pid under which a driver's job appears in `treadle jobs` and on the dashboard.
 
 use std::path::Path;
 use std::{env, process};

@@ -1,4 +1,4 @@
-//! What a task gives back: its values or its exception, encoded and handed to the owner.
+//! Finishes a task: encodes its return values or its exception, and hands them to the owner.
 
 use std::mem;
 use std::sync::atomic::Ordering;
@@ -15,21 +15,22 @@ use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire;
 
-use super::output::drain_output;
-use super::running;
-use super::task::Task;
-use crate::session::waiting::Bell;
-use crate::values::encode::{Encoded, Schemas};
+use super::Task;
+use crate::cancellation::interruption;
+use crate::session::WakeKey;
+use crate::sync::lock;
+use crate::values::encode::{Encoded, EncodingCache};
 use crate::values::pack;
-use crate::{clock, hooks, lock};
+use crate::worker::output::drain_output;
+use crate::{clock, hooks, threads};
 
-/// The exception, whether it is one to retry, and the transient loss that caused it, if one did.
+/// The pickled exception, whether the task should be retried, and the non-final loss that caused it, if one did.
 type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
-    refuse_if_cut_short(task)?;
-    let mut values = [Encoded::repeatable(value)?];
+    refuse_result_if_cancelled(task)?;
+    let mut values = [Encoded::deterministic(value)?];
     let ended = || PyValueError::new_err("A task that has ended cannot yield.");
     let item = task.session.with(|owner| owner.next_yield_id(task.record))?.ok_or_else(ended)?;
     let output = output(value.py(), task, item, &mut values)?;
@@ -41,25 +42,27 @@ pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
     Ok(())
 }
 
-pub fn returned(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
-    let encoded = encode_returns(task.get(), value).and_then(|values| refuse_if_cut_short(task.get()).map(|()| values));
+pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<()> {
+    let encoded =
+        encode_returns(task.get(), value).and_then(|values| refuse_result_if_cancelled(task.get()).map(|()| values));
     match encoded.and_then(|mut values| Ok((output(task.py(), task.get(), task.get().record, &mut values)?, values))) {
         Ok((output, _holding_the_nested_refs)) => end(task.py(), task.get(), Ending::Returned(output)),
-        Err(error) => raised(task, error),
+        Err(error) => with_error(task, error),
     }
 }
 
-/// A method or a stream obeys a cancellation by stopping early, so what it gives after one is no result. A plain
-/// function is interrupted instead, and one that catches the interruption means what it returns.
-fn refuse_if_cut_short(task: &Task) -> PyResult<()> {
+/// Raises if the task is a cancelled method or generator. Such a task obeys a cancellation by stopping early, so what
+/// it returns afterwards is not a valid result. A plain function is interrupted instead, and if it catches the
+/// interruption, its result counts.
+fn refuse_result_if_cancelled(task: &Task) -> PyResult<()> {
     let stops_itself = task.template.kind == Kind::Method || task.template.returns == Returns::Stream;
-    if stops_itself && task.cancellation.is_asked() { Err(running::interruption()) } else { Ok(()) }
+    if stops_itself && task.cancellation.is_requested() { Err(interruption()) } else { Ok(()) }
 }
 
-pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
+pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
     let py = task.py();
     let interrupted = || error.is_instance_of::<PyKeyboardInterrupt>(py) || error.is_instance_of::<CancelledError>(py);
-    let ending = if task.get().cancellation.is_asked() && interrupted() {
+    let ending = if task.get().cancellation.is_requested() && interrupted() {
         Ending::Cancelled
     } else {
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
@@ -73,18 +76,19 @@ pub fn raised(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
     end(py, task.get(), ending)
 }
 
-/// Only the first ending counts.
+/// Tells the owner how the task ended. Any later call for the same task does nothing.
 pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     if task.ended.swap(true, Ordering::Relaxed) {
         return Ok(());
     }
     let now = clock::now();
     let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
-    // Among brief tasks, the last one's result is the one that the lines of all of them must not fall behind.
+    // Printed lines must reach the driver before the task's result does. In a run of brief tasks, the output is drained
+    // only before the last one's result, because draining costs a system call.
     if !task.session.with(|owner| owner.next_task_is_brief())? {
         drain_output(py);
     }
-    task.session.take_in_drops()?;
+    task.session.apply_drops()?;
     let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
         let was_full = state.running.len() >= state.concurrency;
@@ -92,8 +96,8 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };
-    if was_full && !running::on_main_thread() {
-        task.session.ring(Bell::Work);
+    if was_full && !threads::on_main_thread() {
+        task.session.wake(WakeKey::WorkerLoop);
     }
     if more_is_coming {
         task.session.flush_soon();
@@ -106,22 +110,23 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
 fn encode_returns(task: &Task, value: Bound<'_, PyAny>) -> PyResult<Values> {
     let (py, template) = (value.py(), &task.template);
     match (template.kind, template.returns) {
-        (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::repeatable(py.None().bind(py))?]),
-        (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::repeatable(&value)?]),
+        (Kind::Actor, _) | (_, Returns::Stream) => Ok(smallvec![Encoded::deterministic(py.None().bind(py))?]),
+        (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
-            task.cancellation.exposing(|| split_returns(template, &value, count as usize))
+            task.cancellation.run_interruptibly(|| split_returns(template, &value, count as usize))
         }
         (_, Returns::Fixed(count)) => split_returns(template, &value, count as usize),
     }
 }
 
-/// A generator cannot be a value, so it supplies the returns even if there is only one.
+/// A generator cannot be stored, so its items become the task's return values even if only one is expected.
 fn is_generator(value: &Bound<'_, PyAny>) -> PyResult<bool> {
     static GENERATOR: PyOnceLock<Py<PyType>> = PyOnceLock::new();
     Ok(value.is_exact_instance(GENERATOR.import(value.py(), "types", "GeneratorType")?))
 }
 
-/// Whether the task's own code may run between its items. That may take long, and may fill the same array again.
+/// Whether iterating over the return values may run the task's own code. That code may take long, so it must be
+/// interruptible. It may also refill an array that it has already yielded, so each item must be copied.
 fn is_lazy(returns: &Bound<'_, PyAny>) -> bool {
     !returns.is_exact_instance_of::<PyList>() && !returns.is_exact_instance_of::<PyTuple>()
 }
@@ -132,11 +137,12 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
     };
     let mut items = value.try_iter().map_err(|_| wrong(format!("one value, of {}", value.get_type())))?;
     let mut values = Values::with_capacity(count);
-    let mut schemas = if is_lazy(value) { Schemas::default() } else { Schemas::of_finished_returns(value.py()) };
+    let mut cache =
+        if is_lazy(value) { EncodingCache::default() } else { EncodingCache::of_finished_returns(value.py()) };
     for item in items.by_ref().take(count) {
-        let mut encoded = Encoded::repeatable_among(&item?, &mut schemas)?;
+        let mut encoded = Encoded::deterministic_with_cache(&item?, &mut cache)?;
         if is_lazy(value) {
-            encoded.detach();
+            encoded.copy_shared_memory();
         }
         values.push(encoded);
     }

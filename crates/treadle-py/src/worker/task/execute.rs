@@ -1,99 +1,55 @@
-//! One attempt at a task, from its arguments to its call.
+//! Runs one attempt at a task: verifies and decodes its arguments, and calls its function. `Task` in `_native.pyi`
+//! documents the methods that Python calls.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use treadle_core::owner::{Answer, Assignment, Ending, Target};
-use treadle_core::protocol::ids::{Attempt, RecordId};
-use treadle_core::protocol::piece::IdHash;
-use treadle_core::protocol::task::{Kind, Returns, Template};
-use treadle_core::protocol::time::Time;
+use treadle_core::owner::{Answer, Ending, Target};
+use treadle_core::protocol::task::{Kind, Returns};
 
-use super::running::{self, Cancellation};
-use super::{ending, functions};
+use super::{Task, finish, running};
+use crate::cancellation::interruption;
+use crate::clock;
 use crate::convert::amounts;
 use crate::hooks::Problem;
 use crate::refs::ObjectRef;
-use crate::session::Session;
+use crate::sync::lock;
 use crate::values::arguments::{self, Call};
-use crate::values::decode::{CAREFUL_READS, Checked};
-use crate::{clock, lock};
-
-#[pyclass(frozen, module = "treadle._native")]
-#[derive(Debug)]
-pub struct Task {
-    pub(super) session: Arc<Session>,
-    pub(super) record: RecordId,
-    attempt: Attempt,
-    pub(super) template: Arc<Template>,
-    target: Target,
-    #[pyo3(get)]
-    pub(super) gpus: Vec<u32>,
-    #[pyo3(get)]
-    restarted: bool,
-    pub(super) cancellation: Arc<Cancellation>,
-    /// The arguments and the inputs, until they are decoded.
-    undecoded: Mutex<Option<(Bytes, Vec<Bytes>)>>,
-    input_ids: IdHash,
-    /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
-    pub(super) started: Mutex<Option<Time>>,
-    pub(super) ended: AtomicBool,
-}
+use crate::values::decode::{MOST_REREADS, VerifiedPiece};
+use crate::worker::functions;
 
 impl Task {
-    pub(super) fn new(session: &Arc<Session>, assignment: Assignment, cancellation: Arc<Cancellation>) -> Self {
-        let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted } = assignment;
-        Self {
-            session: Arc::clone(session),
-            record: task,
-            attempt,
-            template,
-            target,
-            gpus,
-            restarted,
-            cancellation,
-            undecoded: Mutex::new(Some((arguments, inputs))),
-            input_ids,
-            started: Mutex::new(None),
-            ended: AtomicBool::new(false),
-        }
-    }
-
-    pub fn record(&self) -> RecordId {
-        self.record
-    }
-
     fn decode<'py>(&self, py: Python<'py>) -> PyResult<Call<'py>> {
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
         *lock(&self.started) = Some(clock::now());
         let (Some(row), Some(inputs)) = (arguments::check(py, row), self.check_inputs(py, inputs)?) else {
-            ending::end(py, self, Ending::Unreadable)?;
+            finish::end(py, self, Ending::Unreadable)?;
             return Err(Problem::Corrupt.error("The task's arguments fail their checksums, so it was not run here."));
         };
         arguments::decode(py, &self.session, &row, &inputs)
     }
 
-    fn check_inputs(&self, py: Python<'_>, inputs: Vec<Bytes>) -> PyResult<Option<Vec<Checked>>> {
-        let mut checked = Checked::all(py, inputs, self.input_ids);
-        for _ in 0..CAREFUL_READS {
+    /// Verifies the inputs' checksums, and reads the inputs again if one fails. Returns `None` if they keep failing.
+    fn check_inputs(&self, py: Python<'_>, inputs: Vec<Bytes>) -> PyResult<Option<Vec<VerifiedPiece>>> {
+        let mut checked = VerifiedPiece::all(py, inputs, self.input_ids);
+        for _ in 0..MOST_REREADS {
             if checked.is_some() {
                 break;
             }
             let Answer::Pieces(inputs, _) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
                 break;
             };
-            checked = Checked::all(py, inputs, self.input_ids);
+            checked = VerifiedPiece::all(py, inputs, self.input_ids);
         }
         Ok(checked)
     }
 
-    /// The arguments are gone when this returns, so the refs among them that the task did not keep cost no messages.
+    /// Decodes the arguments and calls `function`. The arguments are dropped before this returns, so the refs among
+    /// them that the task did not keep are never registered with their owners.
     fn call<'py>(&self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let py = function.py();
         let (args, kwargs) = self.decode(py)?;
@@ -104,15 +60,15 @@ impl Task {
             }
             for item in value.try_iter()? {
                 self.yield_item(&item?)?;
-                if self.cancellation.is_asked() {
-                    return Err(running::interruption());
+                if self.cancellation.is_requested() {
+                    return Err(interruption());
                 }
             }
             Ok(py.None().into_bound(py))
         };
         match self.template.kind {
-            Kind::Function => self.cancellation.exposing(body),
-            _ if self.cancellation.is_asked() => Err(running::interruption()),
+            Kind::Function => self.cancellation.run_interruptibly(body),
+            _ if self.cancellation.is_requested() => Err(interruption()),
             Kind::Actor | Kind::Method => body(),
         }
     }
@@ -166,7 +122,7 @@ impl Task {
 
     #[getter]
     fn cancelled(&self) -> bool {
-        self.cancellation.is_asked()
+        self.cancellation.is_requested()
     }
 
     fn actor(&self) -> PyResult<ObjectRef> {
@@ -184,10 +140,10 @@ impl Task {
         }
     }
 
-    pub(super) fn run(slf: &Bound<'_, Self>, function: &Bound<'_, PyAny>) -> PyResult<()> {
-        running::inside(slf, || match slf.get().call(function) {
-            Ok(value) => ending::returned(slf, value),
-            Err(error) => ending::raised(slf, error),
+    pub fn run(slf: &Bound<'_, Self>, function: &Bound<'_, PyAny>) -> PyResult<()> {
+        running::with_current_task(slf, || match slf.get().call(function) {
+            Ok(value) => finish::with_value(slf, value),
+            Err(error) => finish::with_error(slf, error),
         })
     }
 
@@ -197,14 +153,14 @@ impl Task {
     }
 
     fn yield_item(&self, value: &Bound<'_, PyAny>) -> PyResult<()> {
-        ending::yield_item(self, value)
+        finish::yield_item(self, value)
     }
 
     fn finish(slf: &Bound<'_, Self>, value: Bound<'_, PyAny>) -> PyResult<()> {
-        ending::returned(slf, value)
+        finish::with_value(slf, value)
     }
 
     fn fail(slf: &Bound<'_, Self>, error: Bound<'_, PyAny>) -> PyResult<()> {
-        ending::raised(slf, PyErr::from_value(error))
+        finish::with_error(slf, PyErr::from_value(error))
     }
 }

@@ -1,5 +1,8 @@
-//! Where dropped refs wait for the owner. Python may drop one at any moment, the collector included, so dropping
-//! touches nothing but this queue.
+//! The queue in which dropped refs, streams and operations wait until the owner is told of them.
+//!
+//! Python may drop a ref at any moment, even from the garbage collector in the middle of another call. So dropping
+//! touches nothing but this queue, and never takes the owner's lock. The background thread empties the queue within a
+//! few milliseconds, unless another thread does so first.
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,20 +15,22 @@ use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 
 use crate::clock::{self, Alarm};
-use crate::lock;
+use crate::sync::lock;
 
-/// Long enough that a loop which drops a ref each time round never wakes the background thread for it.
-const LINGER: Duration = Duration::from_millis(5);
+/// The longest that a drop waits in the queue. A loop that drops a ref on each iteration empties the queue sooner by
+/// its own calls, and so never wakes the background thread.
+const LONGEST_WAIT: Duration = Duration::from_millis(5);
 const BATCH: usize = 2048;
 
-/// The number of the one ledger that is open, or zero. Closing is a single store, so a forked child can do it.
+/// The number of the one queue that is open, or zero. Closing a queue is a single store, so a forked child can do it.
 static OPEN: AtomicU64 = AtomicU64::new(0);
 
+/// Something that Python no longer holds, and that the owner must release.
 #[derive(Debug)]
 pub enum Dropped {
     Refs(Span),
     Stream(RecordId),
-    OperationId(OperationId),
+    Operation(OperationId),
 }
 
 impl Dropped {
@@ -33,28 +38,31 @@ impl Dropped {
         match self {
             Self::Refs(span) => owner.release(span),
             Self::Stream(task) => owner.close_stream(task),
-            Self::OperationId(operation) => owner.forget(operation),
+            Self::Operation(operation) => owner.forget(operation),
         }
     }
 }
 
-/// The part of a session that its refs keep alive. It is open for as long as the session is in use.
+/// The only part of a session that refs keep alive. The queue is open for exactly as long as its session is connected,
+/// so a ref whose queue is closed is stale.
 #[derive(Debug)]
-pub struct Ledger {
+pub struct DropQueue {
     number: u64,
-    /// No longer than the number of refs that existed, and far shorter if neighbours go together.
+    /// Drops in the order in which they happened. Drops of neighbouring refs are merged into one span, so there are
+    /// never more entries than there were refs, and usually far fewer.
     dropped: Mutex<VecDeque<Dropped>>,
+    /// Wakes the session's background thread. It is kept here because a dropped ref must be able to set it.
     pub alarm: Alarm,
 }
 
-impl Ledger {
-    /// Closes any other.
+impl DropQueue {
+    /// Opens a new queue, and so closes the queue of any earlier session.
     pub fn open() -> io::Result<Self> {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         let number = NEXT.fetch_add(1, Ordering::Relaxed);
-        let ledger = Self { number, dropped: Mutex::default(), alarm: Alarm::new()? };
+        let queue = Self { number, dropped: Mutex::default(), alarm: Alarm::new()? };
         OPEN.store(number, Ordering::SeqCst);
-        Ok(ledger)
+        Ok(queue)
     }
 
     #[inline]
@@ -66,7 +74,8 @@ impl Ledger {
         let _already_closed = OPEN.compare_exchange(self.number, 0, Ordering::SeqCst, Ordering::SeqCst);
     }
 
-    /// For a forked child, whose copies of the parent's locks may be held for ever.
+    /// Closes the parent's queue in a forked child. This takes no lock, because the child's copies of the parent's
+    /// locks may stay held for ever.
     pub fn close_inherited() {
         OPEN.store(0, Ordering::SeqCst);
     }
@@ -87,11 +96,11 @@ impl Ledger {
         }
         dropped.push_back(item);
         if dropped.len() == 1 {
-            self.alarm.ring_by(clock::now() + LINGER);
+            self.alarm.ring_by(clock::now() + LONGEST_WAIT);
         }
     }
 
-    /// The oldest drops, and whether there are more.
+    /// Removes a batch of the oldest drops, and says whether more are left.
     pub fn take(&self) -> (SmallVec<[Dropped; 4]>, bool) {
         let mut dropped = lock(&self.dropped);
         let count = dropped.len().min(BATCH);
@@ -104,7 +113,8 @@ impl Ledger {
     }
 }
 
-/// Grows `span` at either end, since Python clears a list from the back.
+/// Extends `span` with `other` if the two are adjacent, and says whether it did. `other` may be at either end, because
+/// Python clears a list from the back.
 fn join(span: &mut Span, other: Span) -> bool {
     let touching = (span.end == other.start || other.end == span.start) && span.record == other.record;
     if touching {

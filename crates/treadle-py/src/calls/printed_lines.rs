@@ -1,4 +1,4 @@
-//! A driver's end of what its workers print.
+//! Gives a driver the lines that its workers print.
 
 use std::sync::Arc;
 
@@ -7,13 +7,13 @@ use treadle_core::protocol::message::PrintedLines;
 
 use crate::session::{self, Session};
 
-/// Holds on to its session, so that the last lines can still be taken once that has ended.
+/// The receiver keeps its session alive, so that the last lines can still be taken after the session has ended.
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
-pub struct Printout(Arc<Session>);
+pub struct PrintedLinesReceiver(Arc<Session>);
 
 #[pymethods]
-impl Printout {
+impl PrintedLinesReceiver {
     #[new]
     fn new(py: Python<'_>) -> PyResult<Self> {
         session::connect::current(py).map(Self)

@@ -1,5 +1,7 @@
-//! Bytes leave a pipe only after they have been dealt with. The zygote holds its reading end as well, and so finds the
-//! last words of a worker that crashes. Only a line that is still waiting for its end can be lost with the worker.
+//! Reads a pipe so that bytes leave it only after they have been handled, by peeking with tee(2).
+//!
+//! The zygote also holds the pipe's reading end, so it can read what a crashed worker had not handled. Only a partial
+//! line can be lost with the worker.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read};
@@ -8,19 +10,22 @@ use rustix::pipe::{self, SpliceFlags};
 
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// A second pipe, into which the kernel copies what the first holds. Most workers never print, and never make it.
+/// Holds a scratch pipe, into which the kernel copies the source's contents. The scratch pipe is made on first use,
+/// because most workers never print.
 #[derive(Default)]
-pub struct Peephole(Option<(PipeReader, PipeWriter)>);
+pub struct PipePeeker(Option<(PipeReader, PipeWriter)>);
 
-impl Peephole {
-    /// Gives `take` the next chunk without blocking, and says whether there was one. An error is the end of the stream.
+impl PipePeeker {
+    /// Gives `take` the next chunk without blocking, and says whether there was one. An error means that the stream has
+    /// ended.
     pub fn consume(&mut self, mut source: &File, take: impl FnOnce(&[u8])) -> io::Result<bool> {
         if self.0.is_none() {
             self.0 = io::pipe().ok();
         }
         let chunk = match &mut self.0 {
             Some(scratch) => peek(source, scratch),
-            // With no descriptors left, the pipe must still be emptied, or a task that prints would hang.
+            // If no descriptor is left for a scratch pipe, the source must still be emptied, or a task that prints
+            // would hang.
             None => read(source),
         };
         let mut chunk = match chunk {

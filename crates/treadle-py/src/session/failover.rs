@@ -1,0 +1,89 @@
+//! Dials another node for a driver whose own node has failed.
+//!
+//! The owner decides when the driver moves, and lists the nodes to try. This module only makes the connection, and
+//! ensures that one round of dialling runs at a time.
+
+use std::mem;
+use std::sync::{Arc, Mutex};
+
+use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::timing::FAILOVER_DIAL_LIMIT;
+use treadle_net::discovery::Home;
+use treadle_net::{ClusterKey, Connection, Hello};
+
+use crate::sync::lock;
+
+#[derive(Debug)]
+pub struct Failover {
+    driver: OwnerId,
+    key: ClusterKey,
+    /// The address that the user gave, unless that was "auto". It may be a proxy's, and the only way into the cluster.
+    given_address: Option<String>,
+    /// The node that the driver connected to first.
+    first_node: NodeId,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Debug, Default)]
+struct Progress {
+    /// The nodes that the owner has asked to be tried, best first. This is empty unless a request is waiting.
+    candidates: Vec<Arc<Member>>,
+    is_dialling: bool,
+    /// How many dials have been made. Failed dials count too, because a node that was paused may still read the
+    /// greeting of a dial that timed out, and must be able to tell that it is out of date.
+    dials: u32,
+    /// The node that answered at the given address in the latest failover through it.
+    at_given_address: Option<NodeId>,
+}
+
+impl Failover {
+    pub fn new(driver: OwnerId, key: ClusterKey, given_address: Option<String>, first_node: NodeId) -> Self {
+        Self { driver, key, given_address, first_node, progress: Mutex::default() }
+    }
+
+    /// Records the owner's request to move to one of these nodes, and says whether it was accepted. A request that
+    /// comes during a round of dialling is dropped, since the owner repeats its requests.
+    pub fn request(&self, nodes: &[Arc<Member>]) -> bool {
+        let mut progress = lock(&self.progress);
+        if !progress.is_dialling {
+            progress.candidates = nodes.to_vec();
+        }
+        !progress.is_dialling
+    }
+
+    /// Returns the nodes to try, if a request is waiting. The caller must then call [`Self::end_dialling`] when done.
+    pub fn begin_dialling(&self) -> Option<Vec<Arc<Member>>> {
+        let mut progress = lock(&self.progress);
+        let candidates = Some(mem::take(&mut progress.candidates)).filter(|nodes| !nodes.is_empty())?;
+        progress.is_dialling = true;
+        Some(candidates)
+    }
+
+    pub fn end_dialling(&self) {
+        lock(&self.progress).is_dialling = false;
+    }
+
+    /// Tries the given address if it has led to this node before, and then the address that the node advertises.
+    pub fn connect_to(&self, node: &Member) -> Option<Connection> {
+        let was_there = node.id == self.first_node || Some(node.id) == lock(&self.progress).at_given_address;
+        let given = self.given_address.as_ref().filter(|&given| was_there && *given != node.address());
+        let through_given = given.and_then(|address| self.dial(address).ok());
+        through_given
+            .inspect(|connection| lock(&self.progress).at_given_address = Some(connection.welcome.member.id))
+            .or_else(|| self.dial(&node.address()).ok())
+    }
+
+    fn dial(&self, address: &str) -> treadle_net::Result<Connection> {
+        let dials = {
+            let mut progress = lock(&self.progress);
+            progress.dials += 1;
+            progress.dials
+        };
+        let hello = Hello::Driver { returning: Some((self.driver, dials)) };
+        match Home::open()?.find(address)? {
+            Some(local) => treadle_net::connect_unix(&local.socket, &self.key, hello, FAILOVER_DIAL_LIMIT),
+            None => treadle_net::connect_tls(address, &self.key, hello, FAILOVER_DIAL_LIMIT),
+        }
+    }
+}

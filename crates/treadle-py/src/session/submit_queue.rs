@@ -1,0 +1,49 @@
+//! The queue in which submitted tasks wait until the owner takes them.
+//!
+//! Without it, the submitting thread and the background thread would hand the owner's lock back and forth, and each
+//! handover costs a wake-up. A thread that locks the owner for a call or a poll empties this queue first, so no caller
+//! can tell that a task was ever queued. The owner bounds the queue with the permit that it issues.
+
+use std::mem;
+use std::sync::Mutex;
+
+use treadle_core::owner::{Backpressure, Owner, Permit, Submission};
+use treadle_core::protocol::ids::{OwnerId, RecordId};
+
+use crate::sync::lock;
+
+#[derive(Debug)]
+pub struct SubmitQueue(Mutex<Queue>);
+
+#[derive(Debug)]
+struct Queue {
+    permit: Permit,
+    /// The tasks that `permit` has admitted, oldest first.
+    tasks: Vec<(RecordId, Submission)>,
+}
+
+impl SubmitQueue {
+    pub fn new(owner: OwnerId) -> Self {
+        Self(Mutex::new(Queue { permit: Permit::new(owner), tasks: Vec::new() }))
+    }
+
+    /// Takes the task out of `submission`, queues it and returns its id. If the permit is used up, this leaves the task
+    /// where it is and returns `None`.
+    #[inline]
+    pub fn try_push(&self, submission: &mut Option<Submission>) -> Option<RecordId> {
+        let mut queue = lock(&self.0);
+        let task = queue.permit.admit(submission.as_ref()?)?;
+        queue.tasks.push((task, submission.take()?));
+        Some(task)
+    }
+
+    /// Asks the owner for a new permit, which it refuses while its backlog is full.
+    pub fn renew_permit(&self, owner: &mut Owner) -> Result<(), Backpressure> {
+        owner.renew(&mut lock(&self.0).permit)
+    }
+
+    pub fn empty_into(&self, owner: &mut Owner) {
+        let tasks = mem::take(&mut lock(&self.0).tasks);
+        tasks.into_iter().for_each(|(task, submission)| owner.submit(task, submission));
+    }
+}

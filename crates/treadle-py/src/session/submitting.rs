@@ -1,0 +1,45 @@
+//! Submits a task through the submit queue, and applies backpressure when the owner's backlog is full.
+
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use treadle_core::owner::{Backpressure, Submission};
+use treadle_core::protocol::ids::RecordId;
+
+use super::Session;
+use super::state::State;
+use super::waiting::{Poll, SlotPolicy};
+use crate::clock;
+use crate::hooks::Problem;
+
+/// How long a submission waits for room in the backlog.
+const BACKPRESSURE_LIMIT: Duration = Duration::from_secs(10);
+const BACKLOG_FULL: &str = "This task was not submitted, because too many earlier ones are still waiting to run. Wait \
+    for some of them to finish, for example with wait() or as_completed(), and submit it again.";
+
+impl Session {
+    /// Queues a task, and first waits for room if the backlog is full. The caller gets one reference count on each
+    /// object that the task returns.
+    pub fn submit(&self, py: Python<'_>, submission: Submission) -> PyResult<RecordId> {
+        let mut submission = Some(submission);
+        loop {
+            self.check_open()?;
+            if let Some(task) = self.submit_queue.try_push(&mut submission) {
+                self.flush_soon();
+                return Ok(task);
+            }
+            self.wait_for_permit(py)?;
+        }
+    }
+
+    fn wait_for_permit(&self, py: Python<'_>) -> PyResult<()> {
+        let renewed = self.block_on(py, clock::now() + BACKPRESSURE_LIMIT, |State { owner, .. }, guard| match self
+            .submit_queue
+            .renew_permit(owner)
+        {
+            Ok(()) => Poll::Ready(()),
+            Err(Backpressure(operation)) => guard.wait_for(owner, operation, SlotPolicy::Release),
+        })?;
+        renewed.ok_or_else(|| Problem::Backpressure.error(BACKLOG_FULL))
+    }
+}

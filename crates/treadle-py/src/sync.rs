@@ -1,0 +1,33 @@
+//! The locks that this crate uses.
+//!
+//! They are built on the standard library's mutex, whose whole state is inside the mutex itself. `parking_lot` keeps
+//! waiting threads in a table that the whole process shares, so a forked child that starts its own session could hang
+//! on an entry that was locked at the fork.
+
+use std::sync::{Mutex, MutexGuard};
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("an earlier panic left this state half changed")
+}
+
+/// A mutex that a thread cannot take back while another thread is next in line for it.
+///
+/// With a plain mutex, a thread that submits tasks in a loop takes the lock again each time before the background
+/// thread has woken. The owner then answers no other process for as long as the loop lasts.
+#[derive(Debug)]
+pub struct FairMutex<T> {
+    /// The thread that is next in line holds this while it waits for `value`, so no other thread can overtake it.
+    next_in_line: Mutex<()>,
+    value: Mutex<T>,
+}
+
+impl<T> FairMutex<T> {
+    pub fn new(value: T) -> Self {
+        Self { next_in_line: Mutex::new(()), value: Mutex::new(value) }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, T> {
+        let _next_in_line = lock(&self.next_in_line);
+        lock(&self.value)
+    }
+}

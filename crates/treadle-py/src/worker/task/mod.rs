@@ -1,0 +1,67 @@
+//! One attempt at a task, in a worker.
+//!
+//! `execute` decodes its arguments and calls its function, `finish` encodes its results or its error, and `running`
+//! tracks which thread is running it. An attempt is finished only once, however many times Python tries.
+
+mod execute;
+pub mod finish;
+pub mod running;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use treadle_core::owner::{Assignment, Target};
+use treadle_core::protocol::ids::{Attempt, RecordId};
+use treadle_core::protocol::piece::IdHash;
+use treadle_core::protocol::task::Template;
+use treadle_core::protocol::time::Time;
+
+use crate::cancellation::Cancellation;
+use crate::session::Session;
+
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct Task {
+    session: Arc<Session>,
+    record: RecordId,
+    attempt: Attempt,
+    pub(super) template: Arc<Template>,
+    target: Target,
+    #[pyo3(get)]
+    pub(super) gpus: Vec<u32>,
+    #[pyo3(get)]
+    restarted: bool,
+    cancellation: Arc<Cancellation>,
+    /// The row of arguments and the pieces of the inputs, until they are decoded.
+    undecoded: Mutex<Option<(Bytes, Vec<Bytes>)>>,
+    input_ids: IdHash,
+    /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
+    started: Mutex<Option<Time>>,
+    ended: AtomicBool,
+}
+
+impl Task {
+    pub(super) fn new(session: &Arc<Session>, assignment: Assignment, cancellation: Arc<Cancellation>) -> Self {
+        let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted } = assignment;
+        Self {
+            session: Arc::clone(session),
+            record: task,
+            attempt,
+            template,
+            target,
+            gpus,
+            restarted,
+            cancellation,
+            undecoded: Mutex::new(Some((arguments, inputs))),
+            input_ids,
+            started: Mutex::new(None),
+            ended: AtomicBool::new(false),
+        }
+    }
+
+    pub fn record(&self) -> RecordId {
+        self.record
+    }
+}

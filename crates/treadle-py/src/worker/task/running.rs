@@ -1,0 +1,74 @@
+//! Tracks which task each thread is running, and raises the interruption in a task that has been cancelled.
+
+use std::cell::RefCell;
+use std::sync::Mutex;
+
+use pyo3::prelude::*;
+use treadle_core::protocol::task::Kind;
+
+use super::Task;
+use crate::cancellation::{interrupt_signal, interruption};
+use crate::sync::lock;
+use crate::{hooks, session, threads};
+
+thread_local! {
+    static RUNNING: RefCell<Option<Py<Task>>> = const { RefCell::new(None) };
+}
+
+/// The main thread's task, which also counts as the task of any thread that it starts. This is locked only while the
+/// GIL is held, so it is never locked when Python forks.
+static ON_MAIN_THREAD: Mutex<Option<Py<Task>>> = Mutex::new(None);
+
+/// Runs `body` with `task` as this thread's current task.
+pub(super) fn with_current_task<T>(task: &Bound<'_, Task>, body: impl FnOnce() -> T) -> T {
+    let set = |task: Option<&Py<Task>>, py| {
+        let copy = || task.map(|task| task.clone_ref(py));
+        let _previous = threads::on_main_thread().then(|| std::mem::replace(&mut *lock(&ON_MAIN_THREAD), copy()));
+        threads::set_holds_slot(task.is_some_and(|task| task.get().template.kind == Kind::Function));
+        RUNNING.replace(copy())
+    };
+    let outer = set(Some(task.as_unbound()), task.py());
+    let result = body();
+    set(outer.as_ref(), task.py());
+    result
+}
+
+#[pyfunction]
+pub fn current_task(py: Python<'_>) -> PyResult<Option<Py<Task>>> {
+    let copy = |task: &Option<Py<Task>>| task.as_ref().map(|task| task.clone_ref(py));
+    let mut task = RUNNING.with_borrow(copy);
+    if task.is_none() && session::connect::existing().is_some_and(|session| session.is_worker) {
+        task = hooks::call(py, "coroutine_task", ())?.extract()?;
+        task = task.or_else(|| copy(&lock(&ON_MAIN_THREAD)));
+    }
+    // A forked child is not running its parent's task.
+    Ok(task.filter(|task| task.get().session.is_connected()))
+}
+
+pub fn listen_for_interrupts(py: Python<'_>) -> PyResult<()> {
+    py.import("signal")?.call_method1("signal", (interrupt_signal(), wrap_pyfunction!(on_interrupt, py)?))?;
+    Ok(())
+}
+
+/// Handles the interrupt signal. An interrupted import would leave half-initialised modules behind, which would fail
+/// the worker's later tasks. So the signal is ignored during an import, and the task is interrupted when the signal is
+/// repeated.
+#[pyfunction]
+fn on_interrupt(_signal: i32, frame: Bound<'_, PyAny>) -> PyResult<()> {
+    if is_importing(frame)? {
+        return Ok(());
+    }
+    let should_raise =
+        RUNNING.with_borrow(|task| task.as_ref().is_some_and(|task| task.get().cancellation.take_interrupt()));
+    if should_raise { Err(interruption()) } else { Ok(()) }
+}
+
+fn is_importing(mut frame: Bound<'_, PyAny>) -> PyResult<bool> {
+    while !frame.is_none() {
+        if frame.getattr("f_code")?.getattr("co_filename")?.eq("<frozen importlib._bootstrap>")? {
+            return Ok(true);
+        }
+        frame = frame.getattr("f_back")?;
+    }
+    Ok(false)
+}
