@@ -54,13 +54,13 @@ def beside_the_job(exercise: Callable[[Fleet], Figures], args: argparse.Namespac
 
 
 def all_drills(brief: bool) -> dict[str, Callable[[argparse.Namespace], Figures]]:
-    owner_faults = [*losses.STRIKES, "process-killed", "process-frozen"]
+    owner_faults = [*losses.NODE_FAULTS, "process-killed", "process-frozen"]
     exercises = {
         **{f"owner-{how}": partial(losses.lose_owner, how) for how in owner_faults},
-        **{f"last-copy-{how}": partial(losses.lose_last_copy, how) for how in losses.STRIKES},
-        **{f"holder-{how}": partial(copies.survive, how, "any") for how in losses.STRIKES},
+        **{f"last-copy-{how}": partial(losses.lose_last_copy, how) for how in losses.NODE_FAULTS},
+        **{f"holder-{how}": partial(copies.survive, how, "any") for how in losses.NODE_FAULTS},
         "heal": partial(losses.heal, 20 if brief else 120),
-        "ten-kills": partial(copies.attrition, 10, 3 if brief else 30),
+        "ten-kills": partial(copies.kill_one_by_one, 10, 3 if brief else 30),
         "drain-half": copies.drain,
     }
     struck = {name: partial(strike_the_job, fault) for name, fault in FAULTS.items()}

@@ -38,7 +38,7 @@ def chase() -> dict[str, float]:
     with Fleet() as fleet, tempfile.TemporaryDirectory() as folder:
         treadle.init(address=fleet.start(5)[0].address)
         try:
-            return repair.chase_a_task(fleet, Path(folder), 35)
+            return repair.drain_under_a_task(fleet, Path(folder), 35)
         finally:
             treadle.shutdown()
 

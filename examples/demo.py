@@ -1,4 +1,4 @@
-"""Starts a few nodes on this machine, runs the main job on them at a size that fits, and says what happened."""
+"""Starts a few nodes on this machine, runs the shuffle of bench/shuffle.py at a size that fits, and reports on it."""
 
 import json
 import math
@@ -13,7 +13,7 @@ SHUFFLE = Path(__file__).resolve().parent.parent / "bench" / "shuffle.py"
 NODES = 4
 FULL_SIZE = 2000
 PIECE_BYTES = 2048
-# Each piece is kept twice, and the stores should stay well short of full.
+# Each piece is stored twice, and the stores should stay far from full.
 MEMORY_PER_PIECE = 8 * PIECE_BYTES
 PIECES_PER_CORE = 250_000
 

@@ -1,8 +1,8 @@
 """Totals sales by customer over many Parquet files, with a shuffle of Arrow tables.
 
-Each file is summed by itself and cut up by customer, and each part is then summed across the files. The tables go from
-node to node, and are read in place. On a real cluster the files would be on storage that every node can read.
-Needs `pip install numpy pyarrow`.
+One task for each file totals that file and splits the result by customer. One task for each part then adds up that part
+of every file. The tables go straight from node to node, and are read in place. On a real cluster, the files would be on
+storage that every node can read. This example needs `pip install numpy pyarrow`.
 """
 
 import tempfile

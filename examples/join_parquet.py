@@ -30,7 +30,7 @@ def make_customers(file: int) -> Any:
 
 
 def large_sales_with_towns(library: Any, folder: Path) -> Any:
-    """The same lines serve Dask and pandas."""
+    """Joins the large sales with their customers. `library` is Dask or pandas, which both run this same code."""
     sales, customers = library.read_parquet(folder / "sales"), library.read_parquet(folder / "customers")
     return sales[sales.cents >= 5000].merge(customers, on="customer")
 

@@ -1,6 +1,6 @@
-"""Kills a node in the middle of a job, which finishes with the right answer. The job has no code for that.
+"""Kills a node in the middle of a job. The job has no code to handle that, and still gives the right answer.
 
-The victim is the very node that this program joined through. Results that it had saved have a second copy elsewhere,
+The killed node is the one that this program connected to. The results that it had saved have a second copy elsewhere,
 the tasks that it was running are run again, and this program moves to another node.
 """
 

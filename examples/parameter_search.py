@@ -1,7 +1,7 @@
 """Searches for a model's best parameters, choosing each new trial from the results so far.
 
-A fixed number of trials is always running, and none waits for a slow one. Once a result is good enough, the rest are
-cancelled.
+A fixed number of trials is always running, so no trial waits for a slow one. Once a result is good enough, the
+remaining trials are cancelled.
 """
 
 import math
@@ -28,7 +28,7 @@ def train(rate: float, decay: float) -> Trial:
 
 
 def try_near(best: Trial) -> treadle.ObjectRef[Trial]:
-    """The better the best, the closer to it."""
+    """Starts a trial near the best parameters so far. The lower their loss, the nearer the new trial is."""
     reach = min(1.0, math.sqrt(best.loss))
     return train.remote(best.rate * 10 ** random.gauss(0, reach), best.decay * 10 ** random.gauss(0, reach))
 

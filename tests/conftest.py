@@ -30,7 +30,7 @@ def pytest_configure(config: pytest.Config) -> None:
     for marker, meaning in NOT_ON_RAY.items():
         config.addinivalue_line("markers", f"{marker}(reason): {meaning}")
 
-    # Not under pytest's own temporary folder: a Unix socket's path must fit in 108 bytes.
+    # pytest's own temporary folder is not used, because the path of a Unix socket must fit in 108 bytes.
     home = tempfile.mkdtemp(prefix="treadle-", dir="/tmp")
     config.add_cleanup(lambda: shutil.rmtree(home, ignore_errors=True))
     os.environ["TREADLE_HOME"] = os.environ["RAY_TMPDIR"] = home

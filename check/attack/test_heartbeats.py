@@ -9,7 +9,7 @@ import pytest
 import treadle
 from check.attack.wire import Packet, Tap, address_of, host_of
 from faultkit import Fleet, Member
-from faultkit.fleet import await_rosters
+from faultkit.fleet import await_membership
 from support import eventually
 
 # A node is given up on after 15 s of silence, or after 18 s or more if nothing but its heartbeats arrive.
@@ -25,7 +25,7 @@ def during(seconds: float) -> Iterator[None]:
 
 
 def written_off(observer: Member, node: Member) -> bool:
-    alive = {listed["node_id"] for listed in observer.roster() if listed["alive"]}
+    alive = {listed["node_id"] for listed in observer.membership() if listed["alive"]}
     return observer.metrics()["peers_given_up_total"] > 0 or node.node_id not in alive
 
 
@@ -106,6 +106,6 @@ def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str
     assert written_off(observer, victim)  # The control: the lie was heard, and taken as a cut would be.
 
     here.run("nft delete table ip lies")
-    await_rosters(fleet.members)
+    await_membership(fleet.members)
     treadle.init(observer.address)
     assert treadle.get(treadle.remote(lambda: 1).options(resources={"victim": 1}).remote(), timeout=20) == 1

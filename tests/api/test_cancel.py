@@ -1,4 +1,4 @@
-"""Cancelling tasks and actor calls, and the `timeout` option, which cancels on a clock."""
+"""Cancelling tasks and actor calls, and the `timeout` option, which cancels a task that runs for too long."""
 
 import asyncio
 import builtins

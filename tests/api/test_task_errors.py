@@ -166,7 +166,7 @@ def test_an_exceptions_own_attributes_are_not_replaced_by_the_workers():
     assert (caught.value.ip, caught.value.pid) == ("theirs", -1)
 
 
-def test_raising_an_instance_does_not_part_its_class_from_its_globals():
+def test_raising_an_instance_does_not_separate_its_class_from_its_globals():
     ledger = []
 
     class Account:

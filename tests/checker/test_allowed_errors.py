@@ -1,4 +1,8 @@
-"""The check's excuses have edges. Each case is a history that is excused, and one much like it that is not."""
+"""Tests the limits of the errors and delays that the checker allows.
+
+Each case is a pair of histories. The checker must accept the first, and must reject the second, which differs only
+slightly. A case's name says what the two differ in.
+"""
 
 from functools import partial
 from typing import Any
@@ -7,17 +11,13 @@ import pytest
 
 from check import rules, work_rules
 from check.history import Event, History
+from support.histories import event, fault
 
 LOST, CANCELLED = ["ObjectLostError", "RayError"], ["TaskCancelledError", "RayError"]
 NODES = ["n0", "n1", "n2", "n3", "n4"]
 DRIVER = ("n0", 1)
 X, INPUT = "job/scene/x", "job/scene/input"
 Cases = dict[str, tuple[list[Event], list[Event]]]
-
-
-def event(kind: str, time: float, host: str = "n0", pid: int = 1, /, **fields: Any) -> Event:
-    """By the driver, unless it says otherwise."""
-    return {"event": kind, "time": time, "host": host, "pid": pid} | fields
 
 
 def declare(name: str, time: float = 1, host: str = "n0", **fields: Any) -> Event:
@@ -35,22 +35,18 @@ def get(start: float, end: float, host: str = "n0", *, again: bool = False, **an
     ]
 
 
-def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Event:
-    return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
-
-
-def parting(near: list[str], far: list[str], end: float = 48) -> Event:
+def partial_partition(near: list[str], far: list[str], end: float = 48) -> Event:
     return fault("cut", 10, end, *near, *far, sides=[near, far])
 
 
 def outages(host: str, *peers: str, until: int = 70) -> list[Event]:
-    """As both ends record them while they grow."""
+    """Returns the events with which both ends record an outage between `host` and each peer, as it grows longer."""
     pairs = [pair for peer in peers for pair in ((host, peer), (peer, host))]
     return [event("outage", end, a, peer=b, start=5, end=end) for a, b in pairs for end in range(6, until)]
 
 
 def queue(start: int, end: int, *, declared: float = 0, job: str = "job", same: bool = False) -> list[Event]:
-    """A task ends in each of those seconds."""
+    """Returns the events of a queue of other tasks, one of which ends in each second from `start` to `end`."""
     names = {second: f"{job}/other/{0 if same else second}" for second in range(start, end)}
     runs = [event("ran", second + 1, name=name, start=second) for second, name in names.items()]
     return runs + [declare(name, declared) for name in names.values()]
@@ -81,7 +77,7 @@ BEHIND_A_QUEUE = [declare(X, pure=True), *queue(5, 60)]
 ONLY_COPY = [declare(INPUT, 0, copies=1), made(INPUT, "n1"), declare(X, inputs=[INPUT]), *queue(5, 60)]
 QUEUES: Cases = {
     "30 s apply from the end of the queue": (wait_of(69, *queue(5, 45)), wait_of(71, *queue(5, 45))),
-    "and from the start of the task": (QUEUED, [*QUEUED, started(X, 30)]),
+    "30 s apply from the start of the task": (QUEUED, [*QUEUED, started(X, 30)]),
     "a queue that stands still": (QUEUED, wait_of(60, *queue(5, 10), *queue(50, 60))),
     "a task that younger ones pass": (QUEUED, wait_of(60, *queue(5, 45, declared=2))),
     "another job's queue": (QUEUED, wait_of(60, *queue(5, 45, job="other"))),
@@ -110,9 +106,9 @@ QUEUES: Cases = {
         [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n3"), *get(5, 46, "n1")],
         [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n1"), *get(5, 46, "n1")],
     ),
-    "a borrower that is parted from the owner does": (
-        [*BEHIND_A_QUEUE, parting(["n1"], ["n3"]), *get(5, 50, "n1")],
-        [*BEHIND_A_QUEUE, parting(["n1"], ["n0"]), *get(5, 50, "n1")],
+    "a borrower that is partitioned from the owner waits until the heal": (
+        [*BEHIND_A_QUEUE, partial_partition(["n1"], ["n3"]), *get(5, 50, "n1")],
+        [*BEHIND_A_QUEUE, partial_partition(["n1"], ["n0"]), *get(5, 50, "n1")],
     ),
 }
 
@@ -121,7 +117,7 @@ FROZEN_ACTOR, OTHER_KILL = fault("freeze", 6, 44, processes=[("n1", 7)]), fault(
 
 
 def call_of(seconds: float, *events: Event, how: str = "actor", restarts: bool = False) -> list[Event]:
-    """A wait for a call or, if `how` is "calls", for a task that makes one."""
+    """Returns a history that waits for an actor's call or, if `how` is "calls", for a task that makes such a call."""
     actor = [event("actor", 0, actor="job/a", restarts=restarts), event("born", 1, "n1", 7, actor="job/a")]
     return [*actor, declare(X) | {how: "job/a"}, *events, *get(5, 5 + seconds)]
 
@@ -131,7 +127,10 @@ FURTHER_FAULTS: Cases = {
         wait_of(35, fault("freeze", 20, 26, "n1")),
         wait_of(37, fault("freeze", 20, 26, "n1")),
     ),
-    "so do lost packets": (wait_of(34, fault("loss", 20, 25, "n1")), wait_of(36, fault("loss", 20, 25, "n1"))),
+    "lost packets add only their duration": (
+        wait_of(34, fault("loss", 20, 25, "n1")),
+        wait_of(36, fault("loss", 20, 25, "n1")),
+    ),
     "a worker that had no part in it": (
         wait_of(40, started(X, 6), fault("kill", 20, 20, processes=[("n1", 7)])),
         wait_of(40, started(X, 6), fault("kill", 20, 20, processes=[("n1", 8)])),
@@ -144,7 +143,7 @@ FURTHER_FAULTS: Cases = {
         [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 35, error=LOST)],
         [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n2"), *get(5, 37, error=LOST)],
     ),
-    "or even the waiter's own node": (
+    "the waiter's own node is killed when the owner is already dead": (
         [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 35, error=LOST)],
         [declare(X, 1, "n1"), kill_owner(6), fault("kill", 20, 21, "n0"), *get(5, 37, error=LOST)],
     ),
@@ -156,7 +155,7 @@ FURTHER_FAULTS: Cases = {
         [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 28, processes=[DRIVER]), *get(5, 43, error=LOST)],
         [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 28, "n0"), *get(5, 43, error=LOST)],
     ),
-    "and it does not start the clock again": (
+    "the waiter's own pause does not restart the clock": (
         [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 40, processes=[DRIVER]), *get(5, 55, error=LOST)],
         [declare(X, 1, "n1"), kill_owner(6), fault("freeze", 20, 40, processes=[DRIVER]), *get(5, 57, error=LOST)],
     ),
@@ -164,7 +163,7 @@ FURTHER_FAULTS: Cases = {
         [*SAVED_ONCE, fault("loss", 6, 44, "n1"), *get(5, 35, error=LOST)],
         [*SAVED_ONCE, fault("loss", 6, 44, "n1"), *get(5, 45, digests={X: ""})],
     ),
-    "or on a stalled disk": (
+    "an only copy on a stalled disk": (
         [*SAVED_ONCE, fault("stall", 6, 44, "n1"), *get(5, 35, error=LOST)],
         [*SAVED_ONCE, fault("stall", 6, 44, "n1"), *get(5, 45, digests={X: ""})],
     ),
@@ -173,16 +172,19 @@ FURTHER_FAULTS: Cases = {
         [*SAVED_ONCE, fault("kill", 20, 21, "n2"), *get(5, 45, error=LOST)],
     ),
     "a call does not wait for a frozen actor to thaw": (call_of(30, FROZEN_ACTOR), call_of(40, FROZEN_ACTOR)),
-    "nor does a task that calls it": (call_of(30, FROZEN_ACTOR, how="calls"), call_of(40, FROZEN_ACTOR, how="calls")),
+    "a task that calls a frozen actor does not wait for it to thaw": (
+        call_of(30, FROZEN_ACTOR, how="calls"),
+        call_of(40, FROZEN_ACTOR, how="calls"),
+    ),
     "an unrelated node is killed while an actor is frozen": (
         call_of(30, FROZEN_ACTOR, OTHER_KILL, restarts=True),
         call_of(40, FROZEN_ACTOR, OTHER_KILL, restarts=True),
     ),
-    "or while one that cannot restart is cut off": (
+    "an unrelated node is killed while an actor that cannot restart is cut off": (
         call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL, restarts=True),
         call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL),
     ),
-    "or after it was killed, before the call was made": (
+    "an unrelated node is killed after the actor's node was killed before the call": (
         call_of(50, fault("kill", 2, 3, "n3"), OTHER_KILL),
         call_of(50, fault("kill", 2, 3, "n1"), OTHER_KILL),
     ),
@@ -214,7 +216,7 @@ BOTH_COPIES = loss("n4", *DRAWN, HEALED, *outages("n4", "n1", "n2"))
 LATE_HEALS: Cases = {
     "one copy was in reach": (BOTH_COPIES, loss("n4", *DRAWN, HEALED, *outages("n4", "n1"))),
     "it was made on the near side": (BOTH_COPIES, loss("n4", *DRAWN, HEALED, *outages("n4", "n2", "n3"))),
-    "and only other nodes have failed": (
+    "it was made on the near side, and only other nodes have failed": (
         loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n1"), *outages("n4", "n2", "n3")),
         loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n2"), *outages("n4", "n2", "n3")),
     ),
@@ -241,19 +243,19 @@ LATE_HEALS: Cases = {
         loss("n4", *DRAWN, HEALED, *outages("n4", "n1", "n2", until=24)),
     ),
 }
-# Or the cut would excuse the loss of what was never saved, however soon it healed.
+# The object must have been saved. A partition, however short, may cause the loss of an object that never was.
 SAVED = get(3, 4, digests={X: ""})
 LATE_HEALS = {name: (SAVED + excused, SAVED + broken) for name, (excused, broken) in LATE_HEALS.items()}
 
-GROUPS, PAIR = parting(["n3", "n4"], ["n1", "n2"]), parting(["n4"], ["n1"])
+GROUPS, PAIR = partial_partition(["n3", "n4"], ["n1", "n2"]), partial_partition(["n4"], ["n1"])
 BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
 OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
 NEW_ACTOR = [event("actor", 20, actor="job/a", restarts=False, retries=False), declare(X, 22, actor="job/a")]
 OWNER_PARTED = loss("n4", *DRAWN, GROUPS)
-INPUTS_OWNER_PARTED = loss("n0", *BORROWED, parting(["n0"], ["n1"]))
+INPUTS_OWNER_PARTED = loss("n0", *BORROWED, partial_partition(["n0"], ["n1"]))
 UNSEEN_CUTS: Cases = {
     "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
-    "a driver has left the node that is parted": (
+    "a driver has left the node that is partitioned": (
         loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4")),
         loss("n0", declare(X, 1, "n1"), PAIR, event("attached", 3, node="n4"), event("attached", 4, node="n2")),
     ),
@@ -288,25 +290,31 @@ def missed_input(owner: str, cut: Event = PAIR, **fields: Any) -> list[Event]:
 
 WAYS_ROUND: Cases = {
     "the owner's node can fetch it": (OWNER_PARTED, loss("n4", declare(X), DRAWN[1], GROUPS)),
-    "or a result that can be computed again": (OWNER_PARTED, loss("n4", *RESULT, GROUPS)),
-    "or an only copy": (OWNER_PARTED, loss("n4", declare(X, copies=1), DRAWN[1], PAIR)),
+    "the owner's node can fetch a result that can be computed again": (OWNER_PARTED, loss("n4", *RESULT, GROUPS)),
+    "the owner's node can fetch an only copy": (OWNER_PARTED, loss("n4", declare(X, copies=1), DRAWN[1], PAIR)),
     "an owner beside the reader can compute it again": (
         loss("n3", *DRAWN, GROUPS),
         loss("n3", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS),
     ),
-    "only the driver is parted from the copies": (
+    "only the driver is partitioned from the copies": (
         loss("n0", *DRAWN, GROUPS),
-        loss("n0", *DRAWN, parting(["n0"], ["n1", "n2"])),
+        loss("n0", *DRAWN, partial_partition(["n0"], ["n1", "n2"])),
     ),
     "the owner had left the reader's side": (after_a_move(21), after_a_move(12)),
     "it had left, and could compute it again too": (after_a_move(21), after_a_move(12, pure=True)),
     "the owner of a borrowed input reaches both sides": (INPUTS_OWNER_PARTED, missed_input("n2", copies=1)),
-    "so does that of a task's own input, with one copy": (INPUTS_OWNER_PARTED, missed_input("n0", copies=1)),
+    "the owner of a task's own input with one copy reaches both sides": (
+        INPUTS_OWNER_PARTED,
+        missed_input("n0", copies=1),
+    ),
     "no task is sent where its own owner cannot reach": (
         INPUTS_OWNER_PARTED,
-        missed_input("n1", parting(["n4"], ["n0", "n1"])),
+        missed_input("n1", partial_partition(["n4"], ["n0", "n1"])),
     ),
-    "or to a host with no node": (INPUTS_OWNER_PARTED, missed_input("n1", parting(["far"], ["n1"]))),
+    "no task is sent to a host with no node": (
+        INPUTS_OWNER_PARTED,
+        missed_input("n1", partial_partition(["far"], ["n1"])),
+    ),
 }
 
 
@@ -319,7 +327,7 @@ def on_an_actor(
     at: float = 26,
     reader: str = "n0",
 ) -> list[Event]:
-    """It has not started unless `events` say so."""
+    """Returns a history in which a call to an actor fails. The actor has not started unless `events` say so."""
     actor = event("actor", created, actor="job/a", restarts=restarts, retries=False)
     kinds = [error, "RayActorError", "RayError"] if error.startswith("Actor") else [error, "RayError"]
     return [actor, declare(X, called, actor="job/a"), *events, *get(called, at, reader, error=kinds)]
@@ -327,23 +335,26 @@ def on_an_actor(
 
 dead, unavailable = partial(on_an_actor, "ActorDiedError"), partial(on_an_actor, "ActorUnavailableError")
 CUT, FREEZE, KILL = (fault(kind, 10, 48, "n1") for kind in ("cut", "freeze", "kill"))
-FROM_OWNER, BORN = parting(["n0"], ["n1"]), event("born", 12, "n1", 7, actor="job/a")
+FROM_OWNER, BORN = partial_partition(["n0"], ["n1"]), event("born", 12, "n1", 7, actor="job/a")
 MORE_NODES = event("cluster", 0, nodes=NODES)
 STARTS: Cases = {
     "a cut kills a starting actor": (unavailable(CUT), dead(CUT)),
-    "a freeze does": (unavailable(FREEZE), dead(FREEZE)),
-    "a partial cut does": (unavailable(FROM_OWNER), dead(FROM_OWNER)),
-    "only its node's death does": (dead(KILL), dead(CUT, fault("kill", 2, 3, "n1"))),
+    "a freeze kills a starting actor": (unavailable(FREEZE), dead(FREEZE)),
+    "a partial cut kills a starting actor": (unavailable(FROM_OWNER), dead(FROM_OWNER)),
+    "only its node's death kills a starting actor": (dead(KILL), dead(CUT, fault("kill", 2, 3, "n1"))),
     "a cut kills an actor that has started": (unavailable(BORN, CUT), dead(BORN, CUT)),
     "its node is not yet given up on": (unavailable(CUT), unavailable(CUT, at=20)),
-    "nor is one beyond a partial cut": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, at=20)),
+    "a node beyond a partial cut is not yet given up on": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, at=20)),
     "a short cut holds up a start": (unavailable(CUT), unavailable(fault("cut", 10, 13, "n1"))),
-    "a host with no node does": (unavailable(CUT), unavailable(fault("cut", 10, 48, "far"))),
-    "a cut that its owner does not see does": (unavailable(FROM_OWNER), unavailable(PAIR)),
+    "a cut of a host with no node holds up a start": (unavailable(CUT), unavailable(fault("cut", 10, 48, "far"))),
+    "a cut that the actor's owner does not see holds up a start": (unavailable(FROM_OWNER), unavailable(PAIR)),
     "it could start elsewhere": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, restarts=True)),
     "it had started within reach": (unavailable(CUT), unavailable(BORN | {"host": "n2"}, fault("cut", 12.5, 48, "n1"))),
     "it started within reach during a cut": (unavailable(BORN, CUT), unavailable(BORN | {"host": "n2"}, CUT)),
-    "or during a partial one": (unavailable(BORN, FROM_OWNER), unavailable(BORN | {"host": "n2"}, FROM_OWNER)),
+    "it started within reach during a partial cut": (
+        unavailable(BORN, FROM_OWNER),
+        unavailable(BORN | {"host": "n2"}, FROM_OWNER),
+    ),
     "it was sent to a node long silent": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, created=25, called=25)),
     "it was created after the heal": (
         unavailable(FROM_OWNER, called=50, at=51),
@@ -353,7 +364,7 @@ STARTS: Cases = {
         unavailable(CUT, created=14, called=14, at=27),
         unavailable(CUT, created=14, called=14, at=26),
     ),
-    "or 10 s, among many nodes": (
+    "it is unavailable 10 s after it was sent, among many nodes": (
         unavailable(CUT, MORE_NODES, created=14, called=14, at=26),
         unavailable(CUT, MORE_NODES, created=14, called=14, at=24),
     ),
@@ -371,8 +382,8 @@ STARTS: Cases = {
 }
 DEATHS: Cases = {
     "its node is only cut off": (dead(KILL), dead(CUT)),
-    "or frozen": (dead(BORN, KILL), dead(BORN, FREEZE)),
-    "or parted from its owner": (dead(KILL), dead(FROM_OWNER)),
+    "its node is only frozen": (dead(BORN, KILL), dead(BORN, FREEZE)),
+    "its node is only partitioned from its owner": (dead(KILL), dead(FROM_OWNER)),
     "only a disk is damaged": (dead(KILL), dead(fault("damage", 10, 13, "n1"))),
     "its caller is cut off": (dead(KILL, reader="n1"), dead(CUT, reader="n1")),
     "its owner is cut off": (
@@ -382,7 +393,7 @@ DEATHS: Cases = {
     "another node is killed": (dead(BORN, KILL), dead(BORN | {"host": "n2"}, KILL)),
     "its node was killed before it started there": (dead(BORN, KILL), dead(BORN, fault("kill", 9, 10, "n1"))),
     "a node is killed well before": (dead(fault("kill", 9, 10, "n1")), dead(fault("kill", 7, 8, "n1"), CUT)),
-    "or afterwards": (dead(fault("kill", 20, 21, "n1")), dead(CUT, fault("kill", 50, 51, "n1"))),
+    "a node is killed only afterwards": (dead(fault("kill", 20, 21, "n1")), dead(CUT, fault("kill", 50, 51, "n1"))),
     "another job's driver is killed": (
         dead(kill_owner(12)),
         dead(kill_owner(12), event("hello", 0, "n1", job="other")),
@@ -489,8 +500,11 @@ HEIRS: Cases = {
         lost_after(kill_owner(10), of=LENT),
         lost_after(kill_owner(10), of=RETURNED),
     ),
-    "or with its worker's node": (lost_after(kill(10, "n1"), of=LENT), lost_after(kill(10, "n1"), of=RETURNED)),
-    "or in a drain": (
+    "a returned put dies with its worker's node": (
+        lost_after(kill(10, "n1"), of=LENT),
+        lost_after(kill(10, "n1"), of=RETURNED),
+    ),
+    "a returned put dies in a drain": (
         lost_after(fault("drain", 10, 40, "n1"), of=LENT),
         lost_after(fault("drain", 10, 40, "n1"), of=RETURNED),
     ),
@@ -515,8 +529,8 @@ PASSING_ERRORS: Cases = {
         lost_after(fault("cut", 23, 24, "n1"), of=LENT, at=23),
     ),
     "a short partial cut": (
-        lost_after(parting(["n0"], ["n1"]), of=LENT, at=20),
-        lost_after(parting(["n0"], ["n1"], end=13), of=LENT, at=12),
+        lost_after(partial_partition(["n0"], ["n1"]), of=LENT, at=20),
+        lost_after(partial_partition(["n0"], ["n1"], end=13), of=LENT, at=12),
     ),
     "a cut that has only just begun": (
         lost_after(fault("cut", 10, 48, "n1"), of=LENT, at=23),
@@ -554,15 +568,15 @@ PASSING_ERRORS: Cases = {
         [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 45, error=["ActorUnavailableError", *LOST])],
         [*NEW_ACTOR, fault("cut", 19, 48, "n1"), *get(22, 55, error=["ActorUnavailableError", *LOST])],
     ),
-    "a running task that is parted from the actor that it calls": (
+    "a running task that is partitioned from the actor that it calls": (
         loss("n0", *CALLER, started(X, 12, "n4"), PAIR),
         loss("n0", *CALLER, started(X, 12, "n3"), PAIR),
     ),
-    "but only if its latest attempt is": (
+    "only a task's latest attempt is partitioned from the actor that it calls": (
         loss("n0", *CALLER, started(X, 11, "n3"), started(X, 12, "n4"), PAIR),
         loss("n0", *CALLER, started(X, 11, "n4"), started(X, 12, "n3"), PAIR),
     ),
-    "and not if it is wholly cut off, since it can then start elsewhere": (
+    "a task that is wholly cut off can start elsewhere": (
         loss("n0", *CALLER, started(X, 9, "n4"), fault("loss", 10, 48, "n4")),
         loss("n0", *CALLER, started(X, 9, "n4"), fault("cut", 10, 48, "n4")),
     ),
@@ -588,11 +602,11 @@ RETRIES: Cases = {
         [*ONE_RETRY, kill(10, "n1", "n2"), *CRASHED],
         [*ONE_RETRY, kill(10, "n1"), event("cluster", 0, nodes=["n1", "n1"]), *CRASHED],
     ),
-    "so does one kill of several workers": (
+    "one kill of several workers costs two retries": (
         [*ONE_RETRY, kill(10, processes=[("n1", 7)]), kill(30, processes=[("n2", 7)]), *CRASHED],
         [*ONE_RETRY, kill(10, processes=[("n1", 7), ("n1", 8)]), *CRASHED],
     ),
-    "so does a kill elsewhere": (
+    "a kill on another node costs a retry": (
         [*ONE_RETRY, kill(10, "n1"), kill(30, "n2"), *CRASHED],
         [*ONE_RETRY, kill(10, "n3"), kill(30, "n2"), *CRASHED],
     ),
@@ -610,7 +624,7 @@ READY: Cases = {
         [*CALL, made(X, "n1"), *get(20, 21, ready=[X])],
         [*CALL, *get(20, 21, ready=[X])],
     ),
-    "or another node than the actor's was killed": (
+    "an actor's result is ready and was never made, though only another node was killed": (
         [*CALL, kill(15, "n1"), *get(20, 21, ready=[X])],
         [*CALL, kill(15, "n2"), *get(20, 21, ready=[X])],
     ),
@@ -633,7 +647,7 @@ CASES = {
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_an_excuse_does_not_cover(case: str) -> None:
+def test_the_first_history_is_allowed_and_the_second_is_not(case: str) -> None:
     rule, excused, broken = CASES[case]
     base = [event("cluster", 0, nodes=NODES), event("hello", 0, job="job")]
     assert not list(rule(History(base + excused)))

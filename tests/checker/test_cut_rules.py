@@ -1,23 +1,16 @@
-"""For each rule on what a cut only delays, a history that keeps it, and one much like it that does not."""
+"""Tests the rules on what a partition may only delay.
 
-from typing import Any
+Each case has a history that keeps a rule, and one that breaks it.
+"""
 
 import pytest
 
 from check import cut_rules
 from check.history import Event, History
+from support.histories import event, fault
 
 LOST, UNAVAILABLE, DIED = ["ObjectLostError"], ["ActorUnavailableError"], ["ActorDiedError"]
 Cases = dict[str, tuple[list[Event], list[Event]]]
-
-
-def event(kind: str, time: float, host: str = "n0", pid: int = 1, /, **fields: Any) -> Event:
-    """By the driver, unless it says otherwise."""
-    return {"event": kind, "time": time, "host": host, "pid": pid} | fields
-
-
-def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Event:
-    return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
 
 
 def get(name: str, start: float, end: float, host: str = "n1", error: list[str] | None = None) -> list[Event]:
@@ -38,7 +31,7 @@ def call(start: float, end: float, error: list[str] | None = None) -> list[Event
     return [event("declare", start, names=[name], actor="job/a"), *get(name, start, end, "n0", error)]
 
 
-# The driver's node reaches both sides.
+# The driver's node, n0, reaches both sides of this partition.
 CUT = fault("cut", 10, 48, "n1", "n2", "n3", sides=[["n1"], ["n2", "n3"]])
 BASE = [event("cluster", 0, nodes=["n0", "n1", "n2", "n3"]), event("hello", 0, job="job"), CUT]
 BASE += saved("job/two", "n2", 2) + saved("job/one", "n2", 1) + saved("job/next", "n2", 1) + saved("job/other", "n3", 1)
@@ -86,17 +79,17 @@ CASES = {
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_a_rule_finds_what_was_doctored(case: str) -> None:
-    rule, sound, doctored = CASES[case]
+def test_a_rule_accepts_the_sound_history_and_rejects_the_broken_one(case: str) -> None:
+    rule, sound, broken = CASES[case]
     assert not list(rule(History(BASE + sound)))
-    assert list(rule(History(BASE + doctored)))
+    assert list(rule(History(BASE + broken)))
 
 
 def test_every_rule_is_broken_by_some_case() -> None:
     assert {rule for rule, *_ in CASES.values()} == set(cut_rules.CUT_RULES)
 
 
-def test_only_what_met_the_cut_is_counted() -> None:
+def test_only_what_met_the_partition_is_counted() -> None:
     in_reach = get("job/two", 12, 14) + get("job/one", 13, 14, "n3") + get("job/one", 50, 51)
     assert set(cut_rules.coverage(History(BASE + in_reach + DEAD)).values()) == {0}
     assert set(cut_rules.coverage(History(BASE + FIRST + get("job/two", 11, 21) + BACK)).values()) == {1}

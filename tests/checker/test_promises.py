@@ -1,4 +1,4 @@
-"""A short run of check/, and a doctored history for each of its rules, to show that the rule can fail."""
+"""Runs check/ briefly, and gives each of its rules a history that breaks it, to show that the rule can fail."""
 
 import os
 import subprocess
@@ -34,7 +34,7 @@ def fault(kind: str, start: float, end: float, *nodes: str, processes: Any = ())
 
 
 def outage(start: float, end: float, host: str, peer: str) -> list[Event]:
-    """As both ends record it."""
+    """Returns the events with which both ends record an outage."""
     return [event("outage", end, (a, 9), peer=b, start=start, end=end) for a, b in [(host, peer), (peer, host)]]
 
 
@@ -176,12 +176,12 @@ def broken_rules(events: list[Event]) -> list[str]:
 
 
 @pytest.mark.parametrize("case", BROKEN)
-def test_a_doctored_history_breaks_its_rule_and_no_other(case: str) -> None:
+def test_a_broken_history_breaks_its_rule_and_no_other(case: str) -> None:
     rule, events = BROKEN[case]
     assert broken_rules(events) == [rule]
 
 
-def test_every_rule_has_a_doctored_history() -> None:
+def test_every_rule_has_a_history_that_breaks_it() -> None:
     assert {rule for rule, _ in BROKEN.values()} == {rule.__name__ for rule in RULES}
 
 

@@ -1,4 +1,4 @@
-"""The soak's gauges see what is held, and its judge fails on doctored samples."""
+"""The soak test's gauges measure what a process holds, and the soak fails when its samples show a leak."""
 
 import mmap
 import os
@@ -12,8 +12,8 @@ import pytest
 from check.history import Event, History
 from check.soak import gauges
 from check.soak.growth import findings
+from support import MIB
 
-MIB = 1 << 20
 LEVELS = {
     "private bytes": 20 * MIB,
     "shared bytes, mapped": 10 * MIB,
@@ -30,7 +30,7 @@ SECONDS = 1000
 
 
 def soak(gauge: str = "", times: Callable[[int], float] = lambda _: 1) -> list[Event]:
-    """A job and a sample each second, all flat but for one gauge, which is multiplied."""
+    """Returns a history with one job and one sample for each second. Only `gauge` changes, by the factor `times`."""
     events: list[Event] = []
     node_cpu = 0.0
     for second in range(SECONDS):
@@ -53,9 +53,9 @@ def test_any_gauge_that_grows_fails_the_soak(gauge: str) -> None:
 
 
 @pytest.mark.parametrize(("gauge", "leak"), [("private bytes", 12 << 10), ("descriptors", 0.02), ("threads", 0.01)])
-def test_a_little_for_each_job_fails_it_though_bursts_are_far_larger(gauge: str, leak: float) -> None:
-    chance = Random(1)
-    [finding] = judged(soak(gauge, lambda second: chance.choice([1, 5]) + second * leak / LEVELS[gauge]))
+def test_a_small_leak_in_each_job_fails_the_soak_though_bursts_are_far_larger(gauge: str, leak: float) -> None:
+    rng = Random(1)
+    [finding] = judged(soak(gauge, lambda second: rng.choice([1, 5]) + second * leak / LEVELS[gauge]))
     assert gauge in finding
 
 
@@ -64,11 +64,11 @@ def test_warming_up_and_bursts_are_not_growth() -> None:
     assert not judged(soak("private bytes", lambda second: 1 + second % 2 * second))
 
 
-def test_a_wrong_answer_fails_it() -> None:
+def test_a_wrong_answer_fails_the_soak() -> None:
     assert judged([*soak(), {"event": "surprise", "time": 1, "message": "Wrong answer"}]) == ["Wrong answer"]
 
 
-def test_so_does_work_that_stops_or_never_starts() -> None:
+def test_work_that_stops_or_never_starts_fails_the_soak() -> None:
     stopped = [event for event in soak() if event["event"] == "sample" or event["time"] < SECONDS / 2]
     assert any("too few samples" in finding for finding in judged(stopped))
     assert judged([])

@@ -1,4 +1,4 @@
-"""Each case is a history that keeps a rule, and a few events that break it."""
+"""Tests the checker's rules on work. Each case is a history that keeps a rule, and a few more events that break it."""
 
 import os
 import subprocess
@@ -13,14 +13,11 @@ import pytest
 from check import rules, work_rules
 from check.clock import Clock
 from check.history import Event, Findings, History
+from support.histories import event, fault
 
 LOST, DIED = ["OwnerDiedError", "ObjectLostError", "RayError"], ["NodeDiedError", "RayError"]
 FIRST, SECOND = "200000:first", "200000:second"
 CANCELLED, NO_ROOM = ["TaskCancelledError", "RayError"], ["OutOfDiskError", "RayError"]
-
-
-def event(kind: str, time: float, /, **fields: Any) -> Event:
-    return {"event": kind, "time": time, "host": "n0", "pid": 1} | fields
 
 
 def declare(name: str, **fields: Any) -> Event:
@@ -36,10 +33,6 @@ def request(time: float, name: str = "job/x", verb: str = "get", took: float = 0
 
 def lost(name: str, time: float) -> list[Event]:
     return request(time, name, error=LOST)
-
-
-def fault(kind: str, start: float, end: float, *nodes: str, **fields: Any) -> Event:
-    return event("fault", end, kind=kind, label=kind, start=start, nodes=nodes, **fields)
 
 
 def look(time: float, digest: str, *writable: str) -> Event:
@@ -65,7 +58,7 @@ Y_MADE = event("made", 1, digests={"job/y": FIRST})
 ONCE = [declare("job/once", once=True), event("started", 2, names=["job/once"], pid=7)]
 FULL = fault("full", 2, 10, "n0", "n1", "n2")
 FREEZE = fault("freeze", 10, 19, processes=[("n0", 1)])
-# An actor that moved from n2 to n1 before it was called, and a cut that outlasted its heal.
+# In this history, an actor moved from n2 to n1 before it was called, and two outages outlasted their partition.
 MOVED = [
     event("actor", 0, actor="job/a", restarts=True, retries=True),
     event("born", 0.1, actor="job/a", instance="old", host="n2"),
@@ -80,7 +73,7 @@ LOAN = [declare("job/loan", host="n1"), *request(2, "job/loan", digests={"job/lo
 Rule = Callable[[History], Findings]
 CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
     "a held value is overwritten": (work_rules.held_values_stay, [], [look(3, "nobody's")]),
-    "it becomes another attempt's": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, SECOND)]),
+    "a held value becomes another attempt's": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, SECOND)]),
     "an array is writable": (work_rules.held_values_stay, [look(3, FIRST)], [look(4, FIRST, "job/x")]),
     "a failure becomes a value": (
         work_rules.outcomes_never_change,
@@ -129,12 +122,12 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [ran(3, 4, 2), ran(4, 5, 1), ran(4, 5, 1), ran(3, 5, 2, name="other/x"), ran(3, 5, 2, node="restarted")],
         [ran(3.5, 3.6, 0.5)],
     ),
-    "or takes them beside a worker that was frozen only for a moment": (
+    "a job takes the CPUs of a worker that was frozen only for a moment": (
         work_rules.cpus_are_a_limit,
         [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
         [ran(29, 32, 2) | {"pid": 7}, fault("freeze", 30, 31, processes=[("n0", 7)]), ran(30.5, 30.6, 1)],
     ),
-    "or before its node can have noticed the freeze": (
+    "a job takes a frozen worker's CPUs before its node can have noticed the freeze": (
         work_rules.cpus_are_a_limit,
         [ran(9, 20, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 14, 2)],
         [ran(10.2, 10.4, 1)],
@@ -149,7 +142,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [event("hello", 0, job="job", floods=True), FREEZE, event("refused", 20, start=1)],
         [event("refused", 34, start=19.1)],
     ),
-    "a cut parts nobody": (
+    "a cut partitions nobody": (
         work_rules.cuts_were_real,
         [event("probing", 0), fault("cut", 5, 10, "n1"), *outage(5, 10, "n0", "n1")],
         [fault("cut", 20, 30, "n1")],
@@ -205,10 +198,12 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
 }
 
 
-@pytest.mark.parametrize(("rule", "sound", "doctored"), CASES.values(), ids=CASES)
-def test_a_rule_finds_what_was_doctored(rule: Rule, sound: list[Event], doctored: list[Event]) -> None:
+@pytest.mark.parametrize(("rule", "sound", "broken"), CASES.values(), ids=CASES)
+def test_a_rule_accepts_the_sound_history_and_rejects_the_broken_one(
+    rule: Rule, sound: list[Event], broken: list[Event]
+) -> None:
     assert not list(rule(History(BASE + sound)))
-    assert list(rule(History(BASE + sound + doctored)))
+    assert list(rule(History(BASE + sound + broken)))
 
 
 def test_every_rule_is_broken_by_some_case() -> None:

@@ -1,4 +1,4 @@
-"""Fault drills: a fault, and what must hold afterwards. Each asserts its promises, and returns what it measured.
+"""Fault drills. Each injects a fault, asserts the promises that must hold afterwards, and returns what it measured.
 
-The tests run them small and `bench/faults.py` runs them at full size, where it also judges how long the job took.
+The tests run the drills at a small size. `bench/faults.py` runs them at full size, and also judges how long they took.
 """

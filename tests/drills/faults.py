@@ -1,4 +1,4 @@
-"""The faults that the main job must survive, and what each may cost it."""
+"""The faults that the main job, bench/shuffle.py, must survive, and how much time each may cost it."""
 
 import contextlib
 import math
@@ -10,16 +10,16 @@ from typing import Literal
 
 import psutil
 
-from drills.main_job import Fault, Missed, Scene
+from drills.main_job import Fault, FaultContext, FaultMissed
 from drills.shuffle import Shuffle
 from faultkit import flip_in_memory, flip_on_disk
 from support import eventually
 
 PAUSE_S = 10
-# After a pause, long enough for anyone who counted it as silence to act on that.
-SECOND_THOUGHTS_S = 1.5
+# How long to wait after a pause, so that a node which mistook the pause for silence has time to act on that.
+WAIT_AFTER_PAUSE_S = 1.5
 SAMPLE_BYTES = 32
-# How long the job runs between searches for a piece to spoil.
+# How long the job runs between searches for a piece to corrupt. The gap grows after each search.
 FIRST_GAP_S, GAP_GROWTH = 0.002, 1.3
 
 Script = Iterator[None]
@@ -33,137 +33,137 @@ def six_seconds_later(undisturbed_s: float) -> float:
     return undisturbed_s + 6
 
 
-def simply(strike: Callable[[Scene], object]) -> Callable[[Scene], Script]:
-    def script(scene: Scene) -> Script:
+def in_one_step(inject: Callable[[FaultContext], object]) -> Callable[[FaultContext], Script]:
+    def script(context: FaultContext) -> Script:
         yield
-        strike(scene)
+        inject(context)
         yield
 
     return script
 
 
-@simply
-def kill(scene: Scene) -> None:
-    scene.fleet.kill(scene.victim)
+@in_one_step
+def kill(context: FaultContext) -> None:
+    context.fleet.kill(context.victim)
 
 
-@simply
-def kill_a_tenth(scene: Scene) -> None:
-    # At least two, or no stripe would lose both of its copies.
-    count = max(2, math.ceil(len(scene.fleet.members) / 10))
-    scene.fleet.kill(scene.victim, *scene.bystanders[: count - 1])
+@in_one_step
+def kill_a_tenth(context: FaultContext) -> None:
+    # At least two nodes are killed, or no stripe would lose both of its copies.
+    count = max(2, math.ceil(len(context.fleet.members) / 10))
+    context.fleet.kill(context.victim, *context.bystanders[: count - 1])
 
 
-@simply
-def freeze(scene: Scene) -> None:
-    scene.victim.freeze()
+@in_one_step
+def freeze(context: FaultContext) -> None:
+    context.victim.freeze()
 
 
-@simply
-def freeze_a_worker(scene: Scene) -> None:
-    signal_a_worker(scene, signal.SIGSTOP)
+@in_one_step
+def freeze_a_worker(context: FaultContext) -> None:
+    signal_a_worker(context, signal.SIGSTOP)
 
 
-@simply
-def kill_a_worker(scene: Scene) -> None:
-    signal_a_worker(scene, signal.SIGKILL)
+@in_one_step
+def kill_a_worker(context: FaultContext) -> None:
+    signal_a_worker(context, signal.SIGKILL)
 
 
-def victims_workers(scene: Scene) -> Iterator[list[psutil.Process]]:
-    """Lists them again and again until the job ends.
+def victims_workers(context: FaultContext) -> Iterator[list[psutil.Process]]:
+    """Yields the victim's current workers again and again, until the job ends.
 
-    On a crowded machine it takes longer than the job to look at every process, so each that is younger than the driver
-    is looked at once.
+    On a busy machine, inspecting every process takes longer than the job does. So only the processes that are younger
+    than the driver are inspected, and each of them only once.
     """
     seen: set[int] = set()
     workers: list[psutil.Process] = []
-    while scene.run.process.poll() is None:
-        for pid in [pid for pid in psutil.pids() if pid > scene.run.process.pid and pid not in seen]:
+    while context.run.process.poll() is None:
+        for pid in [pid for pid in psutil.pids() if pid > context.run.process.pid and pid not in seen]:
             seen.add(pid)
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(pid)
-                if process.ppid() and psutil.Process(process.ppid()).ppid() == scene.victim.pid:
+                if process.ppid() and psutil.Process(process.ppid()).ppid() == context.victim.pid:
                     workers.append(process)
         workers = [worker for worker in workers if worker.is_running()]
         yield workers
 
 
-def signal_a_worker(scene: Scene, number: signal.Signals) -> None:
+def signal_a_worker(context: FaultContext, number: signal.Signals) -> None:
     """Signals a worker in the middle of a task.
 
-    A worker is also on a CPU while it starts and while it cleans up. So it is stopped first, and is let go again unless
-    its node, which has one slot, then counts a task as running.
+    A worker also uses a CPU while it starts and while it cleans up. So a running worker is stopped first, and is
+    signalled only if its node, which has one slot, then counts a task as running. Otherwise the worker is resumed.
     """
-    for workers in victims_workers(scene):
+    for workers in victims_workers(context):
         with contextlib.suppress(psutil.NoSuchProcess):
             busy = [worker for worker in workers if worker.status() == psutil.STATUS_RUNNING]
             if len(busy) == 1:
                 busy[0].suspend()
-                if scene.victim.metrics()["tasks_running"]:
+                if context.victim.metrics()["tasks_running"]:
                     busy[0].send_signal(number)
                     return
                 busy[0].resume()
         time.sleep(0.001)
-    scene.run.finish()
-    raise Missed
+    context.run.finish()
+    raise FaultMissed
 
 
-def cut(way: Literal["both", "in", "out"]) -> Callable[[Scene], Script]:
-    return simply(lambda scene: scene.fleet.cut_off(scene.victim, way=way))
+def cut(way: Literal["both", "in", "out"]) -> Callable[[FaultContext], Script]:
+    return in_one_step(lambda context: context.fleet.cut_off(context.victim, way=way))
 
 
-def pause(whom: Literal["victim", "nodes", "everyone"], scene: Scene) -> Script:
-    nodes = [scene.victim] if whom == "victim" else scene.fleet.members
+def pause(whom: Literal["victim", "nodes", "everyone"], context: FaultContext) -> Script:
+    nodes = [context.victim] if whom == "victim" else context.fleet.members
     yield
     with contextlib.ExitStack() as paused:
         if whom == "everyone":
-            paused.enter_context(scene.run.paused())
+            paused.enter_context(context.run.paused())
         until = time.monotonic() + PAUSE_S
         for node in nodes:
             node.freeze()
             paused.callback(node.thaw)
         time.sleep(max(0, until - time.monotonic()))
     yield
-    time.sleep(SECOND_THOUGHTS_S)
-    assert scene.fleet.total("peers_given_up_total") == 0, "someone was given up on"
+    time.sleep(WAIT_AFTER_PAUSE_S)
+    assert context.fleet.total("peers_given_up_total") == 0, "someone was given up on"
 
 
-def restart(folder: Literal["old", "older", "none"], scene: Scene) -> Script:
-    victim, fleet = scene.victim, scene.fleet
+def restart(folder: Literal["old", "older", "none"], context: FaultContext) -> Script:
+    victim, fleet = context.victim, context.fleet
     yield
     if folder == "older":
-        reborn = fleet.restart(victim, victim.copy_folder(fleet.folder / "older"))
+        restarted = fleet.restart(victim, victim.copy_folder(fleet.folder / "older"))
     else:
-        reborn = fleet.restart(victim, folder)
+        restarted = fleet.restart(victim, folder)
     yield
-    assert reborn.address == victim.address and reborn.node_id != victim.node_id
-    eventually(lambda: reborn.metrics()["stored_parts"] == 0 and not any((reborn.folder / "spill").iterdir()))
-    finished = reborn.metrics()["tasks_finished_total"]
-    Shuffle(scene.job.size // 2, scene.job.seed + 1).run(reborn)
-    assert reborn.metrics()["tasks_finished_total"] > finished, "the restarted node got no work"
+    assert restarted.address == victim.address and restarted.node_id != victim.node_id
+    eventually(lambda: restarted.metrics()["stored_parts"] == 0 and not any((restarted.folder / "spill").iterdir()))
+    finished = restarted.metrics()["tasks_finished_total"]
+    Shuffle(context.job.size // 2, context.job.seed + 1).run(restarted)
+    assert restarted.metrics()["tasks_finished_total"] > finished, "the restarted node got no work"
 
 
-def flip(where: Literal["memory", "disk"], scene: Scene) -> Script:
-    """Spoils pieces at both ends of the stripe that the victim gathers. That is the copy that gets read.
+def flip(where: Literal["memory", "disk"], context: FaultContext) -> Script:
+    """Corrupts pieces at both ends of the stripe that the victim collects, because that is the copy which gets read.
 
-    A search can take as long as a small job, so the driver stands still for each. And a find may be only the remains of
-    an earlier run, so the searches go on until the victim notices.
+    Searching for a piece can take as long as a small job, so the driver is paused during each search. A match may be
+    only left over from an earlier run, so the searches go on until the victim reports a corrupt copy.
     """
-    victim, job, row = scene.victim, scene.job, sorted(node.node_id for node in scene.fleet.members)
+    victim, job, row = context.victim, context.job, sorted(node.node_id for node in context.fleet.members)
     start, end = (math.ceil((row.index(victim.node_id) + edge) * job.size / len(row)) for edge in (0, 1))
     samples = [_sample_for(reducer, job) for reducer in (start, end - 1)]
-    spoil = partial(flip_in_memory, victim.pid) if where == "memory" else partial(flip_on_disk, victim.folder)
+    corrupt = partial(flip_in_memory, victim.pid) if where == "memory" else partial(flip_on_disk, victim.folder)
     yield
     gap_s = FIRST_GAP_S
-    while scene.run.process.poll() is None and not victim.metrics()["corrupt_copies_total"]:
-        with scene.run.paused():
+    while context.run.process.poll() is None and not victim.metrics()["corrupt_copies_total"]:
+        with context.run.paused():
             for sample in samples:
-                spoil(sample)
+                corrupt(sample)
         time.sleep(gap_s)
         gap_s *= GAP_GROWTH
     yield
     if not victim.metrics()["corrupt_copies_total"]:
-        raise Missed
+        raise FaultMissed
 
 
 def _sample_for(reducer: int, job: Shuffle) -> bytes:
@@ -171,29 +171,29 @@ def _sample_for(reducer: int, job: Shuffle) -> bytes:
     return next(piece for piece in pieces if len(piece) >= SAMPLE_BYTES)[:SAMPLE_BYTES]
 
 
-@simply
-def fill_disk(scene: Scene) -> None:
-    assert scene.disk
-    scene.disk.fill()
+@in_one_step
+def fill_disk(context: FaultContext) -> None:
+    assert context.disk
+    context.disk.fill()
 
 
-@simply
-def stall_disk(scene: Scene) -> None:
-    assert scene.disk
-    scene.disk.stall()
+@in_one_step
+def stall_disk(context: FaultContext) -> None:
+    assert context.disk
+    context.disk.stall()
 
 
-def join(scene: Scene) -> Script:
+def join(context: FaultContext) -> Script:
     yield
-    [newcomer] = scene.fleet.start()
+    [newcomer] = context.fleet.start()
     yield
     if not newcomer.metrics()["tasks_finished_total"]:
-        raise Missed
+        raise FaultMissed
 
 
-@simply
-def drain(scene: Scene) -> None:
-    scene.victim.drain()
+@in_one_step
+def drain(context: FaultContext) -> None:
+    context.victim.drain()
 
 
 FAULTS = {

@@ -1,4 +1,7 @@
-"""Losing an owner or a last copy, and getting it back. This process must be a driver on the fleet's first node."""
+"""Checks what waiters are told when an owner or a last copy is lost, and that they recover when it returns.
+
+The calling process must be a driver on the fleet's first node.
+"""
 
 import os
 import random
@@ -20,12 +23,12 @@ from treadle.exceptions import ObjectLostError, RayActorError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 HEALS_IN_S = 5
-# One that stays with its owner, one in private memory, and one in a memory file.
+# Objects of these sizes are kept by their owner, in a node's private memory, and in a shared memory file.
 SIZES = [100, 200 * KIB, 3 * MIB]
 
-Strike = Callable[[Fleet, Member], object]
+NodeFault = Callable[[Fleet, Member], object]
 
-STRIKES: dict[str, Strike] = {
+NODE_FAULTS: dict[str, NodeFault] = {
     "killed": lambda fleet, node: fleet.kill(node),
     "frozen": lambda _, node: node.freeze(),
     "cut": lambda fleet, node: fleet.cut_off(node),
@@ -34,13 +37,13 @@ STRIKES: dict[str, Strike] = {
 }
 
 
-def value(seed: int, size: int) -> bytes:
+def seeded_bytes(seed: int, size: int) -> bytes:
     return random.Random(seed).randbytes(size)
 
 
 @treadle.remote
 class Lender:
-    """Owns objects that others wait for."""
+    """An actor that owns objects which other processes wait for."""
 
     def __init__(self) -> None:
         self.calls = 0
@@ -50,10 +53,10 @@ class Lender:
         return [after.options(num_cpus=0, scheduling_strategy=there).remote(gate, "late")]
 
     def lend_saved(self) -> list[Any]:
-        return [treadle.put(value(size, size)) for size in SIZES]
+        return [treadle.put(seeded_bytes(size, size)) for size in SIZES]
 
     def make(self, size: int) -> bytes:
-        return value(size, size)
+        return seeded_bytes(size, size)
 
     def count(self) -> int:
         self.calls += 1
@@ -74,10 +77,10 @@ def wait_beyond_the_cut(refs: list[Any], log: Log) -> None:
 def make_only_once(seed: int, size: int, runs: Log) -> bytes:
     if runs.add() > 1:
         time.sleep(2 * PROMISE_S)
-    return value(seed, size)
+    return seeded_bytes(seed, size)
 
 
-class Loan:
+class OwnerWithWaiters:
     """An owner on the last node, with waiters of every kind on the second."""
 
     def __init__(self, fleet: Fleet) -> None:
@@ -94,22 +97,22 @@ class Loan:
     def assert_saved_are_exact_or_lost(self) -> None:
         for ref, size in zip(self.saved, SIZES, strict=True):
             got, _ = timed(lambda ref=ref: treadle.get(ref, timeout=HEALS_IN_S))
-            assert isinstance(got, ObjectLostError) or got == value(size, size), f"{got!r:.200}"
+            assert isinstance(got, ObjectLostError) or got == seeded_bytes(size, size), f"{got!r:.200}"
 
 
 def lose_owner(how: str, fleet: Fleet) -> dict[str, float]:
-    loan = Loan(fleet)
-    _linger()
-    struck_at = time.monotonic()
+    owner = OwnerWithWaiters(fleet)
+    _sleep_a_random_time()
+    fault_at = time.monotonic()
     match how:
         case "process-killed":
-            os.kill(loan.pid, signal.SIGKILL)
+            os.kill(owner.pid, signal.SIGKILL)
         case "process-frozen":
-            os.kill(loan.pid, signal.SIGSTOP)
+            os.kill(owner.pid, signal.SIGSTOP)
         case _:
-            STRIKES[how](fleet, loan.node)
-    told_s = loan.waiters.assert_told(struck_at)
-    loan.assert_saved_are_exact_or_lost()
+            NODE_FAULTS[how](fleet, owner.node)
+    told_s = owner.waiters.assert_told(fault_at)
+    owner.assert_saved_are_exact_or_lost()
     return {"told_s": told_s}
 
 
@@ -118,16 +121,17 @@ def lose_last_copy(how: str, fleet: Fleet) -> dict[str, float]:
     maker = pinned(Lender, node, copies=1).remote()
     ref, never = maker.make.remote(200 * KIB), pinned(after, safe).remote(Gate(fleet.folder / "never"))
     treadle.wait([ref], fetch_local=False)
-    _linger()
-    struck_at = time.monotonic()
-    STRIKES[how](fleet, node)
-    return {"told_s": Waiters(ref, never, safe).assert_told(struck_at)}
+    _sleep_a_random_time()
+    fault_at = time.monotonic()
+    NODE_FAULTS[how](fleet, node)
+    return {"told_s": Waiters(ref, never, safe).assert_told(fault_at)}
 
 
 def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
-    """Every disk stalls. The first stirs just before its readers would be told, and gives each a damaged copy.
+    """Stalls every disk. The first resumes just before its readers' deadline, and gives each a corrupt copy.
 
-    With two, the other copy stays out of reach. With one, the objects are computed again, which never ends.
+    With two disks, the other copy stays out of reach. With one disk, the objects are computed again by tasks that
+    outlast the deadline.
     """
     node = fleet.members[0]
     # No worker can start while the disk with its log is stalled.
@@ -140,9 +144,9 @@ def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
         refs.append(make_only_once.remote(seed, 2 * MIB, Log(fleet.folder / f"runs-{seed}")))
         treadle.wait(refs[-1:], fetch_local=False)
         eventually(lambda: fleet.total("store_memory_bytes") == 0)
-        assert flip_on_disk(node.folder, value(seed, 2 * MIB)[MIB : MIB + 32]) == 1
+        assert flip_on_disk(node.folder, seeded_bytes(seed, 2 * MIB)[MIB : MIB + 32]) == 1
 
-    struck_at = time.monotonic()
+    fault_at = time.monotonic()
     for disk in disks:
         disk.stall()
     outcomes = [read(ref) for read, ref in zip(readers.values(), refs, strict=True)]
@@ -152,45 +156,45 @@ def lose_to_disks(disks: list[Disk], fleet: Fleet) -> None:
         disks[0].resume()
     for kind, ref, (error, at) in zip(readers, refs, answers, strict=True):
         assert isinstance(error, ObjectLostError) and error.object_ref_hex == ref.hex(), f"{kind} got {error!r:.200}"
-        assert at - struck_at <= PROMISE_S, f"{kind} was told after {at - struck_at:.1f} s"
+        assert at - fault_at <= PROMISE_S, f"{kind} was told after {at - fault_at:.1f} s"
     assert fleet.total("corrupt_copies_total") == len(readers)
 
 
 def heal(cut_s: float, fleet: Fleet) -> dict[str, float]:
-    """A cut that lasts `cut_s`, and at least until those on both sides of it have been told."""
-    loan, far_log = Loan(fleet), Log(Path(fleet.folder, "far"))
-    only_copy = loan.lender.make.options(copies=1).remote(3 * MIB)
-    assert treadle.get(loan.lender.count.remote()) == 1
-    far_waiter = pinned(wait_beyond_the_cut, loan.node, max_retries=0).remote([loan.never], far_log)
+    """Partitions an owner's node for at least `cut_s`, until waiters on both sides have had errors, and heals it."""
+    owner, far_log = OwnerWithWaiters(fleet), Log(Path(fleet.folder, "far"))
+    only_copy = owner.lender.make.options(copies=1).remote(3 * MIB)
+    assert treadle.get(owner.lender.count.remote()) == 1
+    far_waiter = pinned(wait_beyond_the_cut, owner.node, max_retries=0).remote([owner.never], far_log)
     far_log.wait_for(1)
-    _linger()
+    _sleep_a_random_time()
 
-    struck_at = time.monotonic()
-    fleet.cut_off(loan.node)
-    told_s = loan.waiters.assert_told(struck_at)
+    fault_at = time.monotonic()
+    fleet.cut_off(owner.node)
+    told_s = owner.waiters.assert_told(fault_at)
     named, far_at = eventually(lambda: far_log.lines()[1:], PROMISE_S)[0].split()
-    assert named == loan.never.hex() and float(far_at) - struck_at <= PROMISE_S
+    assert named == owner.never.hex() and float(far_at) - fault_at <= PROMISE_S
     assert isinstance(timed(lambda: treadle.get(only_copy, timeout=HEALS_IN_S))[0], ObjectLostError)
-    loan.gate.open()
-    time.sleep(max(0, struck_at + cut_s - time.monotonic()))
+    owner.gate.open()
+    time.sleep(max(0, fault_at + cut_s - time.monotonic()))
 
     healed_at = time.monotonic()
     fleet.heal()
-    expected = [*(value(size, size) for size in [*SIZES, 3 * MIB]), "late"]
-    refs = [*loan.saved, only_copy, loan.pending]
+    expected = [*(seeded_bytes(size, size) for size in [*SIZES, 3 * MIB]), "late"]
+    refs = [*owner.saved, only_copy, owner.pending]
     read = _once_healed(lambda: treadle.get(refs), healed_at)
     assert read == expected, f"{read!r:.200}"
-    assert _once_healed(lambda: treadle.get(loan.lender.pid.remote()), healed_at) == loan.pid
-    assert treadle.get(loan.lender.count.remote()) == 2
+    assert _once_healed(lambda: treadle.get(owner.lender.pid.remote()), healed_at) == owner.pid
+    assert treadle.get(owner.lender.count.remote()) == 2
     healed_s = time.monotonic() - healed_at
     assert healed_s <= HEALS_IN_S
     third = pinned(get_first, fleet.members[2])
     for ref, wanted in zip(refs, expected, strict=True):
         assert _once_healed(partial(_read_through, third, ref), healed_at) == wanted
     assert time.monotonic() - healed_at <= HEALS_IN_S
-    assert treadle.get(pinned(Keeper, loan.node).remote(1).all.remote()) == [1]
+    assert treadle.get(pinned(Keeper, owner.node).remote(1).all.remote()) == [1]
     del far_waiter
-    return {"told_s": max(told_s, round(float(far_at) - struck_at, 2)), "healed_s": round(healed_s, 2)}
+    return {"told_s": max(told_s, round(float(far_at) - fault_at, 2)), "healed_s": round(healed_s, 2)}
 
 
 def _read_through(reader: Any, ref: object) -> object:
@@ -204,6 +208,6 @@ def _once_healed(call: Callable[[], object], healed_at: float) -> object:
     return got
 
 
-def _linger() -> None:
-    """So that the fault falls anywhere between two heartbeats, on waiters that may or may not have settled."""
+def _sleep_a_random_time() -> None:
+    """Lets the fault fall at any point between two heartbeats, and either before or after the waiters block."""
     time.sleep(random.uniform(0, 1))

@@ -1,4 +1,6 @@
-"""One fault at a random moment of the main job, beside an undisturbed run on the same nodes."""
+"""Injects one fault at a random moment of the main job, and compares that run with an undisturbed one on the same
+nodes.
+"""
 
 import random
 import time
@@ -10,38 +12,42 @@ from drills.shuffle import MEAN_BYTES, Run, Shuffle
 from faultkit import Disk, Fleet, Member
 from support import MIB, eventually
 
-# A draw is repeated only if its fault had nothing to act on. Its answer is checked all the same.
+# A trial is repeated only if its fault had nothing to act on. The job's answer is checked even then.
 MOST_DRAWS = 12
-# A miss came too late, so each further draw is from this much of the time that the last one was.
+# A fault misses when it comes too late, so each repeat draws its moment from this fraction of the last range.
 EARLIER = 0.7
 
 
-class Missed(Exception):
-    """The job was over, or what the fault spoils was never read."""
+class FaultMissed(Exception):
+    """The fault had no effect, because the job was over or the corrupted data was never read."""
 
 
 @dataclass(frozen=True)
-class Scene:
+class FaultContext:
     fleet: Fleet
     job: Shuffle
     run: Run
     victim: Member
-    # Neither the victim nor the driver's node.
+    # The nodes other than the victim and the driver's node.
     bystanders: list[Member]
     disk: Disk | None
 
 
 @dataclass(frozen=True)
 class Fault:
-    """`script` yields twice: to await its moment, and to await the job's end. Then it checks what else must hold."""
+    """A fault, and the cluster that it needs.
 
-    script: Callable[[Scene], Iterator[None]]
-    # From an undisturbed run's seconds, the most that this may take.
+    `script` is a generator. It prepares, yields until the fault's moment, injects the fault, yields until the job has
+    ended, and then makes any further checks.
+    """
+
+    script: Callable[[FaultContext], Iterator[None]]
+    # Gives the longest that the job may take under this fault, from the seconds that an undisturbed run took.
     limit: Callable[[float], float] | None = None
     victim: Literal["any", "first", "driver's"] = "any"
     networked: bool = False
     remote_driver: bool = False
-    # The victim has a store too small for its share, and a disk of its own.
+    # Whether the victim has a disk of its own, and a store that is too small for its share of the data.
     spilling: bool = False
 
 
@@ -59,7 +65,7 @@ def drill(fault: Fault, nodes: int, size: int, form: str = "returns") -> Trial:
         with Fleet(networked=fault.networked, object_store_memory=f"{40 / nodes}%") as fleet:
             try:
                 return _trial(fault, fleet, nodes, job, EARLIER**misses)
-            except Missed:
+            except FaultMissed:
                 continue
     raise AssertionError(f"the fault missed {MOST_DRAWS} times")
 
@@ -72,15 +78,16 @@ def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle, part: float) ->
     home = victim if fault.victim == "driver's" else bystanders.pop()
     environment = fleet.remote_environment() if fault.remote_driver else None
 
-    # The first job on a node also pays for starting Python and for touching memory, which would flatter the fault. So
-    # would a pause between runs, in which the nodes give that memory back: the answer is worked out beforehand.
+    # The first job on a node also pays for starting Python and for touching memory, which would make the fault look
+    # cheap, so the second run is the one that is measured. A pause between runs would let the nodes release that memory
+    # again, so the right answer is computed beforehand.
     assert job.digest
     for _warm_up_and_then_measure in range(2):
         undisturbed_s = job.run(home, environment)
         eventually(lambda: fleet.total("jobs") == 0)
 
     with job.running(home, environment) as run:
-        script = fault.script(Scene(fleet, job, run, victim, bystanders, disk))
+        script = fault.script(FaultContext(fleet, job, run, victim, bystanders, disk))
         next(script)
         run.await_first_task(bystanders[-1])
         started = time.monotonic()
@@ -88,11 +95,11 @@ def _trial(fault: Fault, fleet: Fleet, nodes: int, job: Shuffle, part: float) ->
         struck_at_s = time.monotonic() - started
         if run.process.poll() is not None:
             run.finish()
-            raise Missed
+            raise FaultMissed
         next(script)
         wall_s = run.finish()
         if wall_s <= struck_at_s:
-            raise Missed
+            raise FaultMissed
         next(script, None)
     return Trial(job.seed, undisturbed_s, round(struck_at_s, 3), wall_s)
 

@@ -1,4 +1,4 @@
-"""One node loses packets, though it still answers heartbeats."""
+"""Checks what happens when one node loses packets, though it still answers heartbeats."""
 
 import json
 import time
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 import treadle
-from drills.losses import value
+from drills.losses import seeded_bytes
 from drills.shuffle import Shuffle
 from drills.waiters import PROMISE_S, Waiters, pinned
 from faultkit import Fleet, Host, Member, Network
@@ -33,12 +33,12 @@ Victim = Literal["other", "driver's", "remote driver's"]
 class Trial:
     undisturbed_s: float
     wall_s: float
-    # From the heal until every node lists the victim as alive.
+    # The seconds from the heal until every node lists the victim as alive.
     back_after_s: float
 
 
 def states(observer: Member) -> dict[str, str]:
-    return {node["node_id"]: node["state"] for node in observer.roster()}
+    return {node["node_id"]: node["state"] for node in observer.membership()}
 
 
 def lose_packets(fleet: Fleet, node: Member, loss: str, way: Way) -> None:
@@ -82,28 +82,31 @@ def run_job(loss: str, way: Way, victim: Victim, size: int) -> Trial:
 
 @treadle.remote
 def make(size: int) -> bytes:
-    return value(size, size)
+    return seeded_bytes(size, size)
 
 
 def lose_only_copy(loss: str, way: Way, fleet: Fleet) -> float:
-    """This process must be a driver on the first node. Returns the seconds until the last waiter was told."""
+    """Puts an only copy behind packet loss, and returns the seconds until the last waiter got its error.
+
+    The calling process must be a driver on the fleet's first node.
+    """
     safe, bad = fleet.members[1], fleet.members[-1]
-    # Far more than gets through in the promised time.
+    # This is far more than can get through the lossy link in the promised time.
     size = 64 * MIB
     ref = pinned(make, bad, copies=1, max_retries=0).remote(size)
     treadle.wait([ref], fetch_local=False)
     never = pinned(after, safe).remote(Gate(fleet.folder / "never"))
 
     lose_packets(fleet, bad, loss, way)
-    struck_at = time.monotonic()
-    told_s = Waiters(ref, never, safe).assert_told(struck_at)
+    fault_at = time.monotonic()
+    told_s = Waiters(ref, never, safe).assert_told(fault_at)
     assert [node["State"] for node in treadle.nodes() if node["NodeID"] == bad.node_id] == ["degraded"]
 
     fleet.heal()
 
     def is_readable() -> bool:
         try:
-            return bool(treadle.get(ref) == value(size, size))
+            return bool(treadle.get(ref) == seeded_bytes(size, size))
         except treadle.exceptions.ObjectLostError:
             return False
 

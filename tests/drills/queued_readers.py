@@ -1,4 +1,7 @@
-"""Waiters whose turn to read is a long way off, behind faults that silence nobody whom the owner can hear."""
+"""Checks that readers who are far back in a queue still learn of a loss within the promised time.
+
+The faults here silence no node that the object's owner can hear, so only a failed read can reveal them.
+"""
 
 import time
 from collections.abc import Callable
@@ -7,7 +10,7 @@ from functools import partial
 from typing import Any
 
 import treadle
-from drills.losses import HEALS_IN_S, Lender, value
+from drills.losses import HEALS_IN_S, Lender, seeded_bytes
 from drills.waiters import PROMISE_S, pinned, timed
 from faultkit import Fleet, Member
 from support import KIB, MIB, eventually
@@ -22,7 +25,7 @@ measure = treadle.remote(lambda data: len(data))
 
 
 def made_on(node: Member, sizes: list[int]) -> list[Any]:
-    """With one copy, and never to be made again."""
+    """Makes objects on `node` that have only one copy and, being an actor's results, cannot be computed again."""
     maker = pinned(Lender, node, copies=1).remote()
     refs = [maker.make.remote(size) for size in sizes]
     treadle.wait(refs, num_returns=len(refs), fetch_local=False)
@@ -42,21 +45,21 @@ def assert_last_is_lost(refs: list[Any]) -> None:
     assert_lost([refs], refs[-1:])
 
 
-def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
-    """One holder's disk stalls. Another, and its objects' owner, are cut off from the reader's node alone.
+def wait_behind_a_disk_and_a_partition(fleet: Fleet) -> dict[str, float]:
+    """Stalls one holder's disk, and partitions the reader's node from another holder and from its objects' owner.
 
-    Starts its own nodes.
+    This drill starts its own nodes.
     """
     disk = fleet.add_disk(64 * MIB)
     [home], [reader] = fleet.start(resources='{"held": 1}'), fleet.start(cpus=2, resources='{"reader": 2}')
     [stalling] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
-    parted, lending, slow = fleet.start(3)
+    partitioned, lending, slow = fleet.start(3)
     treadle.init(address=home.address)
 
-    # What is made last pushes the rest out of memory.
+    # The large object that is made last pushes the others out of memory.
     on_disk = made_on(stalling, [SIZE] * TASKS + [2 * MIB])[:TASKS]
     eventually(lambda: stalling.metrics()["store_memory_bytes"] == 0)
-    lender = pinned(Keeper, lending).remote(pinned(Lender, parted, copies=1).remote())
+    lender = pinned(Keeper, lending).remote(pinned(Lender, partitioned, copies=1).remote())
     beyond = treadle.get(lender.call.remote(lambda makers: [makers[0].make.remote(SIZE) for _ in range(TASKS)]))
     treadle.wait(beyond, num_returns=TASKS, fetch_local=False)
     early = [*made_on(slow, [80 * MIB]), *map(treadle.put, range(LONG_GET))]
@@ -67,9 +70,9 @@ def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
     treadle.get([keeper.all.remote() for keeper in keepers])
     fleet.network.throttle(slow.host, mbit_s=8)
 
-    struck_at = time.monotonic()
+    fault_at = time.monotonic()
     disk.stall()
-    fleet.network.cut([reader.host], [parted.host, lending.host])
+    fleet.network.cut([reader.host], [partitioned.host, lending.host])
     there = measure.options(resources={"reader": 1})
     held_up = measure.options(resources={"held": 1}, num_cpus=0)
     waiters: dict[str, Callable[[], object]] = {}
@@ -88,7 +91,7 @@ def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
 
     with ThreadPoolExecutor(len(waiters)) as pool:
         answers = dict(zip(waiters, pool.map(timed, waiters.values()), strict=True))
-    told_s = {kind: round(at - struck_at, 1) for kind, (_, at) in answers.items()}
+    told_s = {kind: round(at - fault_at, 1) for kind, (_, at) in answers.items()}
     late = [f"{kind}: {told_s[kind]} s, {got}" for kind, (got, _) in answers.items() if got or told_s[kind] > PROMISE_S]
     assert not late, "\n".join(late)
     gate.open()
@@ -98,5 +101,5 @@ def wait_behind_a_disk_and_a_cut(fleet: Fleet) -> dict[str, float]:
     fleet.heal()
     time.sleep(HEALS_IN_S)
     assert treadle.get(list(map(there.remote, on_disk + beyond)), timeout=PROMISE_S) == [SIZE] * 2 * TASKS
-    assert treadle.get(on_disk, timeout=PROMISE_S) == [value(SIZE, SIZE)] * TASKS
+    assert treadle.get(on_disk, timeout=PROMISE_S) == [seeded_bytes(SIZE, SIZE)] * TASKS
     return told_s

@@ -1,8 +1,10 @@
-"""Holders replace lost copies by themselves, and restarts and drains wait. `bench/repair.py` runs these large."""
+"""Checks that holders replace lost copies without the owner, and that restarts and drains wait for that.
+
+`bench/repair.py` runs these drills at full size.
+"""
 
 import contextlib
 import json
-import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,11 +15,11 @@ import treadle
 from faultkit import Fleet, Member
 from support import MIB, eventually
 from support.command import COMMAND
-from support.processes import Driver, driver
+from support.processes import Driver, driver, paused
 from support.signals import Log
 from treadle import _daemon
 
-# Holds objects that nothing could make again: puts, and results of tasks on every node that may not be retried.
+# This driver holds objects that cannot be computed again: puts, and results of tasks that may not be retried.
 _HOLDER = """
 import hashlib, os
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy as On
@@ -54,19 +56,10 @@ input()
 
 @contextlib.contextmanager
 def holding(fleet: Fleet, count: int, size: int = MIB, copies: int = 2) -> Iterator[Driver]:
-    """A driver on the first node that holds `count` objects."""
+    """Starts a driver on the first node that holds `count` objects."""
     with driver(_HOLDER.format(address=fleet.members[0].address, count=count, size=size, copies=copies)) as holder:
         assert holder.hear() == str(count)
         yield holder
-
-
-@contextlib.contextmanager
-def paused(holder: Driver) -> Iterator[None]:
-    holder.process.send_signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        holder.process.send_signal(signal.SIGCONT)
 
 
 def count_lost(holder: Driver) -> int:
@@ -75,14 +68,17 @@ def count_lost(holder: Driver) -> int:
 
 
 def assert_nothing_leaks(holder: Driver, fleet: Fleet) -> None:
-    """Call it after `count_lost`. The driver lives on, so only its own lists of holders can get the copies dropped."""
+    """Has the driver drop its refs, and checks that every copy goes. Call this after `count_lost`.
+
+    The driver stays alive, so the copies go only if it knows of every holder.
+    """
     holder.resume()
     assert holder.hear() == "freed"
     eventually(lambda: fleet.total("stored_parts") == 0, within_s=5)
 
 
 def status(node: Member) -> dict[str, dict[str, Any]]:
-    """The rows of `treadle status`, by node id."""
+    """Returns the rows of `treadle status`, by node id."""
     rows = json.loads(_daemon.run("status", "--json", f"--address={node.address}"))["nodes"]
     return {row["node_id"]: row for row in rows}
 
@@ -110,9 +106,9 @@ def restart_each(fleet: Fleet, count: int, size: int, mbit_s: int, gap_s: float)
 
 
 def kill_behind_a_paused_driver(fleet: Fleet, count: int, size: int, kills: int, gap_s: float) -> dict[str, float]:
-    """The driver's own node goes first, and takes with it whatever was on its way to the driver."""
+    """Kills nodes while the driver is paused. Its own node dies first, with any messages on their way to the driver."""
     with holding(fleet, count, size) as holder:
-        with paused(holder):
+        with paused(holder.process):
             for node in fleet.members[:kills]:
                 fleet.kill(node)
                 time.sleep(gap_s)
@@ -133,7 +129,7 @@ def drain(node: Member, *options: str, within_s: float = 100) -> subprocess.Comp
 def drain_behind_a_paused_driver(fleet: Fleet, count: int, size: int, drains: int) -> dict[str, float]:
     with holding(fleet, count, size, copies=1) as holder:
         started = time.monotonic()
-        with paused(holder):
+        with paused(holder.process):
             for node in fleet.members[:drains]:
                 done = drain(node, within_s=25)
                 assert done.returncode == 0, done.stderr
@@ -151,8 +147,11 @@ def slow(log: Log, seconds: float) -> int:
     return 42
 
 
-def chase_a_task(fleet: Fleet, folder: Path, task_s: float, *drain_options: str) -> dict[str, float]:
-    """Drains each node that a task with the default three retries moves to, four times. This process is its driver."""
+def drain_under_a_task(fleet: Fleet, folder: Path, task_s: float, *drain_options: str) -> dict[str, float]:
+    """Drains the node that runs a task, four times, which is one more than the task's default retries.
+
+    The calling process must be a driver on the fleet.
+    """
     log = Log(folder / "attempts")
     ref, drains = slow.remote(log, task_s), []
     for attempt in range(4):

@@ -1,8 +1,7 @@
-"""The main job as a process of its own, unchanged, and the answer that it must give."""
+"""Runs the main job, bench/shuffle.py, unchanged in a process of its own, and checks its answer."""
 
 import contextlib
 import json
-import signal
 import subprocess
 import sys
 import threading
@@ -16,10 +15,11 @@ from runpy import run_path
 from typing import Any
 
 from faultkit import Member
+from support.processes import paused
 
 SCRIPT = Path(__file__).parents[2] / "bench" / "shuffle.py"
 MEAN_BYTES = 2048
-# Far beyond what any fault may cost: a job that takes this long has hung.
+# A job that takes this long has hung, since no fault may cost nearly this much.
 HUNG_AFTER_S = 90
 
 
@@ -41,7 +41,7 @@ class Shuffle:
 
     @cached_property
     def digest(self) -> str:
-        """Worked out with no runtime."""
+        """The digest of the right answer, computed without Treadle."""
         return str(json.loads(subprocess.check_output(self.command("--runtime=none")))["digest"])
 
     def pieces_of(self, map_index: int) -> list[bytes]:
@@ -63,7 +63,7 @@ class Shuffle:
 
     @contextlib.contextmanager
     def as_load(self, node: Member) -> Iterator[None]:
-        """Runs it over and over meanwhile. Every answer must be right."""
+        """Runs the job over and over during the `with` block, and checks every answer."""
         enough = threading.Event()
 
         def repeat() -> None:
@@ -85,20 +85,15 @@ class Run:
     process: "subprocess.Popen[bytes]"
 
     def await_first_task(self, node: Member) -> None:
-        """The node must have had no job before."""
+        """Returns once the job has reached `node`, or has ended. The node must have no other job."""
         while not node.metrics()["jobs"] and self.process.poll() is None:
             time.sleep(0.003)
 
-    @contextlib.contextmanager
-    def paused(self) -> Iterator[None]:
-        self.process.send_signal(signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            self.process.send_signal(signal.SIGCONT)
+    def paused(self) -> contextlib.AbstractContextManager[None]:
+        return paused(self.process)
 
     def finish(self) -> float:
-        """Checks the answer, and returns the seconds that the script's own clock gave."""
+        """Waits for the job and checks its answer. Returns the seconds that it took by the script's own clock."""
         output, _ = self.process.communicate(timeout=HUNG_AFTER_S)
         assert self.process.returncode == 0, f"{self.job} ended with status {self.process.returncode}"
         report: dict[str, Any] = json.loads(output.splitlines()[-1])

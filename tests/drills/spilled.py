@@ -1,4 +1,4 @@
-"""Large reads of what has spilled, and the memory that they take. `python -m drills.spilled` runs one at any size."""
+"""Measures the memory that large reads of spilled objects take. `python -m drills.spilled` runs one at any size."""
 
 import argparse
 import re
@@ -16,7 +16,7 @@ from faultkit import Fleet, Member
 from support import MIB, eventually
 
 STORE = 64 * MIB
-# What a node may use beside its store.
+# The memory that a node may use in addition to its store.
 OVERHEAD = 128 * MIB
 
 
@@ -47,7 +47,7 @@ def sum_gotten(refs: list[Any]) -> list[int]:
 
 @dataclass
 class Peaks:
-    """Resident memory in bytes, with the shared memory that the process has touched."""
+    """The peak resident memory of the nodes, in bytes. It includes the shared memory that they have touched."""
 
     holder: int
     reader: int
@@ -55,7 +55,7 @@ class Peaks:
 
 
 def spill(holder: Member, count: int, size: int) -> tuple[list[Any], list[int]]:
-    """Makes only copies, and returns their refs and checksums."""
+    """Makes objects that have a single copy, on `holder`. Returns their refs and their checksums."""
     maker = pinned(Maker, holder, copies=1).remote()
     refs = [maker.make.remote(seed, size) for seed in range(count)]
     sums = treadle.get(maker.sums.remote(count, size))

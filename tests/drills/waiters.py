@@ -1,4 +1,4 @@
-"""Everyone who can wait for an object, and what each must hear when it is lost."""
+"""Waits for an object in every possible way, and checks the error that each waiter gets when the object is lost."""
 
 import time
 from collections.abc import Callable
@@ -15,6 +15,7 @@ PROMISE_S = 30
 
 
 def pinned(remote: Any, node: Member, **options: Any) -> Any:
+    """Ties a remote function or class to `node`. It asks for no CPU, so that it never waits for a slot."""
     strategy = NodeAffinitySchedulingStrategy(node.node_id, soft=False)
     return remote.options(scheduling_strategy=strategy, num_cpus=0, **options)
 
@@ -25,7 +26,7 @@ def get_first(refs: list[Any]) -> Any:
 
 
 def timed(call: Callable[[], object]) -> tuple[object, float]:
-    """What it gave or raised, and when."""
+    """Returns what `call` returned or raised, and the time at which it did."""
     try:
         return call(), time.monotonic()
     except Exception as error:
@@ -33,7 +34,7 @@ def timed(call: Callable[[], object]) -> tuple[object, float]:
 
 
 class Waiters:
-    """One of each kind, all waiting for `ref`. Their tasks run on `node`. `never` is a ref that stays pending."""
+    """One waiter of each kind for `ref`. Their tasks run on `node`, and `never` must be a ref that stays pending."""
 
     def __init__(self, ref: Any, never: Any, node: Member) -> None:
         self._ref = ref
@@ -55,14 +56,14 @@ class Waiters:
         self._answers["wait"] = pool.submit(timed, lambda: treadle.wait([ref, never], num_returns=2, timeout=patience))
         pool.shutdown(wait=False)
 
-    def assert_told(self, struck_at: float) -> float:
-        """Returns the seconds until the last one was."""
+    def assert_told(self, fault_at: float) -> float:
+        """Checks that each waiter's error came in time and names the ref. Returns the seconds until the last came."""
         told_s = {}
         for kind, answer in self._answers.items():
             error, at = answer.result()
             assert isinstance(error, ObjectLostError), f"{kind} got {error!r:.200}"
             assert error.object_ref_hex == self._ref.hex(), f"{kind} was told of another object: {error}"
             assert self._ref.hex() in str(error), f"{kind} was not told which object: {error}"
-            told_s[kind] = round(at - struck_at, 2)
+            told_s[kind] = round(at - fault_at, 2)
         assert max(told_s.values()) <= PROMISE_S, told_s
         return max(told_s.values())

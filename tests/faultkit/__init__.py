@@ -1,13 +1,13 @@
-"""Real faults for real node processes. The tests and the benchmarks share it, so it stays clear of pytest.
+"""Injects real faults into real node processes. The benchmarks use it too, so it does not import pytest.
 
     with Fleet(networked=True) as fleet:
         nodes = fleet.start(5)
         treadle.init(address=nodes[0].address)
         fleet.cut_off(nodes[3])
 
-Signals, restarts and flipped bytes need no privilege. Networks and disks need root: a test calls `support.needs.need`
-first, and other programs ask `can_make_networks` and `can_make_disks`.
-Nothing here touches the machine's own network, and all of it ends with the process.
+Signals, restarts and flipped bits need no privilege. Networks and disks need root, so a test calls `support.needs.need`
+first, and other programs ask `can_make_networks` and `can_make_disks`. Nothing here touches the machine's own network,
+and everything that it creates goes away when the process ends.
 """
 
 from faultkit.corruption import flip_in_memory, flip_on_disk

@@ -1,4 +1,4 @@
-"""Flips a bit in a node's copies of some bytes, behind its back."""
+"""Flips a bit in each of a node's copies of some bytes, in memory or on disk, without the node's knowledge."""
 
 import contextlib
 import os
@@ -9,16 +9,17 @@ _STEP_BYTES = 4 << 20
 
 
 def flip_in_memory(pid: int, sample: bytes) -> int:
-    """Spoils each place in a process's memory that holds `sample`, and says how many there were.
+    """Corrupts each place in a process's memory that holds `sample`, and returns how many there were.
 
-    A memory file that the process was handed is sealed even against this. One that it filled itself is not.
+    A memory file that the process received from another is sealed, and cannot be corrupted. A memory file that the
+    process filled itself can.
     """
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         return sum(_flip(memory.fileno(), region, sample) for region in _writable_regions(pid))
 
 
 def flip_on_disk(folder: Path, sample: bytes) -> int:
-    """The same for the files that the node with this folder has spilled."""
+    """Corrupts each place in a node's spill files that holds `sample`, and returns how many there were."""
     flipped = 0
     for path in (folder / "spill").iterdir():
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
@@ -27,7 +28,7 @@ def flip_on_disk(folder: Path, sample: bytes) -> int:
 
 
 def _writable_regions(pid: int) -> Iterator[range]:
-    """Those with any page in memory."""
+    """Yields the process's writable mappings that have at least one page in memory."""
     for fields in map(str.split, Path(f"/proc/{pid}/smaps").read_text().splitlines()):
         if not fields[0].endswith(":"):
             region, is_writable = range(*(int(end, 16) for end in fields[0].split("-"))), "w" in fields[1]
@@ -38,7 +39,7 @@ def _writable_regions(pid: int) -> Iterator[range]:
 def _flip(descriptor: int, region: range, sample: bytes) -> int:
     flipped, middle = 0, len(sample) // 2
     for start in region[::_STEP_BYTES]:
-        with contextlib.suppress(OSError):  # It has been unmapped since we listed it.
+        with contextlib.suppress(OSError):  # The region has been unmapped since it was listed.
             block = os.pread(descriptor, min(_STEP_BYTES + len(sample) - 1, region.stop - start), start)
             at = -1
             while (at := block.find(sample, at + 1)) >= 0:

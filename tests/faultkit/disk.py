@@ -12,8 +12,9 @@ import tempfile
 import threading
 from pathlib import Path
 
-# Ends when its input closes, as it does when we die, so nothing stays frozen or mounted.
-_KEEPER = """
+# This script mounts the disk, and freezes it on request. It thaws and unmounts the disk when its input closes, which
+# also happens if this process dies.
+_MOUNT_SCRIPT = """
 mount -o loop "$1" "$2" || exit
 rm "$1"; echo done
 while read -r action; do fsfreeze "--$action" "$2" && echo done || echo failed; done
@@ -27,7 +28,7 @@ _EVENT, _RESPONSE = struct.Struct("IBBHQii"), struct.Struct("iI")
 
 
 class Disk:
-    """Mounted on `path` until it is closed. Give a node a folder in it."""
+    """A file system that is mounted on `path` until it is closed. Give a node a folder inside it."""
 
     def __init__(self, path: Path, size: int) -> None:
         self.path = path
@@ -36,14 +37,14 @@ class Disk:
         with image.open("wb") as file:
             file.truncate(size)
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-O", "^has_journal", image], check=True)
-        self._keeper = subprocess.Popen(
-            ["sh", "-c", _KEEPER, "keeper", image, path],
+        self._mounter = subprocess.Popen(
+            ["sh", "-c", _MOUNT_SCRIPT, "keeper", image, path],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             bufsize=0,
             start_new_session=True,
         )
-        self._await_keeper()
+        self._await_mounter()
         self._reads = _ReadGate(path)
 
     def fill(self) -> None:
@@ -57,38 +58,38 @@ class Disk:
                         raise
 
     def stall(self) -> None:
-        """Every read and write hangs until `resume`, even a read of what the kernel has cached."""
-        self._tell_keeper("freeze")
+        """Makes every read and write hang until `resume`, even a read of data that the kernel has cached."""
+        self._tell_mounter("freeze")
         self._reads.is_open.clear()
 
     def fail_reads(self, folder: Path | None = None) -> None:
-        """Every read, or every read in `folder`, fails with EPERM until `resume`. The files stay intact."""
+        """Makes every read, or every read in `folder`, fail with EPERM until `resume`. The files stay intact."""
         self._reads.failing = (folder or self.path).resolve()
 
     def resume(self) -> None:
         self._reads.failing = None
         if not self._reads.is_open.is_set():
             self._reads.is_open.set()
-            self._tell_keeper("unfreeze")
+            self._tell_mounter("unfreeze")
 
     def close(self) -> None:
         self._reads.close()
-        self._keeper.communicate()
+        self._mounter.communicate()
         self.path.rmdir()
 
-    def _tell_keeper(self, action: str) -> None:
-        assert self._keeper.stdin
-        self._keeper.stdin.write(f"{action}\n".encode())
-        self._await_keeper()
+    def _tell_mounter(self, action: str) -> None:
+        assert self._mounter.stdin
+        self._mounter.stdin.write(f"{action}\n".encode())
+        self._await_mounter()
 
-    def _await_keeper(self) -> None:
-        assert self._keeper.stdout
-        if self._keeper.stdout.readline() != b"done\n":
+    def _await_mounter(self) -> None:
+        assert self._mounter.stdout
+        if self._mounter.stdout.readline() != b"done\n":
             raise OSError(f"cannot mount, freeze or thaw {self.path}")
 
 
 class _ReadGate:
-    """Has the kernel ask us before each read. It must be there before the files are opened, or they are exempt."""
+    """Uses fanotify to delay or deny reads of a mount. Files that were opened before it was made are not affected."""
 
     def __init__(self, mount: Path) -> None:
         libc = ctypes.CDLL(None, use_errno=True)
@@ -115,7 +116,7 @@ class _ReadGate:
                 self._answer_those_waiting()
 
     def _answer_those_waiting(self) -> None:
-        """A reader that is killed takes its question back, before we have read it or after."""
+        """Answers the pending reads. A reader that is killed withdraws its request, which may happen at any point."""
         with contextlib.suppress(BlockingIOError):
             for *_, file, _pid in _EVENT.iter_unpack(os.read(self._group, _EVENT.size * 64)):
                 failing = self.failing

@@ -26,7 +26,7 @@ _BUSY_S = 30
 
 
 class Member(_daemon.Node):
-    """A node, with what it takes to start it again. `kill` ends it, and its workers then end by themselves."""
+    """A node of a fleet, with the options needed to restart it. After `kill`, its workers end by themselves."""
 
     def __init__(self, host: Host | None, options: dict[str, Any]) -> None:
         self.host, self.options = host, options
@@ -36,7 +36,10 @@ class Member(_daemon.Node):
             super().__init__("cluster", listen=host and host.ip, **options)
 
     def freeze(self, *, workers: bool = True) -> None:
-        """Stops it, and unless told otherwise all that it started, as if its machine had stopped."""
+        """Stops the node with SIGSTOP, as if its machine had paused.
+
+        Its workers stop too, unless `workers` is false.
+        """
         pending = [psutil.Process(self.pid)]
         while pending:
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
@@ -68,7 +71,7 @@ class Member(_daemon.Node):
                     frozen.pop().resume()
 
     def drain(self) -> None:
-        """Returns once it has left."""
+        """Drains the node, and returns once it has left the cluster."""
         _daemon.run("drain", self.address, f"--address={self.address}")
         self._reap()
 
@@ -76,29 +79,29 @@ class Member(_daemon.Node):
         return self.is_running() and not self._frozen
 
     def copy_folder(self, to: Path) -> Path:
-        """Backs its folder up as it is now, for `Fleet.restart`."""
+        """Copies the node's folder as it is now, for `Fleet.restart`."""
         with contextlib.suppress(shutil.Error):  # A socket cannot be copied, and spill files come and go.
             shutil.copytree(self.folder, to)
         return to
 
     def metrics(self) -> dict[str, float]:
-        """By name, without the `treadle_` in front."""
+        """Returns the node's metrics by name, without the prefix `treadle_`."""
         with self.host.entered() if self.host else contextlib.nullcontext():
             return {name.removeprefix("treadle_"): value for name, value in scrape(self._metrics_url).items()}
 
     @functools.cached_property
     def _metrics_url(self) -> str:
-        return str(next(node["metrics_url"] for node in self.roster() if node["node_id"] == self.node_id))
+        return str(next(node["metrics_url"] for node in self.membership() if node["node_id"] == self.node_id))
 
-    def roster(self) -> list[dict[str, Any]]:
+    def membership(self) -> list[dict[str, Any]]:
         return list(json.loads(_daemon.run("status", "--json", "--brief", f"--address={self.address}"))["nodes"])
 
 
 class Fleet:
-    """Use it in a `with`. `options` are those of `treadle node`, for every node.
+    """A cluster for fault tests. Use it in a `with`. `options` are passed to `treadle node` for every node.
 
-    If it is `networked`, each node has a host of its own, unless `start_machine` started it. So has the calling thread,
-    `outside`, until the `with` ends.
+    In a `networked` fleet, each node has a network namespace of its own, called a host, unless `start_machine` started
+    it. The calling thread is on another host, `outside`, until the `with` ends.
     """
 
     def __init__(self, *, networked: bool = False, **options: Any) -> None:
@@ -127,18 +130,18 @@ class Fleet:
         """Adds nodes, and returns once each of them lists the others."""
         hosts = [self.network.add_host() if self._networked else None for _ in range(count)]
         started = [self._launch(host, options) for host in hosts]
-        await_rosters(started)
+        await_membership(started)
         return started
 
     def start_machine(self, count: int, **options: Any) -> list[Member]:
         """Adds one host with this many nodes on it, and returns once they and all other nodes list each other."""
         host = self.network.add_host()
         started = [self._launch(host, options) for _ in range(count)]
-        await_rosters(self.answering())
+        await_membership(self.answering())
         return started
 
     def power_off(self, host: Host | None) -> None:
-        """Kills every node on a host, and no packet tells anyone. After `network.plug_in` they can be restarted."""
+        """Kills every node on a host, and lets no packet reveal that. They can be restarted after `network.plug_in`."""
         assert host, "Only a networked fleet has hosts."
         self.network.unplug(host)
         self.kill(*(node for node in self.members if node.host == host and node.is_running()))
@@ -155,7 +158,7 @@ class Fleet:
         return self._launch(node.host, node.options | {"port": node.port, "dir": node.folder})
 
     def kill(self, *nodes: Member) -> None:
-        """All at once."""
+        """Kills these nodes at the same moment."""
         for node in nodes:
             os.kill(node.pid, signal.SIGKILL)
         for node in nodes:
@@ -163,7 +166,10 @@ class Fleet:
             node.thaw()
 
     def cut_off(self, *nodes: Member, way: Literal["both", "in", "out"] = "both", also: Iterable[Host] = ()) -> None:
-        """Parts these nodes, and the hosts in `also`, from the rest. `way` says which of their packets are lost."""
+        """Partitions these nodes, and the hosts in `also`, from the rest.
+
+        `way` says which of their packets are lost.
+        """
         near = {node.host for node in nodes if node.host}.union(also)
         far = set(self.network.hosts) - near
         self.network.cut(*((far, near) if way == "in" else (near, far)), both_ways=way == "both")
@@ -172,12 +178,12 @@ class Fleet:
         self.network.heal()
 
     def add_disk(self, size: int) -> Disk:
-        """For `start(dir=disk.path / "node")`."""
+        """Mounts a new disk. To put a node on it, call `start(dir=disk.path / "node")`."""
         self._disks.append(Disk(self.folder / f"disk-{len(self._disks)}", size))
         return self._disks[-1]
 
     def remote_environment(self) -> dict[str, str]:
-        """For a driver that is to see no local node, and so links to them over TLS."""
+        """Returns an environment in which a driver finds no local node, and so connects over TLS."""
         return os.environ | {"TREADLE_HOME": str(self.folder / "elsewhere"), "TREADLE_KEY_FILE": str(self.key_file)}
 
     def answering(self) -> list[Member]:
@@ -203,10 +209,10 @@ class Fleet:
             disk.close()
 
 
-def await_rosters(nodes: list[Member]) -> None:
+def await_membership(nodes: list[Member]) -> None:
     deadline, wanted = time.monotonic() + _JOIN_S, {node.node_id for node in nodes}
     for node in nodes:
-        while missing := wanted - {listed["node_id"] for listed in node.roster() if listed["alive"]}:
+        while missing := wanted - {listed["node_id"] for listed in node.membership() if listed["alive"]}:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"After {_JOIN_S} s, {node} still has no news of {', '.join(sorted(missing))}")
             time.sleep(0.02)

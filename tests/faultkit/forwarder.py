@@ -13,9 +13,9 @@ _CONNECT_S = 5
 
 
 class Forwarder:
-    """Use it in a `with`. It passes connections to `address` on to `target`, which is "ip:port" and may be changed.
+    """Forwards connections from its `address` to `target`, an "ip:port" that may be changed. Use it in a `with`.
 
-    It runs on `host`, or else on the calling thread's loopback.
+    It runs on `host`, or else on the calling thread's loopback interface.
     """
 
     def __init__(self, target: str, host: Host | None = None) -> None:

@@ -1,7 +1,7 @@
-"""Hosts that are network namespaces, joined by a router that can lose their packets without a word.
+"""A network of hosts that are network namespaces, joined by a router that can silently drop their packets.
 
-A router and not a bridge, because all namespaces share the kernel's table of 1,024 neighbours, and 32 hosts on a bridge
-would fill it. The namespaces have no names: they last as long as a descriptor or a process holds them.
+A bridge is not used, because all namespaces share the kernel's table of 1,024 neighbours, and 32 hosts on a bridge
+would fill it. The namespaces have no names, so each lasts only as long as a descriptor or a process holds it.
 """
 
 import contextlib
@@ -32,7 +32,7 @@ table ip faults {
     }
 }
 """
-# Jumbo frames, so that a path which carries only ordinary frames loses bulk data and passes small messages.
+# Links use jumbo frames, so that a path which carries only ordinary frames loses bulk data but passes small messages.
 _MTU = 9000
 _ORDINARY_MTU = 1500
 # The kernel's default for how many TCP segments cross a link as one packet.
@@ -50,7 +50,7 @@ def _check(status: int) -> None:
 
 @contextlib.contextmanager
 def _returning() -> Iterator[None]:
-    """Puts this thread back in the namespace where it is now."""
+    """Returns this thread to its present network namespace at the end of the block."""
     with open(_OWN_NAMESPACE) as before:
         try:
             yield
@@ -119,7 +119,7 @@ class Network:
         return host
 
     def cut(self, senders: Iterable[Host], receivers: Iterable[Host], *, both_ways: bool = True) -> None:
-        """From one instant on, loses what the senders send to the receivers. Cuts add up until `heal`."""
+        """Starts to drop, atomically, all that the senders send to the receivers. Partitions add up until `heal`."""
         ends = [host.ip for host in receivers]
         pairs = {(sender.ip, end) for sender in senders for end in ends}
         if both_ways:
@@ -146,7 +146,7 @@ class Network:
         self._router.run("nft -f -", "\n".join(rule.format(field, host.ip) for field in ("saddr", "daddr")))
 
     def heal(self) -> None:
-        """Ends every cut and all packet loss. A host that is unplugged stays so."""
+        """Ends every partition and all packet loss. A host that is unplugged stays unplugged."""
         self._router.run("nft -f -", "flush set ip faults cuts\nflush chain ip faults losses")
         self._set_segmenting(False)
 
@@ -173,7 +173,7 @@ class Network:
         self._router.run("nft -f -", "\n".join(rules))
 
     def _set_segmenting(self, is_segmenting: bool) -> None:
-        """A veth link carries up to 64 KiB of TCP as one packet, unless it is made to send each segment alone."""
+        """Makes hosts send each TCP segment as its own packet. A veth link otherwise sends up to 64 KiB as one."""
         if is_segmenting != self._is_segmenting:
             self._is_segmenting = is_segmenting
             for host in self.hosts:

@@ -21,7 +21,7 @@ def workers_of(node_pid: int) -> list[psutil.Process]:
 
 @contextlib.contextmanager
 def out_of_descriptors(pid: int) -> Iterator[None]:
-    """Meanwhile the process can open no file or socket (EMFILE), and those that it has open still work."""
+    """During the block, the process can open no file or socket (EMFILE). Those that it has open still work."""
     soft, hard = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (_NO_DESCRIPTORS, hard))
     try:

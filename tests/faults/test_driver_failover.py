@@ -56,7 +56,7 @@ HOLDER = """
 
 @contextlib.contextmanager
 def holding_objects(fleet, address):
-    """Gives a function that has the driver carry out a command, and returns what it says."""
+    """Starts a driver, and yields a function that sends it a command and returns its reply."""
     with driver(HOLDER.format(address=address), fleet.remote_environment()) as program:
 
         def ask(command):
@@ -93,7 +93,7 @@ def test_a_driver_reconnects_through_a_forwarder_that_is_its_only_way_in():
         forwarder = Forwarder(nodes[0].address, host=fleet.network.add_host())
         with forwarder, holding_objects(fleet, forwarder.address) as ask:
             assert forwarder.drop_connections() == 1
-            time.sleep(12)  # A node once ended the job 10 s after the link had closed.
+            time.sleep(12)  # This outlasts the 10 s after which a node used to end a job whose link had closed.
             assert (ask("read"), ask("count")) == ("True", "2")
             # A load balancer may lead to another node the next time.
             forwarder.target = nodes[1].address

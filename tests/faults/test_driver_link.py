@@ -66,7 +66,7 @@ def test_a_driver_leaves_a_frozen_node_and_carries_on_when_it_wakes(cluster):
 
 
 def test_a_driver_trusts_the_node_that_it_left_as_soon_as_it_hears_from_it(cluster):
-    """Unheard, that node stays suspect for 3 s, which is most of the 5 s allowed after a heal."""
+    """Otherwise the old node would stay suspect for 3 s, which is most of the 5 s that are allowed after a heal."""
     node = attach_to_first_of(cluster, 2)
     only_copy = treadle.put(bytes(200 * KIB), copies=1)
     treadle.wait([only_copy])

@@ -1,4 +1,4 @@
-"""Silence on real processes: one worker that freezes, and a node whose heartbeats pass while its messages do not."""
+"""Failure detection on real processes: a worker that freezes, and a node whose heartbeats pass but messages do not."""
 
 import ctypes
 import itertools
@@ -25,15 +25,15 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # The most that a frozen worker may add to a job whose tasks may be retried.
 FROZEN_WORKER_COSTS_S = 6
-# Longer than it takes to give up on a process that is silent.
+# This is longer than a node takes to give up on a silent process.
 LONG_S = 17
-# What the timers must leave of the promised 30 s on an idle cluster, so that a loaded one still keeps the promise.
+# An idle cluster must beat the promised 30 s by this much, so that a loaded cluster still keeps the promise.
 SLACK_S = 5
 
 
 @pytest.fixture
 def node():
-    """A cluster of one node with one CPU, so that a frozen worker holds all that there is."""
+    """A cluster of one node with one CPU, so that a frozen worker holds the only slot."""
     with Fleet(resources='{"licence": 1}') as fleet, treadle.init(address=fleet.start()[0].address):
         yield fleet.members[0]
 

@@ -1,4 +1,4 @@
-"""Each fault of the kit really happens, and really ends. A fault that did nothing would let every fault test pass."""
+"""Each fault in faultkit really happens, and really ends. A fault that did nothing would let every fault test pass."""
 
 import contextlib
 import errno
@@ -117,7 +117,7 @@ def test_a_machine_that_is_powered_off_tells_nobody():
         assert not first.is_running()
         assert not second.is_running()
         fleet.network.plug_in(first.host)
-        assert fleet.restart(first).roster()
+        assert fleet.restart(first).membership()
 
 
 def test_one_busy_worker_is_frozen_and_its_node_is_not():
@@ -130,7 +130,7 @@ def test_one_busy_worker_is_frozen_and_its_node_is_not():
         _running = spin.remote()
         worker = psutil.Process(fleet.members[0].freeze_worker())
         eventually(lambda: worker.status() == psutil.STATUS_STOPPED)
-        assert fleet.members[0].roster()
+        assert fleet.members[0].membership()
 
 
 def test_a_process_runs_out_of_descriptors_for_a_while():

@@ -1,4 +1,8 @@
-"""Promises 1, 4 and 7 on real processes: every drill, small. `bench/faults.py` runs them large, and times the job."""
+"""Runs every fault drill at a small size, on real processes. `bench/faults.py` runs them large, and times the job.
+
+The drills check that readers get the exact bytes, that every waiter learns of a loss within 30 s, and that saved
+objects survive one failure.
+"""
 
 import contextlib
 import os
@@ -25,20 +29,10 @@ from drills.faults import FAULTS
 from drills.main_job import drill
 from drills.waiters import pinned
 from faultkit import Fleet, flip_in_memory
+from support.fleets import connected_fleet
 from treadle import _daemon
 from treadle.exceptions import ActorUnavailableError, OutOfDiskError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
-
-
-@contextlib.contextmanager
-def driving(nodes, networked=False):
-    need(networked)
-    with Fleet(networked=networked) as fleet:
-        treadle.init(address=fleet.start(nodes)[0].address)
-        try:
-            yield fleet
-        finally:
-            treadle.shutdown()
 
 
 @pytest.mark.parametrize("name", FAULTS)
@@ -49,33 +43,33 @@ def test_the_main_job_is_right_after(name):
 
 
 @pytest.mark.parametrize(
-    ("how", "whose"), [*((how, "any") for how in losses.STRIKES), ("killed", "driver's"), ("frozen", "driver's")]
+    ("how", "whose"), [*((how, "any") for how in losses.NODE_FAULTS), ("killed", "driver's"), ("frozen", "driver's")]
 )
 def test_what_cannot_be_recomputed_survives_any_one_failure(how, whose):
-    with driving(4, networked="cut" in how) as fleet:
+    with connected_fleet(4, networked="cut" in how) as fleet:
         copies.survive(how, whose, fleet)
 
 
 def test_copies_are_repaired_between_ten_kills():
-    with driving(12) as fleet:
-        copies.attrition(10, 1.5, fleet)
+    with connected_fleet(12) as fleet:
+        copies.kill_one_by_one(10, 1.5, fleet)
 
 
 def test_a_drain_moves_every_copy_first():
-    with driving(6) as fleet:
+    with connected_fleet(6) as fleet:
         copies.drain(fleet)
 
 
-# A cut both ways is in the test of healing.
+# A partition in both directions is covered by the test of healing, below.
 @pytest.mark.parametrize("how", ["process-killed", "killed", "process-frozen", "frozen", "cut-in", "cut-out"])
 def test_every_waiter_is_told_of_a_lost_owner_in_thirty_seconds(how):
-    with driving(3, networked="cut" in how) as fleet:
+    with connected_fleet(3, networked="cut" in how) as fleet:
         losses.lose_owner(how, fleet)
 
 
 @pytest.mark.parametrize("how", ["killed", "frozen"])
 def test_every_waiter_is_told_of_a_lost_last_copy_in_thirty_seconds(how):
-    with driving(3) as fleet:
+    with connected_fleet(3) as fleet:
         losses.lose_last_copy(how, fleet)
 
 
@@ -92,33 +86,33 @@ def test_a_damaged_copy_from_a_stalled_disk_does_not_start_the_thirty_seconds_ag
             treadle.shutdown()
 
 
-def test_those_whose_turn_to_read_is_far_off_are_told_in_thirty_seconds():
+def test_readers_whose_turn_is_far_off_are_told_in_thirty_seconds():
     need(networked=True, disk=True)
     with Fleet(networked=True) as fleet:
         try:
-            print(queued_readers.wait_behind_a_disk_and_a_cut(fleet))
+            print(queued_readers.wait_behind_a_disk_and_a_partition(fleet))
         finally:
             treadle.shutdown()
 
 
-def test_every_reader_gets_round_a_cut_that_the_owner_does_not_see():
-    with driving(3, networked=True) as fleet:
-        print(partial_partitions.read_round_a_cut(fleet))
+def test_every_reader_reads_around_a_partition_that_the_owner_does_not_see():
+    with connected_fleet(3, networked=True) as fleet:
+        print(partial_partitions.read_around_a_partition(fleet))
 
 
 @pytest.mark.parametrize("slowly", [False, True], ids=["quickly", "slowly"])
-def test_a_long_get_that_goes_round_a_cut_still_hears_of_a_loss_further_on(slowly):
-    with driving(4, networked=True) as fleet:
-        print(partial_partitions.look_past_a_cut(slowly, fleet))
+def test_a_long_get_that_reads_around_a_partition_still_hears_of_a_loss_further_on(slowly):
+    with connected_fleet(4, networked=True) as fleet:
+        print(partial_partitions.get_with_a_loss_behind_a_partition(slowly, fleet))
 
 
-def test_a_long_get_tries_a_cut_in_thirty_seconds_though_its_turn_is_far_off():
-    with driving(3, networked=True) as fleet:
-        print(partial_partitions.try_a_cut_far_ahead(fleet))
+def test_a_long_get_reads_around_a_partition_in_thirty_seconds_though_its_turn_is_far_off():
+    with connected_fleet(3, networked=True) as fleet:
+        print(partial_partitions.get_with_a_partition_far_ahead(fleet))
 
 
 def test_an_actor_that_was_sent_to_a_silent_node_is_unavailable_until_that_is_back():
-    with driving(1) as fleet:
+    with connected_fleet(1) as fleet:
         [silent] = fleet.start()
         eventually(lambda: silent.node_id in living_node_ids())
         silent.freeze()
@@ -138,7 +132,7 @@ def test_an_actor_that_was_sent_to_a_silent_node_is_unavailable_until_that_is_ba
 
 def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starting():
     need(disk=True)
-    with driving(1) as fleet:
+    with connected_fleet(1) as fleet:
         disk = fleet.add_disk(16 * MIB)
         [stalling] = fleet.start(dir=disk.path / "node")
         eventually(lambda: stalling.node_id in living_node_ids())
@@ -151,7 +145,7 @@ def test_a_task_does_not_wait_for_a_worker_that_a_stalled_disk_keeps_from_starti
 
 def test_the_threads_that_waited_for_a_stalled_disk_leave_no_stacks_behind():
     need(disk=True)
-    with driving(1) as fleet:
+    with connected_fleet(1) as fleet:
         disk = fleet.add_disk(64 * MIB)
         [stalling] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
         eventually(lambda: stalling.node_id in living_node_ids())
@@ -169,24 +163,24 @@ def test_the_threads_that_waited_for_a_stalled_disk_leave_no_stacks_behind():
 
 @pytest.mark.parametrize("reader", ["get", "task"])
 def test_what_is_lost_in_the_middle_of_a_long_read_is_computed_again(reader):
-    """The read has by then lasted longer than reads may go on missing."""
-    with driving(2, networked=True) as fleet:
+    """The holder is killed after 20 s, when the read has already lasted as long as the deadline for failing reads."""
+    with connected_fleet(2, networked=True) as fleet:
         near, far = fleet.members
         there = NodeAffinitySchedulingStrategy(far.node_id, soft=True)
-        ref = treadle.remote(losses.value).options(copies=1, scheduling_strategy=there).remote(0, 40 * MIB)
+        ref = treadle.remote(losses.seeded_bytes).options(copies=1, scheduling_strategy=there).remote(0, 40 * MIB)
         treadle.wait([ref], fetch_local=False)
         fleet.network.throttle(far.host, mbit_s=8)
         killing = threading.Timer(20, fleet.kill, [far])
         killing.start()
         outcome = ref if reader == "get" else pinned(echo, near).remote(ref)
-        assert treadle.get(outcome, timeout=60) == losses.value(0, 40 * MIB)
+        assert treadle.get(outcome, timeout=60) == losses.seeded_bytes(0, 40 * MIB)
         assert not far.is_running()
         killing.join()
 
 
-def test_a_miss_long_ago_does_not_count_against_a_task(tmp_path):
-    """Its input is damaged, and made again, both before a long first attempt and before the second."""
-    gate, content = Gate(tmp_path / "gate"), losses.value(0, 200 * KIB)
+def test_a_failed_read_long_ago_does_not_count_against_a_task(tmp_path):
+    """The task's input is corrupted and computed again twice: before a long first attempt, and before the second."""
+    gate, content = Gate(tmp_path / "gate"), losses.seeded_bytes(0, 200 * KIB)
 
     @treadle.remote(retry_exceptions=True)
     def fail_once(value):
@@ -194,8 +188,8 @@ def test_a_miss_long_ago_does_not_count_against_a_task(tmp_path):
         assert len(gate.arrivals()) > 1
         return len(value)
 
-    with driving(1) as fleet:
-        ref = treadle.remote(losses.value).remote(0, len(content))
+    with connected_fleet(1) as fleet:
+        ref = treadle.remote(losses.seeded_bytes).remote(0, len(content))
         treadle.wait([ref], fetch_local=False)
         assert flip_in_memory(fleet.members[0].pid, content[1000:1032])
         outcome = fail_once.remote(ref)
@@ -208,35 +202,37 @@ def test_a_miss_long_ago_does_not_count_against_a_task(tmp_path):
 
 
 def test_calls_that_may_be_retried_wait_for_a_restart_that_waits_for_a_lease():
-    """Off loopback a refused connection proves no death, so the old instance's lease has to run out first."""
+    """A refused connection proves a death only on loopback, so here the old instance's lease has to run out first."""
 
     @treadle.remote(max_restarts=1, max_task_retries=1)
-    class Lodger:
+    class Restartable:
         def node(self):
             return treadle.get_runtime_context().get_node_id()
 
-    with driving(3, networked=True) as fleet:
+    with connected_fleet(3, networked=True) as fleet:
         host = fleet.members[-1]
-        lodger = Lodger.options(scheduling_strategy=NodeAffinitySchedulingStrategy(host.node_id, soft=True)).remote()
-        assert treadle.get(lodger.node.remote()) == host.node_id
+        actor = Restartable.options(
+            scheduling_strategy=NodeAffinitySchedulingStrategy(host.node_id, soft=True)
+        ).remote()
+        assert treadle.get(actor.node.remote()) == host.node_id
         fleet.kill(host)
-        assert treadle.get(lodger.node.remote(), timeout=30) != host.node_id
+        assert treadle.get(actor.node.remote(), timeout=30) != host.node_id
 
 
-def test_both_sides_of_a_cut_are_told_and_carry_on_when_it_heals():
-    with driving(4, networked=True) as fleet:
+def test_both_sides_of_a_partition_are_told_and_carry_on_when_it_heals():
+    with connected_fleet(4, networked=True) as fleet:
         losses.heal(20, fleet)
 
 
 def test_a_ref_outlives_its_lender_while_its_borrower_cannot_reach_the_owner():
-    """The cut lasts longer than a dead process's holds would in a healthy cluster."""
-    content = losses.value(0, 200 * KIB)
-    with driving(3, networked=True) as fleet:
+    """The partition outlasts the time for which a healthy cluster keeps a dead process's borrows."""
+    content = losses.seeded_bytes(0, 200 * KIB)
+    with connected_fleet(3, networked=True) as fleet:
         home, between, beyond = fleet.members
         borrower = pinned(Keeper, beyond).remote()
         lender = pinned(Keeper, between).remote(borrower, [treadle.put(content)])
         pid, _ = treadle.get([lender.pid.remote(), borrower.pid.remote()])
-        time.sleep(2)  # For the lender to register, so that nothing else keeps the object.
+        time.sleep(2)  # The lender needs time to register its borrow, so that nothing else keeps the object.
         fleet.network.cut([home.host], [beyond.host])
         treadle.get(lender.call.remote(lambda items: treadle.get(items[0].add.remote(items[1]))), timeout=10)
         os.kill(pid, signal.SIGKILL)
@@ -322,7 +318,7 @@ def test_a_detached_node_outlives_a_disk_too_full_for_its_log(monkeypatch):
             treadle.init(address=address)
             kept = treadle.put(bytes(200 * KIB))
             treadle.wait([kept])
-            # A line fits as long as the log's last block has room.
+            # The log is emptied, because a line would still fit on a full disk while the log's last block had room.
             os.truncate(next(disk.path.glob("home/*/node.log")), 0)
             disk.fill()
             with pytest.raises(OutOfDiskError):

@@ -20,7 +20,7 @@ def first_node(cluster):
     return node
 
 
-def test_added_and_removed_nodes_show_in_the_roster(cluster, first_node):
+def test_added_and_removed_nodes_show_in_the_list_of_nodes(cluster, first_node):
     added = cluster.add_node(num_cpus=3, resources={"a": 2}, object_store_memory=100 * MIB)
     cluster.wait_for_nodes()
     assert living_node_ids() == {first_node.node_id, added.node_id}
@@ -113,7 +113,7 @@ def test_bytes_go_from_node_to_node_and_not_through_the_driver(cluster):
     cluster.add_node(num_cpus=1, resources={"a": 1})
     cluster.add_node(num_cpus=1, resources={"b": 1})
     with open("/proc/self/clear_refs", "w") as file:
-        file.write("5")  # Resets the peak.
+        file.write("5")  # This resets the process's peak resident memory.
     before = peak_bytes()
     rows = [on("a", treadle.remote(lambda: [os.urandom(MIB // 8)] * 100), num_returns=100).remote() for _ in range(16)]
     measure = on("b", treadle.remote(lambda *pieces: sum(map(len, pieces))))

@@ -1,4 +1,4 @@
-"""Promise 1 where it is hardest: a copy is spoiled, stale or gone, and no reader may see other bytes."""
+"""No reader ever sees the wrong bytes, even when a copy is corrupt, stale or gone."""
 
 import os
 import time
@@ -17,15 +17,14 @@ if ON_RAY:
 
 from drills.copies import fingerprint
 from drills.waiters import PROMISE_S, get_first, pinned
-from faultkit import Fleet, flip_in_memory, flip_on_disk
+from faultkit import flip_in_memory, flip_on_disk
+from support.fleets import connected_fleet
 
 
 @pytest.fixture
 def fleet():
-    with Fleet() as fleet:
-        treadle.init(address=fleet.start()[0].address)
+    with connected_fleet(1) as fleet:
         yield fleet
-        treadle.shutdown()
 
 
 def only_copy_on(node, function, *arguments, **options):
@@ -37,7 +36,7 @@ def only_copy_on(node, function, *arguments, **options):
 
 
 def start_small(fleet):
-    """A node whose store is too small to keep a MiB in memory."""
+    """Starts a node whose store is too small to keep a MiB in memory."""
     [node] = fleet.start(object_store_memory=MIB + 100 * KIB)
     eventually(lambda: len(treadle.nodes()) == 2)
     return node
@@ -78,7 +77,7 @@ def test_a_retry_that_is_sent_to_a_node_that_the_same_fault_has_killed_costs_not
     there = NodeAffinitySchedulingStrategy(first.node_id, soft=True)
     ref = after.options(scheduling_strategy=there, resources={"rack": 1}, max_retries=1).remote(gate, 7)
     gate.wait_for()
-    # This stands for a death that has yet to be noticed when the retry is placed.
+    # The frozen node stands for one whose death has not been noticed when the retry is placed.
     second.freeze()
     fleet.kill(first)
     eventually(lambda: second.address in treadle.why(ref))
@@ -130,14 +129,14 @@ def test_a_restarted_node_answers_nothing_from(fleet, backup):
     node = start_small(fleet)
     ref = only_copy_on(node, lambda: os.urandom(MIB), max_retries=0)
     eventually(lambda: node.metrics()["store_spilled_bytes"])
-    reborn = fleet.restart(node, node.copy_folder(fleet.folder / "backup") if backup else "old")
+    restarted = fleet.restart(node, node.copy_folder(fleet.folder / "backup") if backup else "old")
     with pytest.raises(ObjectLostError, match=ref.hex()):
         treadle.get(ref, timeout=PROMISE_S)
-    assert treadle.get(pinned(get_first, reborn).remote([treadle.put("new")])) == "new"
+    assert treadle.get(pinned(get_first, restarted).remote([treadle.put("new")])) == "new"
 
 
 @pytest.mark.parametrize("where", ["memory", "disk"])
-def test_the_other_copy_of_a_put_serves_and_replaces_a_spoiled_one(fleet, where):
+def test_the_other_copy_of_a_put_serves_and_replaces_a_corrupt_one(fleet, where):
     [node] = fleet.start() if where == "memory" else [start_small(fleet)]
     eventually(lambda: len(treadle.nodes()) == 2)
     value = os.urandom(MIB - KIB)
@@ -156,7 +155,7 @@ def test_the_other_copy_of_a_put_serves_and_replaces_a_spoiled_one(fleet, where)
 
 
 @pytest.mark.parametrize("threads", [1, 2])
-def test_a_call_whose_input_is_spoiled_waits_in_its_turn_for_a_copy_that_is_out_of_reach(fleet, threads):
+def test_a_call_whose_input_is_corrupt_waits_in_its_turn_for_a_copy_that_is_out_of_reach(fleet, threads):
     @treadle.remote(max_concurrency=threads)
     class Journal:
         def __init__(self):

@@ -13,7 +13,7 @@ import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.command import alive, ask, run, up
 from support.needs import need
-from support.processes import driver
+from support.processes import driver, paused
 from support.signals import Gate, Log
 
 if ON_RAY:
@@ -68,7 +68,7 @@ def test_a_drain_does_not_wait_out_its_timeout_for_a_paused_driver_to_take_a_res
     """
     with driver(program) as waiting:
         gate.wait_for(1)
-        with repair.paused(waiting):
+        with paused(waiting.process):
             gate.open()
             done = repair.drain(second, "--timeout=600", within_s=30)
         assert done.returncode == 0 and "1 result that a driver or worker has not acknowledged" in done.stderr
@@ -89,7 +89,7 @@ def test_a_drain_does_not_wait_for_a_paused_driver_that_already_has_what_a_worke
     """
     with driver(program) as holder:
         assert holder.hear() == "ready"
-        with repair.paused(holder):
+        with paused(holder.process):
             assert repair.drain(second, "--timeout=600", within_s=30).returncode == 0
         holder.resume()
         assert holder.hear() == "[5, 200000]"
@@ -111,14 +111,14 @@ def test_a_restarted_node_is_not_ready_until_it_has_the_missing_copies_which_sta
             fleet.kill(second)
             eventually(lambda: first.metrics()["under_replicated_bytes"] >= 20 * MIB)
             assert "short of their second copy" in run("status", "--address", first.address)
-            eventually(lambda: sum(listed["alive"] for listed in first.roster()) == 1)
+            eventually(lambda: sum(listed["alive"] for listed in first.membership()) == 1)
 
             fleet.network.throttle(second.host, 20)
             monkeypatch.setenv("NOTIFY_SOCKET", systemd.getsockname())
             second = fleet.restart(second)
             row = repair.status(first)[second.node_id]
             assert (row["state"], readiness(row), second.metrics()["catching_up"]) == ("catching up", 503, 1)
-            assert [listed["node_id"] for listed in first.roster() if listed["alive"]] == [first.node_id]
+            assert [listed["node_id"] for listed in first.membership() if listed["alive"]] == [first.node_id]
             systemd.settimeout(30)
             assert systemd.recv(100).split() == [b"READY=1"] and readiness(row) == 200
             assert repair.status(first)[first.node_id]["usage"]["under_replicated_bytes"] == 0
@@ -176,7 +176,7 @@ def test_up_returns_only_when_the_copies_of_a_lost_node_are_replaced():
 
 def test_a_task_spends_no_retry_on_four_drains(fleet, tmp_path):
     treadle.init(address=fleet.start(5)[0].address)
-    assert repair.chase_a_task(fleet, tmp_path, 8, "--timeout=0") == {"answer": 42, "attempts": 5}
+    assert repair.drain_under_a_task(fleet, tmp_path, 8, "--timeout=0") == {"answer": 42, "attempts": 5}
 
 
 def test_a_task_gets_the_whole_of_a_timeout_that_is_longer_than_the_default(fleet, tmp_path):
@@ -218,6 +218,6 @@ def test_drain_fails_if_the_node_dies_before_it_has_finished(fleet):
     [first] = fleet.start(1)
     with repair.holding(fleet, count=5), ThreadPoolExecutor() as pool:
         draining = pool.submit(repair.drain, first)
-        eventually(lambda: draining.done() or first.roster()[0]["state"] == "draining")
+        eventually(lambda: draining.done() or first.membership()[0]["state"] == "draining")
         fleet.kill(first)
         assert draining.result().returncode == 1

@@ -1,6 +1,5 @@
 """A slow machine does not set a job's time, and a task that is merely long does not run twice."""
 
-import contextlib
 import time
 
 import pytest
@@ -15,29 +14,20 @@ if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
 
 from bench.throttle import slowed
-from drills.losses import value
+from drills.losses import seeded_bytes
 from drills.packet_loss import make, states
 from drills.shuffle import Shuffle
 from drills.waiters import pinned
 from faultkit import Fleet
+from support.fleets import connected_fleet
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# More than twice what it takes to find a machine that is slow alone.
+# This is more than twice the time that it takes to detect a single slow machine.
 TIME_FOR_A_FALSE_ALARM_S = 4
 
 
-@contextlib.contextmanager
-def driving(nodes, **options):
-    with Fleet(**options) as fleet:
-        treadle.init(address=fleet.start(nodes)[0].address)
-        try:
-            yield fleet
-        finally:
-            treadle.shutdown()
-
-
 def start_long_task(node, gate, **options):
-    """It begins on this node, though it may move, and ends when its gate is opened."""
+    """Starts a task that begins on `node` but may move, and that ends when its gate is opened."""
     strategy = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
     ref = after.options(scheduling_strategy=strategy, **options).remote(gate, "done")
     gate.wait_for()
@@ -45,7 +35,7 @@ def start_long_task(node, gate, **options):
 
 
 def test_only_the_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp_path):
-    with driving(4, cpus=2) as fleet:
+    with connected_fleet(4, cpus=2) as fleet:
         _, healthy, _, slow = fleet.members
         gates = movable, not_retryable, merely_long = [Gate(tmp_path / name) for name in "abc"]
         refs = [
@@ -66,7 +56,7 @@ def test_only_the_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp
 
 
 def test_nothing_runs_twice_when_every_node_is_equally_slow(tmp_path):
-    with driving(4, cpus=2) as fleet:
+    with connected_fleet(4, cpus=2) as fleet:
         gates = [Gate(tmp_path / node.node_id) for node in fleet.members]
         refs = list(map(start_long_task, fleet.members, gates))
         with slowed(*(node.pid for node in fleet.members)):
@@ -89,12 +79,11 @@ def test_copies_go_round_a_slow_link_that_loses_nothing():
 
 
 def test_reads_turn_from_a_slow_link_to_the_other_copy():
-    need(networked=True)
-    with driving(5, networked=True) as fleet:
+    with connected_fleet(5, networked=True) as fleet:
         (reader, *makers), slow, size = fleet.members, fleet.members[-1], 2 * MIB
         refs = [pinned(make, node).remote(size) for node in makers * 12]
         treadle.wait(refs, num_returns=len(refs), fetch_local=False)
         fleet.network.throttle(slow.host, mbit_s=8)
-        assert treadle.get(refs) == [value(size, size)] * len(refs)
+        assert treadle.get(refs) == [seeded_bytes(size, size)] * len(refs)
         assert reader.metrics()["transfers_hedged_total"] > 0
         assert fleet.total("links_stalled_total") == 0

@@ -1,6 +1,5 @@
 """A loss that is caused by a pause is not final: tasks spend no retry on it, and go on when the pause ends."""
 
-import contextlib
 import os
 import signal
 import time
@@ -20,6 +19,7 @@ if ON_RAY:
 
 from drills.waiters import PROMISE_S, get_first, pinned, timed
 from faultkit import Fleet
+from support.fleets import connected_fleet
 from treadle.exceptions import (
     ActorUnavailableError,
     GetTimeoutError,
@@ -30,30 +30,20 @@ from treadle.exceptions import (
 )
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# Longer than it takes to give up on a silent process. Set TREADLE_TEST_PAUSE_S to try a longer one.
+# This is longer than a node takes to give up on a silent process. Set TREADLE_TEST_PAUSE_S to try a longer pause.
 PAUSE_S = float(os.environ.get("TREADLE_TEST_PAUSE_S", "20"))
 HEALS_IN_S = 15
 
 
-@contextlib.contextmanager
-def driving(nodes):
-    with Fleet() as fleet:
-        treadle.init(address=fleet.start(nodes)[0].address)
-        try:
-            yield fleet
-        finally:
-            treadle.shutdown()
-
-
 def errors_of(refs):
-    """What a get of each ref raises, within the promised time. All wait at once."""
+    """Gets all the refs at the same time, and returns what each `get` raised or returned within the promised time."""
     with ThreadPoolExecutor(len(refs)) as pool:
         answers = pool.map(lambda ref: timed(partial(treadle.get, ref, timeout=PROMISE_S))[0], refs.values())
         return dict(zip(refs, answers, strict=True))
 
 
 def once_back(refs, errors_end_in_s=HEALS_IN_S):
-    """Asks again after each non-final error, as its message says."""
+    """Gets the refs, and tries again after each non-final error, as the error's message advises."""
     deadline = time.monotonic() + errors_end_in_s
     while True:
         try:
@@ -147,7 +137,7 @@ def count_from(start):
 @pytest.mark.parametrize("owner_returns", [True, False], ids=["owner returns", "owner dies"])
 def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcome(owner_returns, tmp_path):
     gate, runs = Gate(tmp_path / "gate"), Log(tmp_path / "runs")
-    with driving(2) as fleet:
+    with connected_fleet(2) as fleet:
         here, there = fleet.members
         lender, actor, borrower = pinned(Keeper, there).remote(), *(pinned(Keeper, here).remote() for _ in range(2))
         [source] = treadle.get(lender.call.remote(lambda _: [after.options(num_cpus=0).remote(gate, 7)]))
@@ -205,7 +195,7 @@ def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcom
 
 def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_meanwhile_is_reported(capfd, tmp_path):
     gate = Gate(tmp_path / "gate")
-    with driving(2) as fleet:
+    with connected_fleet(2) as fleet:
         here, there = fleet.members
         preferring = NodeAffinitySchedulingStrategy(there.node_id, soft=True)
         waits = pinned(Keeper, there, max_restarts=1).remote()
@@ -218,7 +208,7 @@ def test_work_for_a_paused_node_waits_for_it_and_an_actor_that_is_restarted_mean
 
         there.freeze()
         paused_at = time.monotonic()
-        time.sleep(3)  # So that no task is sent there before it is suspected.
+        time.sleep(3)  # The node must be suspected before the next tasks are submitted, or they would be sent to it.
         refs = {
             "in flight": in_flight,
             "queued": waits.add.remote("queued"),
@@ -257,7 +247,7 @@ class SlowStarter:
 
 def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_state_when_it_thaws(tmp_path):
     in_call, in_constructor = Gate(tmp_path / "call"), Gate(tmp_path / "constructor")
-    with driving(2) as fleet:
+    with connected_fleet(2) as fleet:
         here, there = fleet.members
         actor, starter = pinned(Keeper, there, max_restarts=1).remote("kept"), SlowStarter.remote(in_constructor)
         in_flight = actor.hold.remote(in_call)
@@ -286,9 +276,9 @@ def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_sta
 
 
 def test_only_the_pieces_that_have_no_copy_left_are_lost():
-    """One task's results are copied to several nodes, a stripe to each. Its own node and one of those are killed."""
+    """One task's results are copied to several nodes, a stripe to each. The task's node and one of those are killed."""
     make = treadle.remote(lambda: [bytes([nth]) * 50_000 for nth in range(60)]).options(num_returns=60)
-    with driving(6) as fleet:
+    with connected_fleet(6) as fleet:
         home, maker, *others = fleet.members
         pieces = pinned(make, maker, max_retries=0).remote()
         treadle.wait(pieces, num_returns=60, fetch_local=False)

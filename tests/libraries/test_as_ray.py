@@ -1,4 +1,4 @@
-"""`install_as_ray`. It cannot be undone, so each test has a driver of its own. check/libraries runs Modin and Daft."""
+"""Tests `install_as_ray`. It cannot be undone, so each test has its own driver. check/libraries runs Modin and Daft."""
 
 import subprocess
 import sys

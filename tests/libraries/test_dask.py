@@ -165,7 +165,7 @@ def test_the_first_error_is_raised_and_the_other_tasks_are_cancelled(enabled, ga
 
 
 def test_a_join_that_was_lost_with_two_nodes_is_made_again(cluster):
-    """Its pieces were freed, so the maps run again too. A rerun counts only if it gives the same bytes."""
+    """The join's pieces have been freed, so the maps run again too. A rerun counts only if it gives the same bytes."""
     doomed = [cluster.add_node(num_cpus=2) for _ in range(2)]
     cluster.add_node(num_cpus=0)
     cluster.wait_for_nodes()

@@ -74,7 +74,7 @@ UNFIT_FOR_AN_INDEX = ("arrow", "mixed", "surrogates", "uneven decimals")
 
 
 def shuffled(frames, meta, ignore_index=False):
-    """Four new partitions, and the pieces that they were made from."""
+    """Shuffles the frames, and returns four new partitions and the pieces that they were made from."""
     layout = pieces.Layout(meta, "_partitions", ignore_index)
     rows = [pieces.split(frame, range(4), layout) for frame in frames]
     exchange = dict(enumerate(zip(*rows, strict=True)))

@@ -27,7 +27,7 @@ def open_box(box):
 
 
 def let_frees_happen():
-    """Gives whatever would wrongly be freed a round trip to every node in which to go."""
+    """Makes a round trip to every node, so that an object which is wrongly being freed has time to go."""
     gc.collect()
     treadle.get([on(node, echo).remote(None) for node in "abc"])
 

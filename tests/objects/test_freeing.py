@@ -1,4 +1,4 @@
-"""An object is freed when its last holder lets go, and a job's all when its driver ends."""
+"""An object is freed when its last ref is dropped, and all of a job's objects are freed when its driver ends."""
 
 import os
 import pickle
@@ -15,14 +15,14 @@ from treadle.exceptions import ObjectFreedError
 pytestmark = [pytest.mark.treadle_only("reads the nodes' metrics"), pytest.mark.usefixtures("job")]
 
 SIZE = 4 * MIB
-# What a dead process held is kept for 30 s, in case it was on its way to someone else.
+# A dead process's borrows are kept for 30 s, in case it had passed the refs on. This limit leaves room for that.
 AFTER_GRACE_S = 60
 
 make = treadle.remote(lambda: os.urandom(SIZE))
 
 
 def assert_stored():
-    """A large put returns before it is stored. What was freed too soon would never come back."""
+    """Waits until the object is stored, which may be after `put` returns. An object that was freed early never is."""
     eventually(lambda: metrics.stored_bytes() >= SIZE)
 
 
@@ -188,15 +188,15 @@ READERS = {
 
 
 def one_of_two_freed(task):
-    """A ref to the first return, which has been freed, and one to the second, which has not."""
+    """Returns a ref to the task's first return, which has been freed, and a ref to its second, which has not."""
     dropped, kept = task.options(num_returns=2).remote()
     treadle.wait([kept])
     # A ref that is pickled by hand is kept for as long as the process that did it lives.
-    smuggler = Keeper.remote()
-    smuggled = treadle.get(smuggler.call.remote(lambda _, refs=[dropped]: pickle.dumps(refs[0])))
-    del smuggler, dropped
+    pickler = Keeper.remote()
+    pickled = treadle.get(pickler.call.remote(lambda _, refs=[dropped]: pickle.dumps(refs[0])))
+    del pickler, dropped
     eventually(lambda: metrics.stored_bytes() < 3 * SIZE, AFTER_GRACE_S)
-    return pickle.loads(smuggled), kept
+    return pickle.loads(pickled), kept
 
 
 @pytest.mark.parametrize("reader", READERS)

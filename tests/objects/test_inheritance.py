@@ -21,11 +21,11 @@ if ON_RAY:
     pytest.skip("treadle_only: on Ray an object is lost with the worker that made it", allow_module_level=True)
 
 from drills.shuffle import Shuffle
-from drills.waiters import pinned
+from drills.waiters import PROMISE_S, pinned
 from faultkit import Fleet
+from support.fleets import connected_fleet
 
-PROMISE_S = 30
-# Either side of the sizes at which a value travels to the caller, stays in its creator's memory, or is stored at once.
+# These sizes cover a value that travels to the caller, one that stays in its creator's memory, and one that is stored.
 SIZES = [10, 3 * KIB, 3 * KIB, 50 * KIB, 2 * MIB]
 
 
@@ -44,7 +44,7 @@ def make_two(size):
 
 
 def every_kind_of_ref(_=None):
-    """Runs in the creator. `EVERY_KIND` is what these refs resolve to."""
+    """Makes refs of every kind, in the worker that is to own them. They resolve to `EVERY_KIND`."""
     puts = [treadle.put(noise(size)) for size in SIZES]
     results = [make.remote(size) for size in SIZES] + make_two.remote(100)
     treadle.wait(results, num_returns=len(results))
@@ -67,18 +67,8 @@ def run(function, *arguments):
     return function(*arguments)
 
 
-@contextlib.contextmanager
-def driving(nodes=3, **options):
-    with Fleet(**options) as fleet:
-        treadle.init(address=fleet.start(nodes)[0].address)
-        try:
-            yield fleet
-        finally:
-            treadle.shutdown()
-
-
 def created_on(node, **options):
-    """A result with every kind of ref inside, and the pid of the worker that created them."""
+    """Returns a result with every kind of ref inside, and the pid of the worker that created those refs."""
     pid, result = pinned(run, node, num_returns=2, **options).remote(lambda: (os.getpid(), every_kind_of_ref()))
     return result, treadle.get(pid)
 
@@ -98,7 +88,10 @@ def kill(pid):
 
 
 def check_every_reader(fleet, result):
-    """A task that reads the result itself is told nothing about the refs inside, unlike one that is passed them."""
+    """Reads the refs in every way.
+
+    A task that is passed the refs gets hints, and one that reads the result does not.
+    """
     reader = pinned(run, fleet.members[1])
     assert treadle.get(reader.remote(resolve, result), timeout=PROMISE_S) == EVERY_KIND
     refs = treadle.get(result)
@@ -121,7 +114,7 @@ def stored_bytes(fleet):
 
 @pytest.mark.parametrize("fault", ["kill the worker", "kill the node", "drain", "timeout", "cancel", "stop the worker"])
 def test_returned_refs_outlive_their_creator(fault, tmp_path):
-    with driving() as fleet:
+    with connected_fleet(3) as fleet:
         node, gate = fleet.members[2], Gate(tmp_path / "gate")
         result, pid = created_on(node)
         if fault == "kill the worker":
@@ -149,8 +142,7 @@ def test_returned_refs_outlive_their_creator(fault, tmp_path):
 
 
 def test_returned_refs_stay_readable_after_a_power_loss_and_then_a_second_death():
-    need(networked=True)
-    with driving(5, networked=True) as fleet:
+    with connected_fleet(5, networked=True) as fleet:
         result, _ = created_on(fleet.members[2])
         fleet.power_off(fleet.members[2].host)
         lost_at = time.monotonic()
@@ -170,7 +162,7 @@ def test_returned_refs_that_were_repaired_after_their_creators_pause_survive_its
         refs = [treadle.put(noise(size)) for size in sizes]
         return treadle.wait(refs, num_returns=len(refs))[0]
 
-    with driving(4, networked=True) as fleet:
+    with connected_fleet(4, networked=True) as fleet:
         _, creators, other, _ = fleet.members
         refs = treadle.get(pinned(put_all, creators).remote())
         creators.freeze()
@@ -183,7 +175,7 @@ def test_returned_refs_that_were_repaired_after_their_creators_pause_survive_its
 
 
 def test_a_worker_that_has_reached_max_calls_exits_and_its_objects_are_freed_with_their_last_ref():
-    with driving() as fleet:
+    with connected_fleet(3) as fleet:
         once = treadle.remote(max_calls=1)(lambda: (os.getpid(), [treadle.put(noise(size)) for size in SIZES]))
         pid, refs = treadle.get(pinned(once, fleet.members[2]).remote())
         await_exit(pid)
@@ -194,7 +186,7 @@ def test_a_worker_that_has_reached_max_calls_exits_and_its_objects_are_freed_wit
 
 
 def test_a_ref_that_was_pending_when_it_was_returned_is_inherited_once_it_is_saved(tmp_path):
-    with driving() as fleet:
+    with connected_fleet(3) as fleet:
         saved, never = Gate(tmp_path / "saved"), Gate(tmp_path / "never")
         creator = pinned(Keeper, fleet.members[2]).remote()
         later = after.options(num_cpus=0)
@@ -215,7 +207,7 @@ def test_refs_that_a_generator_yields_are_inherited():
         for size in SIZES:
             yield [treadle.put(noise(size)), treadle.put(noise(size + 1))]
 
-    with driving() as fleet:
+    with connected_fleet(3) as fleet:
         pid, *items = treadle.get(list(pinned(generate, fleet.members[2]).remote()))
         kill(pid)
         assert resolve(items) == [[noise(size), noise(size + 1)] for size in SIZES]
@@ -223,7 +215,7 @@ def test_refs_that_a_generator_yields_are_inherited():
 
 @pytest.mark.parametrize("first", ["creator", "caller"])
 def test_refs_that_a_worker_returns_on_outlive_both_workers(first):
-    with driving(4) as fleet:
+    with connected_fleet(4) as fleet:
         creator, caller = (pinned(Keeper, node).remote() for node in fleet.members[2:])
         treadle.get(caller.call.remote(lambda kept: kept.append(treadle.get(creator.call.remote(every_kind_of_ref)))))
         pids = treadle.get([creator.pid.remote(), caller.pid.remote()])
@@ -238,7 +230,7 @@ def test_refs_that_a_worker_returns_on_outlive_both_workers(first):
 
 
 def test_a_process_that_had_a_ref_from_the_creator_keeps_it_alive_after_the_caller_has_let_go():
-    with driving() as fleet:
+    with connected_fleet(3) as fleet:
         third, creator = (pinned(Keeper, node).remote() for node in fleet.members[1:])
 
         def share_and_return(_):
@@ -280,7 +272,7 @@ def test_a_shuffle_of_puts_gives_the_right_answer_whenever_one_is_killed(victim)
 
 
 def test_a_paused_caller_delays_readers_of_a_dead_creators_object_but_loses_nothing():
-    with driving(4) as fleet:
+    with connected_fleet(4) as fleet:
         reader, creator, caller = (pinned(Keeper, node).remote() for node in fleet.members[1:])
 
         def share_and_return(_):
@@ -304,7 +296,7 @@ def test_a_paused_caller_delays_readers_of_a_dead_creators_object_but_loses_noth
 
 
 def test_tasks_that_are_passed_a_long_list_of_refs_need_none_of_the_creators():
-    with driving(4) as fleet:
+    with connected_fleet(4) as fleet:
         creators = [pinned(Keeper, node).remote() for node in fleet.members[2:]]
         put_two = lambda _: [treadle.put(noise(KIB)), treadle.put(noise(2 * KIB))]  # noqa: E731
         rows = treadle.get([creator.call.remote(put_two) for creator in creators for _ in range(100)])

@@ -1,4 +1,4 @@
-"""Reading what has spilled: which I/O errors cost a copy, and how much memory a large read may take."""
+"""Reading spilled objects: which I/O errors make a node drop a copy, and how much memory a large read may take."""
 
 import contextlib
 import os
@@ -20,22 +20,16 @@ if ON_RAY:
 from drills import spilled
 from drills.spilled import OVERHEAD, STORE, Maker, noise
 from drills.waiters import pinned
-from faultkit import Fleet, out_of_descriptors
+from faultkit import out_of_descriptors
+from support.fleets import connected_fleet
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
-@contextlib.contextmanager
-def driving(**options):
-    with Fleet(**options) as fleet:
-        treadle.init(address=fleet.start()[0].address)
-        try:
-            yield fleet
-        finally:
-            treadle.shutdown()
-
-
 def spilled_on(holder, count, size):
-    """Only copies, on the disk of a holder whose store has 1 MiB. The first has been read, so the links are open."""
+    """Makes objects whose only copy is on the disk of `holder`, which must have a store of 1 MiB.
+
+    One extra object is read first, so that the links to the holder are already open.
+    """
     maker = pinned(Maker, holder, copies=1).remote()
     refs = [maker.make.remote(seed, size) for seed in range(count + 1)]
     last = maker.make.remote(0, 2 * MIB)
@@ -58,7 +52,7 @@ def read_through(fault, seconds, refs):
 
 
 def test_a_node_with_no_free_descriptor_keeps_its_spilled_copies():
-    with driving() as fleet:
+    with connected_fleet(1) as fleet:
         [holder] = fleet.start(object_store_memory="1MiB")
         refs = spilled_on(holder, 8, 300 * KIB)
         assert read_through(out_of_descriptors(holder.pid), 2, refs) == [noise(seed, 300 * KIB) for seed in range(8)]
@@ -73,7 +67,7 @@ def test_a_disk_whose_reads_fail_for_a_while_keeps_its_copies():
         disk.resume()
 
     need(disk=True)
-    with driving() as fleet:
+    with connected_fleet(1) as fleet:
         disk = fleet.add_disk(64 * MIB)
         [holder] = fleet.start(object_store_memory="1MiB", dir=disk.path / "node")
         refs = spilled_on(holder, 8, 300 * KIB)
@@ -82,8 +76,8 @@ def test_a_disk_whose_reads_fail_for_a_while_keeps_its_copies():
 
 
 @pytest.mark.parametrize("harm", ["deleted", "truncated"])
-def test_a_missing_or_short_spill_file_condemns_its_copy(harm):
-    with driving() as fleet:
+def test_a_missing_or_short_spill_file_makes_the_node_drop_its_copy(harm):
+    with connected_fleet(1) as fleet:
         [holder] = fleet.start(object_store_memory="1MiB")
         refs = spilled_on(holder, 8, 300 * KIB)
         for path in holder.folder.glob("spill/*"):
@@ -101,21 +95,21 @@ def test_a_missing_or_short_spill_file_condemns_its_copy(harm):
     ids=["a task", "a get of small objects", "on the holder", "many readers"],
 )
 def test_no_node_holds_a_large_read_in_its_memory(how, count, size, readers):
-    with driving(object_store_memory=STORE) as fleet:
+    with connected_fleet(1, object_store_memory=STORE) as fleet:
         holder, *others = fleet.start(1 + readers)
         peaks = spilled.read(holder, others or [holder], how, count, size)
         assert max(peaks.holder, peaks.reader) <= STORE + OVERHEAD, peaks
 
 
 def test_many_processes_on_the_holder_read_small_objects_within_its_limit():
-    with driving(object_store_memory=STORE) as fleet:
+    with connected_fleet(1, object_store_memory=STORE) as fleet:
         [holder] = fleet.start()
         peaks = spilled.read(holder, [holder] * 8, "get", 400, 280 * KIB)
         assert peaks.holder <= STORE + OVERHEAD, peaks
 
 
 def test_an_object_far_larger_than_the_credit_is_served_in_ranges():
-    with driving(object_store_memory=STORE) as fleet:
+    with connected_fleet(1, object_store_memory=STORE) as fleet:
         holder, reader = fleet.start(2)
         peaks = spilled.read(holder, [reader], "task", 1, 300 * MIB)
         assert peaks.holder <= STORE + OVERHEAD and peaks.reader <= 300 * MIB + OVERHEAD, peaks
@@ -123,7 +117,7 @@ def test_an_object_far_larger_than_the_credit_is_served_in_ranges():
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_inputs_are_read_again_when_the_worker_that_they_were_streamed_to_is_lost(signal_number):
-    with driving(object_store_memory=STORE) as fleet:
+    with connected_fleet(1, object_store_memory=STORE) as fleet:
         holder, reader = fleet.start(2)
         refs, sums = spilled.spill(holder, 100, 4 * MIB)
         worker = treadle.get(pinned(treadle.remote(lambda: os.getpid()), reader).remote())
@@ -146,10 +140,10 @@ def hold(started, gate, *values):
 
 
 def test_tasks_are_admitted_by_the_size_of_their_inputs():
-    with driving(object_store_memory=STORE, cpus=4) as fleet:
+    with connected_fleet(1, object_store_memory=STORE, cpus=4) as fleet:
         refs, _ = spilled.spill(fleet.members[0], 3, 40 * MIB)
         started, gate = Log(fleet.folder / "started"), Gate(fleet.folder / "gate")
-        # The first is larger than the store. The second adds no object to it, and the third does.
+        # The first task's inputs are larger than the store. The second needs no other object, but the third does.
         tasks = [hold.remote(started, gate, *inputs) for inputs in (refs[:2], refs[:1], refs[2:])]
         started.wait_for(2)
         small = hold.options(num_cpus=0).remote(started, gate)
@@ -165,14 +159,14 @@ def test_a_task_with_large_inputs_can_wait_for_another():
     def outer(value, refs):
         return len(value) + treadle.get(treadle.remote(lambda other: len(other)).remote(refs[0]))
 
-    with driving(object_store_memory=STORE) as fleet:
+    with connected_fleet(1, object_store_memory=STORE) as fleet:
         refs, _ = spilled.spill(fleet.members[0], 2, 50 * MIB)
         assert treadle.get(outer.remote(refs[0], refs[1:]), timeout=60) == 100 * MIB
 
 
 def test_an_actor_goes_elsewhere_when_a_stalled_disk_keeps_its_worker_from_starting():
     need(disk=True)
-    with driving() as fleet:
+    with connected_fleet(1) as fleet:
         disk = fleet.add_disk(64 * MIB)
         [stalled] = fleet.start(dir=disk.path / "node")
         eventually(lambda: len(treadle.nodes()) == 2)

@@ -1,4 +1,4 @@
-"""Stores that fill: spilling, compaction, and running out of room."""
+"""What happens when stores fill up: spilling, compaction, and running out of room."""
 
 import os
 import random

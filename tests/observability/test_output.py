@@ -77,7 +77,7 @@ def test_many_brief_tasks_lose_no_line(job, capsys):
     assert sorted(int(line.split()[-1]) for line in capsys.readouterr().out.splitlines()) == list(range(900))
 
 
-def test_a_flood_is_thinned_and_counted_and_the_log_has_it_all(job, shared_cluster, capsys):
+def test_a_flood_is_rate_limited_and_counted_and_the_log_has_it_all(job, shared_cluster, capsys):
     treadle.get(on("c", speak).remote("\n".join(f"flood {number}" for number in range(50_000))))
     treadle.shutdown()
     out, err = capsys.readouterr()
@@ -103,7 +103,7 @@ def test_workers_that_print_at_once_do_not_tear_each_others_lines(cluster, gate)
     assert len(re.findall(r"^\(chant pid=\d+, node=[\d.:]+\) warp and weft$", log_of(node), re.MULTILINE)) == 40_000
 
 
-def test_the_driver_thins_what_many_workers_send_together(job, capsys):
+def test_the_driver_rate_limits_what_many_workers_send_together(job, capsys):
     short_lived = treadle.remote(max_calls=1)(lambda: print("line\n" * 999, end=""))
     treadle.get([short_lived.remote() for _ in range(60)])
     treadle.shutdown()
@@ -134,7 +134,7 @@ def test_names_and_lines_cannot_control_the_terminal(job, capsys):
     assert out.endswith(") 100% \\x1b]0;title\\x07 \x1b[31mred\x1b[0m\n")
 
 
-def test_a_crashing_workers_last_words_are_shown_or_are_in_its_error(job, capsys):
+def test_a_crashing_workers_last_output_is_shown_or_is_in_its_error(job, capsys):
     @treadle.remote(max_retries=0)
     def crash(number):
         os.write(2, f"last words {number}.\n".encode())

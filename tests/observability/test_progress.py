@@ -1,4 +1,4 @@
-"""`progress` in a terminal and in a notebook, both real."""
+"""Tests `progress` in a real terminal and in a real notebook kernel."""
 
 import contextlib
 import os
@@ -43,7 +43,7 @@ def test_a_terminal_sees_the_bar_move(shared_cluster, gate):
     ):
         os.close(far_end)
         drawn = b""
-        with contextlib.suppress(OSError):  # How a terminal ends.
+        with contextlib.suppress(OSError):  # Reading a terminal fails once its other end is closed.
             while chunk := screen.read(4096):
                 drawn += chunk
                 if b"1/2" in drawn:

@@ -1,4 +1,7 @@
-"""The files in deploy/. The Slurm script runs under Slurm. The others are validated, and their commands run by hand."""
+"""Tests the files in deploy/. The Slurm script runs under Slurm.
+
+The others are validated, and their commands are run.
+"""
 
 import contextlib
 import os
@@ -36,7 +39,7 @@ SlurmdPidFile={folder}/%n.pid
 NodeName=m[1-3] NodeHostname=localhost Port=[7001-7003] CPUs=2
 PartitionName=all Nodes=ALL Default=YES
 """
-# Has a network, a host name and processes of its own, so Slurm is open to nobody and nothing outlives the script.
+# Slurm runs in its own network, host name and pid namespaces, so nobody can reach it, and nothing outlives the script.
 BOX = ["unshare", "--net", "--uts", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SLURM_SESSION = """
 hostname localhost; ip link set lo up

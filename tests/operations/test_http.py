@@ -1,4 +1,4 @@
-"""What a node serves over HTTP, to those with a token and to those with none."""
+"""What a node serves over HTTP, to callers with a token and to callers without one."""
 
 import contextlib
 import json
@@ -18,7 +18,7 @@ pytestmark = [pytest.mark.treadle_only("Treadle's own HTTP server"), pytest.mark
 
 
 def dashboard(*arguments):
-    """The page's origin, and its token."""
+    """Returns the dashboard's origin and its token."""
     origin, _, token = run("dashboard", *arguments).strip().partition("/?token=")
     return origin, token
 

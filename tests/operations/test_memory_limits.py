@@ -1,4 +1,4 @@
-"""A node heeds its control group's limit. The group's files are stand-ins, mounted where only that node sees them."""
+"""A node respects its control group's memory limit. The group's files are fakes that only that node can see."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""Whoever lacks the key, speaks another version or sends nonsense loses that link, and harms nothing else."""
+"""A peer that lacks the key, speaks another version or sends nonsense loses its connection, and harms nothing else."""
 
 import contextlib
 import hmac
@@ -26,7 +26,7 @@ NOISE = random.Random(0).randbytes(MIB)
 
 @pytest.fixture(autouse=True)
 def node(shared_cluster):
-    """The node to abuse. A job attached to it beforehand must not notice."""
+    """The node under attack. A job that was attached to it beforehand must be unaffected."""
     with treadle.init(address=shared_cluster.address):
         ref = treadle.put(NOISE)
         yield shared_cluster.head_node
@@ -160,7 +160,7 @@ def test_silent_connections_leave_the_node_most_of_its_descriptors(node):
     with contextlib.ExitStack() as stack:
         stack.callback(resource.prlimit, node.pid, resource.RLIMIT_NOFILE, before)
         oldest, *_, newest = [stack.enter_context(over_tcp(node)) for _ in range(300)]
-        # It is closed to make room, and so the newest has not yet been closed for their silence.
+        # The oldest is closed to make room. The newest stays open, which shows that no timeout has done the closing.
         assert oldest.recv(1) == b""
         newest.settimeout(1)
         with pytest.raises(TimeoutError):

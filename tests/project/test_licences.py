@@ -21,7 +21,7 @@ CLASSIFIED_AS = {"License :: OSI Approved :: Mozilla Public License 2.0 (MPL 2.0
 
 
 def named_in(expression):
-    """Alternatives too, so that any new name gets looked at."""
+    """Returns every licence that the expression names, including alternatives, so that any new one is reviewed."""
     return set(re.findall(r"[\w.+-]+", expression or "unstated")) - {"AND", "OR", "WITH"}
 
 
@@ -31,7 +31,7 @@ def test_every_crate_that_is_built_in_is_permissive_and_has_its_notice():
     crates = {crate["name"]: crate for crate in notices["shipped_crates"]()}
     assert {"rustls", "pyo3"} <= crates.keys()
     assert [name for name, crate in crates.items() if named_in(crate["license"]) - PERMISSIVE] == []
-    # It is published with no file of its own. That of libmimalloc-sys, from the same repository, goes with it.
+    # mimalloc is published without a licence file. That of libmimalloc-sys, from the same repository, covers it.
     assert {name for name, crate in crates.items() if "\n" not in notices["notice"](crate)} <= {"mimalloc"}
 
 

@@ -1,4 +1,4 @@
-"""A cluster large enough for a grid, on real processes, in which everyone borrows from everyone."""
+"""A cluster of real processes that is large enough to relay messages through a grid, where everyone borrows refs."""
 
 import pickle
 import time
@@ -8,7 +8,6 @@ import pytest
 
 import treadle
 from support import ON_RAY, living_node_ids
-from support.needs import need
 from support.tasks import echo
 
 if ON_RAY:
@@ -16,7 +15,7 @@ if ON_RAY:
 
 from drills import losses
 from drills.waiters import pinned
-from faultkit import Fleet
+from support.fleets import connected_fleet
 from treadle.exceptions import OwnerDiedError
 
 NODES = 72
@@ -38,52 +37,42 @@ def peers_of(node):
     return {remote.partition(":")[0] for _, _, remote, state, *_ in sockets if state == ESTABLISHED}
 
 
-def test_borrowing_from_everyone_needs_few_links_and_survives_a_cut():
-    need(networked=True)
-    with Fleet(networked=True, object_store_memory="64MiB") as fleet:
-        nodes = fleet.start(NODES)
-        treadle.init(address=nodes[0].address)
-        try:
-            lenders = [pinned(Lender, node).remote() for node in nodes]
-            refs = [*map(pickle.loads, treadle.get([it.lend.remote(number) for number, it in enumerate(lenders)]))]
+def test_borrowing_from_everyone_needs_few_links_and_survives_a_partition():
+    with connected_fleet(NODES, networked=True, object_store_memory="64MiB") as fleet:
+        nodes = fleet.members
+        lenders = [pinned(Lender, node).remote() for node in nodes]
+        refs = [*map(pickle.loads, treadle.get([it.lend.remote(number) for number, it in enumerate(lenders)]))]
 
-            def read_among(count):
-                answers = treadle.get([it.read.remote(refs[:count]) for it in lenders[:count]], timeout=30)
-                assert answers == [list(range(count))] * count
+        def read_among(count):
+            answers = treadle.get([it.read.remote(refs[:count]) for it in lenders[:count]], timeout=30)
+            assert answers == [list(range(count))] * count
 
-            read_among(NODES)
-            assert sum(len(peers_of(node)) for node in nodes) < NODES * NODES / 2
+        read_among(NODES)
+        assert sum(len(peers_of(node)) for node in nodes) < NODES * NODES / 2
 
-            fleet.cut_off(nodes[-1])
-            doomed = [it.read.remote(refs[-1:]) for it in lenders[:8]]
-            assert treadle.wait(doomed, num_returns=len(doomed), timeout=30)[1] == []
-            for ref in doomed:
-                with pytest.raises(OwnerDiedError):
-                    treadle.get(ref)
-            read_among(NODES - 1)
+        fleet.cut_off(nodes[-1])
+        doomed = [it.read.remote(refs[-1:]) for it in lenders[:8]]
+        assert treadle.wait(doomed, num_returns=len(doomed), timeout=30)[1] == []
+        for ref in doomed:
+            with pytest.raises(OwnerDiedError):
+                treadle.get(ref)
+        read_among(NODES - 1)
 
-            fleet.heal()
-            time.sleep(losses.HEALS_IN_S)
-            read_among(NODES)
-        finally:
-            treadle.shutdown()
+        fleet.heal()
+        time.sleep(losses.HEALS_IN_S)
+        read_among(NODES)
 
 
-def test_a_node_that_all_others_call_silent_lives_for_the_one_that_hears_from_it():
-    """With so many nodes, that one is seldom among the few with which it gossips."""
-    need(networked=True)
-    with Fleet(networked=True, object_store_memory="64MiB") as fleet:
-        home, *others, parted = fleet.start(NODES)
-        treadle.init(address=home.address)
-        try:
-            lender = pinned(Lender, parted).remote()
-            treadle.get(lender.lend.remote(0))
-            fleet.network.cut([parted.host], [node.host for node in others])
-            until = time.monotonic() + 22
-            while time.monotonic() < until:
-                assert parted.node_id in living_node_ids()
-                time.sleep(0.2)
-            assert fleet.total("peers_given_up_total", others) > 0
-            assert treadle.get(pinned(echo, parted).remote(1), timeout=10) == 1
-        finally:
-            treadle.shutdown()
+def test_a_node_that_others_report_silent_stays_alive_for_the_node_that_hears_it():
+    """With so many nodes, the one that still hears from the partitioned node is seldom among its gossip neighbours."""
+    with connected_fleet(NODES, networked=True, object_store_memory="64MiB") as fleet:
+        _, *others, partitioned = fleet.members
+        lender = pinned(Lender, partitioned).remote()
+        treadle.get(lender.lend.remote(0))
+        fleet.network.cut([partitioned.host], [node.host for node in others])
+        until = time.monotonic() + 22
+        while time.monotonic() < until:
+            assert partitioned.node_id in living_node_ids()
+            time.sleep(0.2)
+        assert fleet.total("peers_given_up_total", others) > 0
+        assert treadle.get(pinned(echo, partitioned).remote(1), timeout=10) == 1

@@ -1,4 +1,4 @@
-"""The main job, small, exactly as an analyst would run it."""
+"""Runs the main job, bench/shuffle.py, at a small size and exactly as a user would run it."""
 
 import json
 import subprocess

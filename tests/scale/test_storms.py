@@ -1,4 +1,7 @@
-"""The storms of bench/storms, small. Only their answers are checked here: their figures depend on the machine."""
+"""Runs the overload benchmarks of bench/storms at a small size.
+
+Only their answers are checked here, because their timings depend on the machine.
+"""
 
 import json
 import pickle
@@ -17,7 +20,7 @@ from support.tasks import after, echo
 pytestmark = pytest.mark.treadle_only("the storms read Treadle's metrics")
 
 STORMS = Path(__file__).parents[2] / "bench" / "storms"
-# Long enough that the extension takes it in parts.
+# A list of this many refs is long enough that the extension handles it in chunks.
 LONG = 40_000
 
 
@@ -34,7 +37,7 @@ LONG = 40_000
         "overload --nodes 2 --seconds 1 --analysts 3 flood hog share",
     ],
 )
-def test_a_storm_gives_no_wrong_answer(command):
+def test_an_overload_benchmark_gives_no_wrong_answer(command):
     name, *arguments = command.split()
     printed = subprocess.run([sys.executable, STORMS / f"{name}.py", *arguments], stdout=subprocess.PIPE).stdout
     assert json.loads(printed.splitlines()[-1])["wrong"] == []

@@ -1,4 +1,6 @@
-"""Workers that are sure to import pyarrow or pandas are forked from a zygote that has, and are otherwise the same."""
+"""A worker that needs pyarrow or pandas is forked from a zygote that has imported them, and is otherwise like any
+other.
+"""
 
 import gzip
 import os
@@ -21,7 +23,10 @@ pytestmark = pytest.mark.treadle_only("Ray starts each worker afresh")
 
 
 def zygote(preloaded):
-    """The process that this worker was forked from. It has loaded Arrow if it should have, and has no other thread."""
+    """Returns the pid of this worker's zygote.
+
+    Checks that it has one thread, and has loaded Arrow only if it should.
+    """
     parent = psutil.Process().parent()
     assert ("libarrow" in Path(f"/proc/{parent.pid}/maps").read_text()) == preloaded
     assert parent.num_threads() == 1
@@ -29,7 +34,7 @@ def zygote(preloaded):
 
 
 def in_new_worker(function, **options):
-    """The function travels by value, as one of a script does, because it is a lambda or is local."""
+    """Runs `function` in a new worker. It must be a lambda or a local function, which is pickled as a script's is."""
     return treadle.get(on("a", treadle.remote(max_calls=1)(function)).options(**options).remote())
 
 

@@ -1,4 +1,4 @@
-"""The edges of the extension's fast paths: where one encoding hands over to another, and how refs are carried."""
+"""The limits of the extension's fast encodings, where one hands over to another, and how refs are encoded."""
 
 import copy
 import gc

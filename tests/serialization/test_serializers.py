@@ -28,7 +28,7 @@ class Colour(enum.Enum):
 
 
 class Guarded:
-    """Cannot be pickled as it is."""
+    """A class that cannot be pickled without a serializer, because it holds a lock."""
 
     def __init__(self, number):
         self.number, self.lock = number, threading.Lock()

@@ -49,7 +49,7 @@ each_library = pytest.mark.parametrize("library", VALUES)
 
 
 def is_valid(arrow_value):
-    """pyarrow itself builds an invalid array for a null struct that has an empty dictionary inside."""
+    """Whether the value is valid. pyarrow itself builds an invalid null struct around an empty dictionary."""
     try:
         arrow_value.validate(full=True)
     except pa.ArrowInvalid:
@@ -77,7 +77,7 @@ def assert_same(copy, value):
 
 
 def stored(value):
-    """A table is encoded alike whether it is a whole value or inside another, and this is the way that shows bytes."""
+    """Returns the bytes of a value as they are stored inside a pickle. A table on its own is encoded the same way."""
     return pickling.dumps(value)
 
 
@@ -128,7 +128,7 @@ def test_returns_whose_schemas_nearly_agree_are_told_apart(values):
 
 
 class Metres(pa.ExtensionType):
-    """It is never registered with pyarrow."""
+    """An extension type that is never registered with pyarrow."""
 
     def __init__(self):
         super().__init__(pa.float64(), "test.metres")
@@ -255,7 +255,7 @@ def test_the_bytes_of_an_arrow_array_depend_only_on_its_rows():
 
 
 def with_garbage(garbage):
-    """Equal values, with this byte wherever a library may leave memory uninitialised."""
+    """Returns the same values for any `garbage`, with that byte wherever a library may leave memory uninitialised."""
     valid, junk = pa.py_buffer(bytes([0b101 | garbage << 3 & 0xFF])), bytes([garbage])
     view = b"\1\0\0\0a" + 11 * junk
     return [

@@ -15,7 +15,7 @@ from support.tasks import echo, on
 
 pytestmark = pytest.mark.usefixtures("job")
 
-LENGTH = 8 * MIB  # Of 8-byte numbers.
+LENGTH = 8 * MIB  # This counts 8-byte numbers.
 
 
 def is_shared(address):

@@ -1,4 +1,4 @@
-"""What the tests share. Workers import this too, so it stays clear of pytest."""
+"""Helpers that the tests share. Workers import this module too, so it does not import pytest."""
 
 import time
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Running the `treadle` command."""
+"""Runs the `treadle` command."""
 
 import json
 import socket
@@ -13,6 +13,7 @@ PORTS_IN_A_RUN = 10
 
 
 def attempt(*arguments):
+    """Runs the command, whether or not it succeeds."""
     return subprocess.run([COMMAND, *map(str, arguments)], capture_output=True, text=True, timeout=100)
 
 
@@ -23,12 +24,14 @@ def run(*arguments):
 
 
 def refusal(*arguments):
+    """Runs a command that must fail, and returns its error message."""
     done = attempt(*arguments)
     assert done.returncode in (1, 2), done.stdout
     return done.stderr
 
 
 def up(*arguments):
+    """Starts a cluster, and returns its address."""
     return run("up", "--cpus=1", *arguments).splitlines()[-1]
 
 
@@ -41,7 +44,7 @@ def foreground(*arguments):
 
 
 def free_ports(count):
-    """The first of a run of ports, below those that the kernel hands out. No other test is given them."""
+    """Reserves `count` consecutive ports below the kernel's ephemeral range, and returns the first."""
     assert count <= PORTS_IN_A_RUN
     used = {link.laddr.port for link in psutil.net_connections()}
     for first in range(10_000, 32_000, PORTS_IN_A_RUN):
@@ -51,7 +54,7 @@ def free_ports(count):
 
 
 def _claim(first):
-    """Takes a name that only one process on the machine can have, until this one ends."""
+    """Reserves a run of ports until this process ends, by binding an abstract socket that is named after it."""
     with socket.socket(socket.AF_UNIX) as claim:
         try:
             claim.bind(f"\0treadle-test-ports-{first}")
@@ -62,4 +65,5 @@ def _claim(first):
 
 
 def ask(command, *arguments):
+    """Runs a command with `--json`, and returns its parsed output."""
     return json.loads(run(command, "--json", *arguments))

@@ -15,7 +15,11 @@ _shared_cluster_is_up = False
 
 @pytest.fixture(autouse=True)
 def _no_leaks() -> Iterator[None]:
-    """Checks after each test, or after the module while its tests share a cluster. Not on Ray, which keeps logs."""
+    """Fails a test that leaves a process or a file behind.
+
+    While a module's tests share a cluster, the check waits until the module ends. It is skipped on Ray, which keeps its
+    logs.
+    """
     yield
     treadle.shutdown()
     if not ON_RAY and not _shared_cluster_is_up:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from hypothesis import strategies as st
 
 MOST_ROWS = 20
-# Longer than the twelve bytes that fit inside a string view, shorter, and empty.
+# These strings are empty, short enough to fit in the twelve bytes inside a string view, or longer than that.
 TEXT = st.text(st.characters(codec="utf-8"), max_size=3) | st.text("aå\0", min_size=10, max_size=30)
 NAMES = st.sampled_from(["a", "b", "", "grå", "with\0nul"])
 METADATA = st.none() | st.dictionaries(st.binary(max_size=3), st.binary(max_size=3), max_size=2)
@@ -54,12 +54,12 @@ def _nested_arrow_type(draw, inner):
 
 
 ARROW_TYPES = st.recursive(st.sampled_from(_FLAT_ARROW_TYPES), _nested_arrow_type, max_leaves=3)
-"""Each is a type, and a strategy for its values."""
+"""Draws an Arrow type, together with a strategy for its values."""
 
 
 @st.composite
 def arrow_arrays(draw, rows=None, types=ARROW_TYPES):
-    """A slice from the middle of a longer array."""
+    """Draws an array that is a slice from the middle of a longer one."""
     (kind, values), before, after = draw(types), draw(st.integers(0, 9)), draw(st.integers(0, 2))
     rows = draw(st.integers(0, MOST_ROWS)) if rows is None else rows
     values = st.none() | values if draw(st.booleans()) else values
@@ -131,7 +131,7 @@ def _pandas_indexes(draw, rows):
 
 @st.composite
 def pandas_values(draw):
-    """A frame or a series that is a slice of a longer one."""
+    """Draws a frame or a series that is a slice of a longer one."""
     rows = draw(st.integers(0, MOST_ROWS))
     columns = draw(st.lists(_pandas_values(rows), max_size=4))
     if len(columns) == 1 and draw(st.booleans()):

@@ -13,7 +13,7 @@ SETTLE_S = 10
 
 
 def processes() -> list[psutil.Process]:
-    """Every other live process that inherited our state folder, however far it has been orphaned."""
+    """Returns every other process that has inherited this one's $TREADLE_HOME, even if its parent has ended."""
     found = []
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):

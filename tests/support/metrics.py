@@ -1,11 +1,11 @@
-"""What the nodes say of themselves at their metrics addresses."""
+"""Reads the nodes' Prometheus metrics."""
 
 import urllib.request
 from collections.abc import Iterable
 
 import treadle
 
-# Heeds no proxy that the environment names.
+# This opener ignores any proxy that the environment names.
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -20,12 +20,12 @@ def scrape(url: str) -> dict[str, float]:
 
 
 def total(*names: str, urls: Iterable[str] | None = None) -> float:
-    """The sum of these metrics over these nodes, or over all."""
+    """Returns the sum of these metrics over the nodes with these URLs, or over all living nodes."""
     return sum(samples[name] for samples in map(scrape, urls or metrics_urls()) for name in names)
 
 
 def stored_bytes(urls: Iterable[str] | None = None) -> float:
-    """Every copy, in memory or on disk."""
+    """Returns the size of all stored copies, in memory and on disk."""
     return total("treadle_store_memory_bytes", "treadle_store_spilled_bytes", urls=urls)
 
 

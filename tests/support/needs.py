@@ -1,6 +1,7 @@
-"""What a fault test needs of the machine, and what happens when the machine lacks it.
+"""Checks that the machine can inject the faults that a test needs.
 
-Such a test is skipped and listed in red at the end of the run (see conftest.py). With CI=true it fails.
+If it cannot, the test is skipped, and is listed in red at the end of the run (see conftest.py). With CI=true, the test
+fails instead.
 """
 
 import os

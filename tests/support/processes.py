@@ -1,10 +1,12 @@
-"""Other processes: whether they live, and drivers that a test can signal."""
+"""Helpers for other processes: checking that one has ended, pausing one, and running a driver that a test talks to."""
 
 import contextlib
+import signal
 import subprocess
 import sys
 import textwrap
 from collections.abc import Iterator, Mapping
+from typing import Any
 
 import psutil
 
@@ -18,8 +20,21 @@ def is_gone(pid: int) -> bool:
         return True
 
 
+@contextlib.contextmanager
+def paused(process: "subprocess.Popen[Any]") -> Iterator[None]:
+    """Stops the process with SIGSTOP during the block."""
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
 class Driver:
-    """A Python program that talks to its test in lines. `say(...)` writes one, apart from whatever else is printed."""
+    """A Python program that talks to its test in lines.
+
+    The program calls `say(...)` to send a line, which `hear` returns. Anything else that it prints is ignored.
+    """
 
     PREFIX = "said: "
     PRELUDE = f"import treadle\ndef say(*words): print({PREFIX!r} + ' '.join(map(str, words)), flush=True)\n"
@@ -54,6 +69,9 @@ def driver(program: str, environment: Mapping[str, str] | None = None) -> Iterat
 
 
 def has_few_spare_stacks(process: psutil.Process) -> bool:
-    """Counts their guard pages. A thread has two stacks, one of them for signals."""
+    """Whether the process has few stacks beyond those of its threads, judging by the stacks' guard pages.
+
+    Each thread has two stacks, one of which is for signals.
+    """
     stacks = sum(each.perms == "---p" and each.size <= 64 << 10 for each in process.memory_maps(grouped=False))
     return stacks <= 2 * process.num_threads() + 6

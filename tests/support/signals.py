@@ -10,12 +10,12 @@ from support import eventually
 
 @dataclass(frozen=True)
 class Log:
-    """Lines that any process may add to."""
+    """A file of lines, to which any process may append."""
 
     path: Path
 
     def add(self, line: object = "") -> int:
-        """Returns how many lines there are now."""
+        """Appends a line, and returns how many lines there are now."""
         with self.path.open("a") as file:
             file.write(f"{line}\n")
         return len(self.lines())
@@ -30,7 +30,7 @@ class Log:
 
 @dataclass(frozen=True)
 class Gate:
-    """Holds up those who reach it until it is opened."""
+    """Blocks every caller of `hold` until `open` is called, and records which processes have called it."""
 
     path: Path
 
@@ -43,7 +43,7 @@ class Gate:
         self.path.with_suffix(".open").touch()
 
     def arrivals(self) -> list[int]:
-        """The process id of each caller of `hold` so far."""
+        """Returns the process id of each caller of `hold` so far."""
         return [int(line) for line in Log(self.path).lines()]
 
     def wait_for(self, count: int = 1) -> list[int]:

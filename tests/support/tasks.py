@@ -34,7 +34,7 @@ def where() -> str:
 
 @treadle.remote
 class Keeper:
-    """Holds a list of whatever it is given."""
+    """An actor that keeps a list of whatever it is given. `call` runs any function on that list, inside the actor."""
 
     def __init__(self, *items: Any) -> None:
         self.items = list(items)
@@ -65,6 +65,6 @@ def on(node: str, remote: Any, **options: Any) -> Any:
 
 
 def stays_pending(*refs: Any) -> bool:
-    """That something does not happen cannot be polled for, so this gives it a moment to go wrong."""
+    """Whether none of these refs becomes ready in half a second. Polling cannot show that something never happens."""
     ready, _ = treadle.wait(list(refs), timeout=0.5)
     return not ready

@@ -1,4 +1,4 @@
-"""Other people's programs, which a machine may not have, and plain HTTP."""
+"""Runs third-party programs, which a machine may not have, and makes plain HTTP requests."""
 
 import contextlib
 import os
@@ -40,7 +40,7 @@ def running(*command, **options):
 
 
 def fetch(url, **options):
-    """The status and the body. The status is 0 if nothing answers."""
+    """Returns the response's status and body. The status is 0 if nothing answers."""
     try:
         with DIRECT.open(urllib.request.Request(url, **options), timeout=20) as response:
             return response.status, response.read().decode()

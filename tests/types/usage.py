@@ -1,6 +1,6 @@
-"""What an editor should make of a user's program. This is never run: `make lint` has mypy check it.
+"""The types that a type checker must infer for a user's program. This is never run: `make lint` has mypy check it.
 
-Each ignored error is a mistake that must be caught, since mypy fails on an ignore that was not needed.
+Each ignored error is a mistake that mypy must catch, since mypy fails on an ignore that was not needed.
 """
 
 from collections.abc import Iterator
