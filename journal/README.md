@@ -20,34 +20,59 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [record-per-task](record-per-task.md) | Keep metadata for each task, not each object. | The driver peaks at 243 MiB, against Ray's 21 GiB. |
 | [no-head-node](no-head-node.md) | No node decides for the others that a node is dead. | A gossip library accused 737 of 900 healthy nodes after a partition. |
 | [re-entrancy](re-entrancy.md) | The core is a state machine that takes no callbacks. | No rival was built. Ray's queued callbacks each waited 5.7 s. |
+| [channels](channels.md) | Exactly-once channels with flow control run end to end, above TCP. | No rival was built. |
 | [readiness-batches](readiness-batches.md) | Notifications are batched as they pile up, with no timer. | 851 packets for a million results, and 0.26 ms against a timer's 10.75 ms for one. |
+| [backpressure](backpressure.md) | A process may have 768 MiB of unfinished tasks. | No rival was built. 1,438,042 tasks fitted. |
+| [security](security.md) | One shared key authenticates every link, and TLS is always on. | No rival was built. Encryption takes 0.18 s of a node's job. |
 
 ## Keeping data safe
 
 | Entry | Decision | What settled it |
 |---|---|---|
 | [second-copy](second-copy.md) | The second replica is the shuffle's first hop. | 5.63 s on 400 nodes, against 10.2 s with a buddy replica. |
+| [reader-checksums](reader-checksums.md) | The process that uses an object verifies its checksum. | No rival was built. It costs 12.5 core-seconds for 1,000 reads of 64 MiB. |
 | [checksum-covers-the-id](checksum-covers-the-id.md) | A checksum also covers the object's id. | A swapped spill file was returned as the wrong object. |
+| [rerun-digests](rerun-digests.md) | A recomputed result counts only if its bytes are the same. | Without the check, readers disagree in 58 of 2,000 simulated runs. |
+| [rerun-nested-refs](rerun-nested-refs.md) | Lineage does not keep nested refs alive. | No rival was built. |
+| [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
+| [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
+| [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
+| [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
 
 ## Detecting and surviving failures
 
 | Entry | Decision | What settled it |
 |---|---|---|
+| [timeouts](timeouts.md) | Suspect at 2 s, give up at 15 s, tell waiters by 20 s, delete after an hour. | They follow from a harmless pause of 10 s and a promise of 30 s. |
 | [failure-detector](failure-detector.md) | There is one failure detector, between nodes. | False suspicions on a starved machine fell from up to 326 to at most 1. |
+| [local-liveness-override](local-liveness-override.md) | A node believes its own evidence over gossip, and tells nobody else. | Refuting the gossip failed tasks on three other nodes after 15.6 s. |
 | [silence-never-kills](silence-never-kills.md) | Only proof of death, or an hour, deletes anything. | One dropped connection ended a healthy job after 10 s. |
+| [driver-failover](driver-failover.md) | A driver tries one node of each machine in turn. | With five nodes on a dead machine, a driver never moved. |
+| [slow-driver-links](slow-driver-links.md) | Bytes that are still arriving count as a sign of life. | A put of 4 MiB at 8 Mbit/s never finished, and now takes about 9 s. |
 | [one-deadline](one-deadline.md) | A waiter is told 20 s after its source was last good. | 8 s of detection and 22 s of rerun missed the promise of 30 s. |
+| [read-deadlines](read-deadlines.md) | A deadline belongs to the obstacle, not to each waiter. Replaced. | Queued tasks were told after 18.3 s, and not up to 58.1 s. |
 | [transient-losses](transient-losses.md) | A loss that may be temporary is never a task's result. | A job survives a driver's pause of 60 s. One of 20 s used to fail it. |
-| [transfer-progress](transfer-progress.md) | TCP's own counters show which links lose packets. | A lossy node adds at most 3.6 s to a job. It used to stall one for over 90 s. |
+| [final-losses](final-losses.md) | A loss is final only when every node has reported. | The alternative gave a false final error in the simulator. |
+| [transfer-progress](transfer-progress.md) | TCP's own counters show which links lose packets. | A lossy node that does not host the driver adds 1.5 to 3.6 s to a job. It used to stall one for over 90 s. |
 | [slow-machines](slow-machines.md) | A node tests its own speed, and slow transfers are hedged. | A slow node adds 2.8 s to a job, against 12.3 s. |
 | [disk-monitor](disk-monitor.md) | One monitor judges a disk by its progress. | The old allowance passed 30 s with over 240 MiB of I/O outstanding. |
+| [actor-leases](actor-leases.md) | An actor runs under a lease of 13 s from its owner. | Without it, the simulator finds two live instances of an actor. |
+| [starting-actors](starting-actors.md) | An actor that is starting on a silent node waits for that node. | Starting it elsewhere ran a constructor twice in 7 of 10,000 simulated runs. |
 
 ## Networking
 
 | Entry | Decision | What settled it |
 |---|---|---|
+| [relays](relays.md) | Beyond 64 nodes, messages to far nodes go through a relay. | A driver's node has 127 heartbeat peers, and not 3,999. |
+| [relayed-small-reads](relayed-small-reads.md) | Reads under 1 MiB go through relays too. | A job that failed with 45% of each core taken ends in 40 to 54 s. |
+| [probe-throttling](probe-throttling.md) | Probes between processes are throttled. Replaced. | A starved job failed three times before, and ended in 38 to 43 s after. |
+| [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. | A simulated job that failed after 18 s ends in 8.5 s. |
+| [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. | Reads that failed now take 10.3 to 11.0 s. |
+| [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
+| [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |
 | [drivers-machine](drivers-machine.md) | A busy driver's packets share writes, and its node gets no work. | 1,423 writes against 3,518, in the simulator. |
 
 ## Scheduling
@@ -55,7 +80,12 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Entry | Decision | What settled it |
 |---|---|---|
 | [placement](placement.md) | Owners push tasks to nodes, and nodes do not pull them. | Tasks of 1 ms take 1.55 times the ideal, against 1.98. |
+| [column-affinity](column-affinity.md) | Readers stay in the grid column that has their inputs. | Nodes had 175 peers where the grid needs about 46. |
+| [fan-out-limit](fan-out-limit.md) | Very short tasks go to only as many nodes as their owner can feed. | The owner sends 13,692 packets, against 93,499. |
+| [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
+| [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |
+| [reservations](reservations.md) | A large task reserves CPUs as they come free. | No rival was built. Such a task used to starve. |
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. | The slowest of ten jobs takes 20 to 25 s, against 29 s. |
 
 ## Memory and disk
@@ -63,21 +93,36 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Entry | Decision | What settled it |
 |---|---|---|
 | [store-memory](store-memory.md) | Buffers come from a pool of small pages. | Fresh huge pages fill at 0.45 GiB/s, against 2.7 GiB/s. |
+| [shared-memory-files](shared-memory-files.md) | Large values live in memory files, which are reused. | 4,040 MiB/s, against 2,380 MiB/s. |
+| [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
+| [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
+| [pending-task-size](pending-task-size.md) | Pending tasks share or defer their input lists. | 371 bytes for a task, and 451 against 627 with arguments. |
+| [tombstones](tombstones.md) | A dead process costs one bit, and dead drivers are never forgotten. | About 2,000 names fit in 66 slots. |
+| [thread-stacks](thread-stacks.md) | Threads that come in bursts get stacks of 16 MiB. | 12 stacks remain after a burst, against 26 and 29. |
 
 ## The cost of a task
 
 | Entry | Decision | What settled it |
 |---|---|---|
 | [object-refs](object-refs.md) | Refs are hidden from Python's garbage collector. | 4 million refs take 0.40 s to make, against 3.02 s. |
+| [submission-queue](submission-queue.md) | Submitting a task does not take the owner's lock. | At least 272,000 tasks a second, against at most 178,000. |
+| [node-task-table](node-task-table.md) | A node's table of tasks is laid out for the CPU cache. | The node's CPU time fell from at least 1.78 s to at most 1.14 s. |
+| [pinning-long-lists](pinning-long-lists.md) | A long list of refs pins whole records. | The driver's CPU time fell from 3.7 to 2.2 s. |
 | [shuffle-of-puts](shuffle-of-puts.md) | Small puts share blocks, and equal lists of refs share pins. | The workers' CPU time fell from 59 to 49 s. |
+| [inbound-priority](inbound-priority.md) | Reads overtake an owner's backlog of messages. | Small gets take about 180 ms in a flood, and used to take seconds. |
+| [spin-before-sleep](spin-before-sleep.md) | A waiter spins for 250 µs when cores are idle. | 8,740 round trips a second, against 4,370. |
+| [parallel-gather](parallel-gather.md) | Inputs are gathered on I/O threads, outside the event loop. | The job takes 2.7 s on one node, against 3.6 s. |
 
 ## Python
 
 | Entry | Decision | What settled it |
 |---|---|---|
+| [zygote](zygote.md) | Workers are forked from a process that has one thread. | No rival was built. 835 actors start in a second, against Ray's 32. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
 | [worker-output](worker-output.md) | A worker reads its own output pipes. | No rival was built. An empty task takes 10.6 µs, against 10.5 µs. |
+| [function-ids](function-ids.md) | A function's id includes a digest of its pickle. | A mutual recursion takes 1.0 s, against 9.4 s with the first version. |
+| [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
 | [dask](dask.md) | A Dask shuffle uses tasks with many returns. | TPC-H runs 3.5 times as fast as on `dask.distributed`. |
@@ -87,6 +132,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Entry | Decision | What settled it |
 |---|---|---|
 | [simulator](simulator.md) | A deterministic simulator runs the real state machines. | It finds all seven planted bugs within 2,000 seeds. |
+| [simulator-budget](simulator-budget.md) | Waiting has its own budget of events, earned each second. | It catches a planted burst in 7 of 8 seeds, against none. |
 | [strict-simulator](strict-simulator.md) | The simulator judges an error by what really happened. | The old core fails 618 of 5,000 seeds, and the new one 3. |
 | [strict-check](strict-check.md) | The black-box check allows only the promised exceptions. | One loose excuse had been used 468 times in a run that passed. |
 | [unlisted-excuses](unlisted-excuses.md) | Every excuse that the promises do not list is removed. | Six of them had hidden bugs. |
@@ -95,6 +141,19 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 
 | Log | What it holds |
 |---|---|
+| [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |
+| [everyday-operations](runs/everyday-operations.md) | Rates of tasks, calls, puts and gets, against Ray's on the same machine. |
+| [other-shapes](runs/other-shapes.md) | Thirteen jobs that are unlike the main one. |
+| [footprint](runs/footprint.md) | Memory, disk and processes, against their limits. |
+| [scale](runs/scale.md) | What broke on 40, 100 and 400 machines, and on 10,000 simulated nodes. |
+| [storms](runs/storms.md) | A million waits, 50,000 readers of one object, and other overloads. |
+| [faults](runs/faults.md) | What each fault costs the main job, and the bugs that those trials found. |
+| [black-box-check](runs/black-box-check.md) | Every run of the fault-injection check up to 2f282e7, and every finding. |
+| [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
+| [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
+| [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
+| [attacks](runs/attacks.md) | 22 attacks by someone who does not have the key. |
+| [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 
 ## Words that the entries use
 
@@ -107,14 +166,16 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Load | The load average of a machine that other work was also using. |
 | Node, worker, driver | A node is the daemon that stores objects and runs tasks in worker processes. The driver is the user's program. |
 | Owner, record | The process that creates a future is its owner. A record is the owner's metadata for all the results of one task. |
-| Borrower, hold | A borrower has a ref that another process owns. A hold is the reference count that it registers with the owner. |
+| Borrower, lender | A borrower has a ref that another process owns, and registers that reference with the owner. A lender is the process that passed the ref on. |
 | Holder, replica | A holder is a node that stores a replica, or copy, of an object. |
 | Segment, stripe | A segment is one buffer with all of a task's results. A stripe is a range of them that is replicated to one node. |
 | Grid, row, column | Nodes are laid out in a square. A node sends stripes along its row, and a reader fetches from its column. |
 | Waiter | A `get`, a `wait`, a queued task or an actor's call that needs an object. |
 | Suspect, given up on | The failure detector's verdicts after 2 s and 15 s of silence. |
 | Partial partition | Some pairs of nodes cannot reach each other, while other nodes reach both sides. |
+| Link, heal | A link is a connection between two processes. A partition *heals* when the network works again. |
 | Tick | One firing of a node's or an owner's timer, which happens every 250 ms. |
+| `quick` build | The Cargo profile for development, which is optimised less than a release build. |
 | Seed | The number that decides everything in one run of the simulator. It replays only at the same commit. |
 | Excuse | A rule by which a checker accepts an error as one that the [promises](../docs/promises.md) allow. |
 | Promise 1 to 7 | The numbered promises in [docs/promises.md](../docs/promises.md). |

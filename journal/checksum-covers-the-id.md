@@ -2,12 +2,13 @@
 
 ## The problem
 
-A piece's checksum covered only its own bytes. An intact piece in another object's place was therefore believed. We
-confirmed that by copying one spill file over another of the same size: at 2f282e7 `get` returned the wrong object with no
-error (`test_a_spill_file_with_another_objects_bytes_is_not_believed`). A bug that shifted a list of pieces by one would have
-gone unnoticed in the same way.
+An object's [checksum](reader-checksums.md) covered only its own bytes, so an intact object in another object's place
+was believed. We confirmed that by copying one spill file over another of the same size: at 2f282e7, `get` returned the
+wrong object with no error. A bug that shifted a list of pieces by one would have gone unnoticed in the same way.
 
 ## The options
+
+Only the last option was built (7874189). The costs below were worked out, and not measured.
 
 | Option | Cost in the main job, which has 4 million pieces |
 |---|---|
@@ -15,14 +16,25 @@ gone unnoticed in the same way.
 | Check ids only on the node, when it reads from disk. | Nothing, but memory, the wire and the node's own bookkeeping stay uncovered. |
 | **XOR a hash of the id into the checksum, and send each task one hash of its whole list of inputs.** | One addition and one multiplication for each piece that is read. No piece grows. |
 
-Only the last was built. A reader computes the checksum of the bytes that it has, and XORs that with the stored one. If the
-piece is intact, what remains is the hash of its id. The reader folds those hashes in order, and compares the result with
-the one that it expects. Damage, a wrong piece and a wrong order all change the result.
+## The choice
 
-The fold is a polynomial, and an id's hash is its record's hash plus its index. So a node computes the expected value for a
-reducer that takes the same index from 2,000 records in constant time, from two numbers that it keeps with the table.
+A reader computes the checksum of the bytes that it has, and XORs that with the stored one. If the piece is intact, what
+remains is the hash of its id. The reader folds those hashes in order, and compares the result with the one that it
+expects. Damage, a wrong piece and a wrong order all change the result.
 
-## What it does not cover
+The fold is a polynomial, and an id's hash is its record's hash plus its index. So a node computes the expected value
+for a reducer that takes the same index from 2,000 records in constant time, from two numbers that it keeps with the
+reducers' shared input list.
 
-The attempt is not part of the hash, because a rerun must produce the same checksums as the attempt that it replaces.
-Copies are still stored and asked for by attempt.
+The attempt's number is not part of the hash, because a rerun must produce the same checksums as the attempt that it
+replaces. Replicas are still stored and requested by attempt.
+
+## Wrong guesses
+
+None was recorded, beyond the gap that is described above.
+
+## Measuring it again
+
+```sh
+pytest -k test_a_spill_file_with_another_objects_bytes_is_not_believed
+```

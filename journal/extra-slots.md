@@ -1,4 +1,4 @@
-# CPUs are a limit between jobs too
+# A fixed pool of extra slots, so that CPUs are a limit between jobs too
 
 ## The problem
 
@@ -14,28 +14,26 @@ out-of-memory kills where one job caused none. Idle workers had the same flaw: e
 | A hard limit, as in Ray (not built) | 8 | waits an hour |
 | One extra worker for each job, let in more slowly on a crowded node (the old rule) | 26 to 44 here, and growing with the jobs | 3 ms |
 | A fixed pool of extra slots, first come, first served (not built) | 12 | waits an hour, once four long tasks have taken the pool |
-| **A fixed pool, half of it closed to tasks that may be long** (`node/scheduling/extra_slots.rs`) | 10, or 11 if they were thought short | 3 ms |
+| **A fixed pool, half of it closed to tasks that may be long** (45b4b38) | 10, or 11 if they were thought short | 3 ms |
 
 The two that were not built fail one of the two requirements by construction. Stopping a long task with a signal would
 free its CPU but not its memory, which is what was killing workers.
 
+## The choice
+
 The chosen rule rests on the owner's estimate of each function's run time, which every batch already carried.
 
-- A function that has never run may be long, so it can have only the open half of the pool. Its first result reclassifies it.
+- A function that has never run may be long, so it can have only the open half of the pool. Its first result
+  reclassifies it.
 - An estimate can be wrong for forty jobs at once, since they run the same script. So the last slot goes only to a very
-  short function whose name holds no other slot.
-- A task that is known to be long takes an extra slot only when no regular slot has changed hands for as long as it would take.
-  While jobs are taking turns, extra workers would end nothing sooner.
-- A holder that has run for 100 ms takes the next regular slot that comes free, ahead of the queue.
+  short function, and only if no function of the same name holds another extra slot.
+- A task that is known to be long takes an extra slot only when no regular slot has changed hands for as long as it
+  would take. While jobs are taking turns, extra workers would end nothing sooner.
+- A task in an extra slot that has run for 100 ms takes the next regular slot that comes free, ahead of the queue.
 - All jobs share the room for idle workers: one for each job, and one more for each CPU.
 
-A first version made every estimated task wait while regular slots were changing hands. A 50 ms function could then wait
-for forty other jobs' turns. Its wait is now capped at 100 ms. The same version gave no extra slot to a job that had any
-task running on the node, so a job with one long task lost its own short function behind other jobs' tasks.
-
-## The figures
-
-A release build on four cores of a quiet machine; three runs of each, old and new in turn. The tasks sleep.
+We measured a release build on four cores of a quiet machine, with three runs of the old and the new code in turn. The
+tasks sleep.
 
 | `bench/cpu_limit.py` | Old | New |
 |---|---|---|
@@ -52,15 +50,24 @@ kills in a real group. One job alone would peak at about 1,650 MiB, so other job
 Tasks that only sleep are now slower beside other jobs, which is the price of a real limit: the forty jobs ended in 42 s
 against 21. Such tasks should ask for less than a CPU.
 
+### What is left
+
+- A function's first call cannot be known to be short. It waits its turn if long tasks hold the open half of the pool.
+- Four differently named functions that all turn from very short to long fill a pool of four until one of them ends.
+- A job's own tasks start in order, so its short function does not pass its own queued long tasks.
+- A task that wakes from `get` does not wait for its CPU. While that overcommits the node, long tasks get fewer extra
+  slots.
+
+## Wrong guesses
+
+A first version made every estimated task wait while regular slots were changing hands. A 50 ms function could then wait
+for forty other jobs' turns. Its wait is now capped at 100 ms. The same version gave no extra slot to a job that had any
+task running on the node, so a job with one long task lost its own short function behind other jobs' tasks.
+
+## Measuring it again
+
 ```sh
 python bench/cpu_limit.py --watch 15
 python bench/cpu_limit.py --seconds 3600 --watch 8 --misjudged
 python bench/cpu_limit.py --jobs 6 --cpus 4 --mib 400 --tasks 4 --seconds 1.5
 ```
-
-## What is left
-
-- A function's first call cannot be known to be short. It waits its turn if long tasks hold the open half of the pool.
-- Four differently named functions that all turn from very short to long fill a pool of four until one of them ends.
-- A job's own tasks start in order, so its short function does not pass its own queued long tasks.
-- A task that wakes from `get` does not wait for its CPU. While that overcommits the node, long tasks get fewer extra slots.

@@ -2,21 +2,21 @@
 
 ## The problem
 
-Until 123c4e5 a node probed every *process* that it depended on, over that process's own channel. Three things followed.
+Until 123c4e5 a node probed every *process* that it depended on, over that process's own channel. That had three
+effects.
 
-- **Probes grew with pairs of processes,** so four throttles were added to thin them ([crossings.md](crossings.md)).
-- **Heartbeats, relays and other frames each "vouched" for a silent channel** for 5 or 6 s, and that time was added to the 15 s before
-  giving up. With TCP dropped and UDP passing, a node was suspect after 8 s and given up on after 21 s. The 22 s allowed for a rerun were
-  counted from the suspicion. Reading the code gave a worst case of 32 s. On real processes a waiter was told after 30.3 s.
-- **Nobody watched a worker that was only running a task.** One worker that was stopped with SIGSTOP hung the main job for good.
+- **Probes grew with pairs of processes,** so four throttles were added to thin them
+  ([probe-throttling.md](probe-throttling.md)).
+- **Heartbeats, relays and other frames each counted as signs of life for a silent channel** for 5 or 6 s, and that time
+  was added to the 15 s before giving up. With TCP dropped and UDP passing, a node was suspect after 8 s and given up on
+  after 21 s. The 22 s allowed for a rerun were counted from the suspicion. Reading the code gave a worst case of 32 s.
+  On real processes a waiter was told after 30.3 s.
+- **Nobody watched a worker that was only running a task.** One worker that was stopped with SIGSTOP hung the
+  [main job](main-job.md) for good.
 
-## The design
+## The options
 
-A node pings its own processes over their links. It probes each *node* that it depends on every 2 s, unless acknowledgements have just
-shown a round trip, and the reply says how the processes that it asked about are. A probe takes the route that messages take. A party is
-given up on 15 s after its last round trip, whatever else is heard. Heartbeats and local health only decide when it becomes suspect.
-
-Only this design was built. These alternatives were weighed on paper.
+Only one design was built (123c4e5). These alternatives were weighed on paper.
 
 | Alternative | Why not |
 |---|---|
@@ -27,18 +27,28 @@ Only this design was built. These alternatives were weighed on paper.
 | Kill a frozen worker | It may own objects or be an actor, and a debugger looks the same as a fault. |
 | Time a worker that is still starting | On a starved machine every start is slow, and replacing them adds load. The zygote reports a stopped child instead. |
 
-Probes that pass through a relay wait for the next tick and share one frame for each link. So a node sends at most four such frames a
-second on a link, however many far nodes it watches. That replaced the thinning of probes.
+## The choice
 
-## A frozen worker
+A node pings its own processes over their links. It probes each *node* that it depends on every 2 s, unless
+acknowledgements have just shown a round trip, and the reply says how the processes that it asked about are. A probe
+takes the route that messages take. A node or process is given up on 15 s after its last round trip, whatever else is
+heard. Heartbeats and *local health*, which is the observer's estimate of its own trouble as in Lifeguard, only decide
+when it becomes suspect.
 
-A busy worker is pinged after 0.5 s without a frame, and is suspect 2 s later. Its native thread answers, so a task that holds the GIL for
-17 s runs once. The node frees the worker's slot and tells each task's owner, which starts a backup attempt if the task may be retried.
-After 15 s the attempt is written off, so a task with no retry fails then. A frozen actor is left alone, and its calls stay queued.
-After 15 s its node tells its owner, and the callers' waiters get an error that is not final until it answers again.
+Probes that pass through a relay wait for the next tick and share one frame for each link. So a node sends at most four
+such frames a second on a link, however many far nodes it watches. That replaced the throttling of probes.
 
-The main job (2,000 x 2,000) on 12 local nodes, with one busy worker stopped at a random moment and never resumed. Other work shared the
-machine, so undisturbed runs took from 2.4 to 7.9 s, and each trial is compared with the run just before it.
+### A frozen worker
+
+A busy worker is pinged after 0.5 s without a frame, and is suspect 2 s later. Its native thread answers, so a task that
+holds the GIL for 17 s runs once. The node frees the worker's slot and tells each task's owner, which starts a
+speculative attempt if the task may be retried. After 15 s the attempt is abandoned, so a task with no retry fails then.
+A frozen actor is left alone, and its calls stay queued. After 15 s its node tells its owner, and the callers' waiters
+get an error that is not final until it answers again.
+
+We ran the main job (2,000 x 2,000) on 12 local nodes, with one busy worker stopped at a random moment and never
+resumed. Other work shared the machine, so undisturbed runs took from 2.4 to 7.9 s, and each trial is compared with the
+run just before it.
 
 | | Seconds added, in five trials |
 |---|---|
@@ -46,12 +56,11 @@ machine, so undisturbed runs took from 2.4 to 7.9 s, and each trial is compared 
 | 49c6d24 | -0.6, 2.3, -0.2, 3.9, 1.9 |
 | The same, with the other changes to failure handling up to af06759 and a little beyond | 1.3, 2.1, 3.2, 3.8, 0.4 |
 
-To measure it again: `python bench/faults.py freeze-a-worker --nodes 12 --repeats 5`.
+### False alarms on a starved machine
 
-## False alarms on a starved machine
-
-The risk was that healthy nodes would be given up on once heartbeats no longer added 6 s. These are runs of `--form puts` at size 1,000,
-taken in turn, on cores that other work also used. Nothing fails in them, so every suspicion is false.
+The risk was that healthy nodes would be given up on once heartbeats no longer added 6 s. These are runs of
+`--form puts` at size 1,000, taken in turn, on cores that other work also used. Nothing fails in them, so every
+suspicion is false.
 
 | | Code | Result | Suspicions | Peers given up on |
 |---|---|---|---|---|
@@ -61,20 +70,28 @@ taken in turn, on cores that other work also used. Nothing fails in them, so eve
 | | 49c6d24 | **failed three times** | 18,083, 23,353, 14,143 | 58, 125, 86 |
 | | af06759, one run | right, in 37 s | 0 | 0 |
 
-So the new detector raises far fewer false alarms, but it did not by itself save the job at 65 nodes to a core. We did not find out whether
-the peers that were given up on there were nodes or workers. The run that passed also has saved objects outliving their workers, which
-removes most of the borrowing. To measure it again: `python bench/starved.py --nodes 130 --cores 2`.
+So the new detector raises far fewer false alarms, but it did not by itself save the job at 65 nodes to a core. We did
+not find out whether the peers that were given up on there were nodes or workers. The run that passed also has saved
+objects outliving their workers, which removes most of the borrowing.
 
-An idle node costs what it did: 0.17 and 0.26% of a core, against 0.18 and 0.24% beside it. Eight nodes with 200 idle actors, which are now
-pinged every 2 s, took 5.7 and 6.0% of a core, against 5.4 and 5.5%.
+An idle node costs what it did before: 0.17 and 0.26% of a core, against 0.18 and 0.24% for the old code beside it.
+Eight nodes with 200 idle actors, which are now pinged every 2 s, took 5.7 and 6.0% of a core, against 5.4 and 5.5%.
 
-## What we got wrong
+## Wrong guesses
 
-- **We first used one measure of silence for everything.** The last round trip can be 2 s older than the fault, so a cut of 8 s looked like
-  one of 10 s and sent reads through the owner's node. A staged case caught it. Deadlines now count from the last round trip, and steering
-  counts from the last sign of any kind.
-- **We hoped that local health would be one number.** It is one component, updated once a tick, but its callers need three readings: an
-  ordered level, whether many nodes are late together, and how long most have been silent. An isolated node must stop dialling strangers
-  within seconds, while reading round a partition must wait out a harmless pause, and neither implies the other.
-- **The sweep of known owners once a minute is still needed.** The news of a death can be lost, and a vanished machine sends none. The sweep
-  now costs one probe for each node, and not one for each process.
+- **We first used one measure of silence for everything.** The last round trip can be 2 s older than the fault, so a
+  partition of 8 s looked like one of 10 s and sent reads through the owner's node. A scripted test caught it. Deadlines
+  now count from the last round trip, and the choice of a route or a replica counts from the last sign of any kind.
+- **We hoped that local health would be one number.** It is one component, updated once a tick, but its callers need
+  three readings: an ordered level, whether many nodes are late together, and how long most have been silent. An
+  isolated node must stop connecting to new peers within seconds, while the [proxy fetch](proxy-fetch.md) must wait out
+  a harmless pause, and neither implies the other.
+- **The sweep of known owners once a minute is still needed.** The news of a death can be lost, and a vanished machine
+  sends none. The sweep now costs one probe for each node, and not one for each process.
+
+## Measuring it again
+
+```sh
+python bench/faults.py freeze-a-worker --nodes 12 --repeats 5
+python bench/starved.py --nodes 130 --cores 2
+```

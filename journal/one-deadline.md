@@ -1,22 +1,18 @@
 # One deadline for waiters
 
-**The problem.** Six clocks decided when a waiter was told of a loss: 18 s of misses for each reader, of which the first read counted
-for at most 14; the same for each pair of nodes; 22 s for a rerun; 26 s for misses followed by a rerun; and 18 s for a stalled disk.
-Each began when its cause was *detected*, so slow detection used up the 30 s unseen. With TCP dropped and heartbeats passing, 8 s of
-detection and 22 s of rerun already missed the promise. And while a holder was only suspect no clock could run out, so a link that
-flapped told nobody.
+## The problem
 
-## The rule
+Six clocks decided when a waiter was told of a loss. Each reader was allowed 18 s of failed reads (*misses*), of which
+its first read counted for at most 14 s, and each pair of nodes was allowed 18 s too. A rerun had 22 s, misses followed
+by a rerun had 26 s, and a stalled disk had 18 s. Each clock began when its cause was *detected*, so slow detection used
+up the 30 s unseen. With TCP dropped and heartbeats passing, 8 s of detection and 22 s of rerun already missed the
+promise. And while a holder was only suspect no clock could run out, so a link that flapped told nobody.
 
-A waiter is told 20 s after its source was last known to be good (`owner/faults/availability.rs`, 25d7715). The failure detector and
-the disk monitor report that moment, so the time that detection takes no longer matters. A copy on a stalled disk counts like a copy
-on a silent node. Only this design was built. [faults.md](faults.md) has the measurements that ruled out a clock for each waiter.
+## The options
 
-**Why 20 s.** The owner cannot tell a slow read from a stuck one, so a reader that is reading at the deadline is told when that read
-misses, up to 8 s later. `timing.rs` asserts that this ends before 29 s, and that every other path ends before 25 s. The price is that a
-rerun has about 4 s less than before. That costs less than it did, since [the error is no longer final](transient-losses.md).
-
-Seconds until the last of 300 waiters was told, in single runs. The earlier figures are from [faults.md](faults.md).
+Only one design was built (25d7715), and it is compared with the old code in single runs.
+[read-deadlines.md](read-deadlines.md) has the measurements that had already ruled out a clock for each waiter, and is
+the source of the earlier figures below. The table gives the seconds until the last of 300 waiters was told.
 
 | Fault | Before | Now |
 |---|---|---|
@@ -24,28 +20,47 @@ Seconds until the last of 300 waiters was told, in single runs. The earlier figu
 | The same, at the end of a long get | 20.2 | 15.2 to 16.4 |
 | A partition that the owner does not see: tasks, calls | 18.1 to 18.6 | 19.2 to 19.5 |
 
-A figure can be under 15 s, or under 20 s, because a source is last known to be good a little before the fault. To measure again, run
-`.venv/bin/pytest -rP tests/test_faults.py -k far_off` as root.
+A figure can be under 15 s, or under 20 s, because a source is last known to be good a little before the fault.
 
-## What the rule did not remove
+## The choice
+
+A waiter is told 20 s after its source was last known to be good. The [failure detector](failure-detector.md) and the
+[disk monitor](disk-monitor.md) report that moment, so the time that detection takes no longer matters. A replica on a
+stalled disk counts like a replica on a silent node.
+
+The deadline is 20 s because the owner cannot tell a slow read from a stuck one, so a reader that is reading at the
+deadline is told when that read misses, up to 8 s later. The compiler checks that this ends before 29 s, and that every
+other path ends before 25 s. The price is that a rerun has about 4 s less than before. That costs less than it did,
+since [the error is no longer final](transient-losses.md).
+
+A long `get` checks ahead for lost objects that it has yet to read. That check moved from the Python extension into the
+core, where a scripted test runs it.
+
+### Losses by stripe
+
+The [stricter simulator](strict-simulator.md) showed that a loss was declared for a whole record when one of its stripes
+had no copy. Pieces that were intact, even on the reader's own node, were reported lost for good. Since 96a1e7f only
+that stripe is lost. Shared input lists still know only records, so while any record is partly lost, each task's inputs
+are checked one by one before it is sent.
+
+### What is left
+
+- Nobody looks for a partition that the owner cannot see on behalf of tasks whose nodes are all busy with other work.
+- An actor's call whose input fails its checksum, with no other copy in reach just then, failed for good, because later
+  calls might have run by then. Since 9bc4697 it waits in its turn.
+
+## Wrong guesses
 
 We had hoped to keep no state for readers. Three things remain.
 
-- **A reader keeps its own outage.** A disk that stalls for 15 s and then gives a damaged copy has been "good" in between, and only
-  the reader knows that the object never was. The rerun that follows inherits the reader's start.
-- **One miss counts for at most 15 s.** A borrower may go to holders that died an hour ago, and must have time to ask the owner.
+- **A reader times its own outage.** A disk that stalls for 15 s and then gives a damaged copy has been "good" in
+  between, and only the reader knows that the object never was. The rerun that follows inherits the reader's start.
+- **One miss counts for at most 15 s.** A borrower may go to holders that died an hour ago, and must have time to ask
+  the owner.
 - **A partition between two nodes has its own clock,** because the owner sees both sides as healthy.
 
-A long get's look-ahead moved from the Python extension into the core (`owner/faults/look_ahead.rs`), where a staged test runs it.
+## Measuring it again
 
-## Losses by stripe
-
-The simulator's stricter ledger showed that a loss was declared for a whole record when one of its stripes had no copy. Pieces that
-were intact, even on the reader's own node, were reported lost for good. Since 96a1e7f only that stripe is lost. Tables of inputs still
-know only records, so while any record is partly lost, each task's inputs are checked one by one when it is reviewed.
-
-## Still open
-
-- Nobody looks for a hidden partition on behalf of tasks whose nodes are all busy with other work.
-- An actor's call whose input fails its checksum, with no other copy in reach just then, fails for good. Later calls may have run by
-  then, so it cannot be sent again in its turn.
+```sh
+pytest -rP -k far_off    # as root
+```

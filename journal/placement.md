@@ -1,19 +1,25 @@
-# Placing tasks, or letting nodes ask
+# Owners push tasks to nodes
 
-**The problem.** An owner that places its own tasks works from a picture that is always a little old, and knows nothing
-of other jobs until a node says that it is full. A slow node, or forty owners at once, might make that picture wrong
-often enough that it would be better for idle nodes to ask for work. We built both.
+## The problem
 
-- **Placing** (`owner/placing/placement.rs`, kept). A node is sent enough to cover the round trip: three long tasks a slot, or
-  hundreds of brief ones. Tasks that wait there are recalled when another node is idle.
-- **Asking** (commit `bb078b6`, removed by the next). An owner tells nodes that it has tasks. A node with an idle slot
-  asks the job that is using least, and gets one long task or 3 ms of brief ones, those near their inputs first. A job
-  with nothing running on a node is asked after 10 ms anyway.
+An owner that places its own tasks works from a picture that is always a little old, and knows nothing of other jobs
+until a node says that it is full. A slow node, or forty owners at once, might make that picture wrong often enough that
+it would be better for idle nodes to ask for work.
+
+## The options
+
+We built both designs.
+
+- **Placing,** or push scheduling. The owner sends a node enough tasks to cover the round trip: three long tasks for
+  each slot, or hundreds of very short ones. It recalls tasks that are waiting on one node when another node is idle.
+- **Asking,** or pull scheduling (bb078b6, removed by 3c929fd). An owner tells nodes that it has tasks. A node with an
+  idle slot asks the job that is using it least, and gets one long task or 3 ms of short ones, starting with those whose
+  inputs are near. A job with nothing running on a node is asked after 10 ms anyway.
 
 `bench/placement.py` runs tasks that burn a known amount of CPU on 32 nodes of one CPU. Its figures are multiples of the
 time that they would take if no slot were ever idle. The slow node is stopped for 90 ms in every 100. These are medians
-(ranges) of three runs of release builds, taken in turns on a virtual machine of 32 cores that ran nothing else but whose
-host was busy. Drivers and nodes use the same cores, so 1 is out of reach.
+(ranges) of three runs of release builds, taken in turns on a virtual machine of 32 cores that ran nothing else but
+whose host was busy. Drivers and nodes use the same cores, so 1 is out of reach.
 
 | | Placing | Asking |
 |---|---|---|
@@ -34,16 +40,29 @@ host was busy. Drivers and nodes use the same cores, so 1 is out of reach.
 | A recursive tree, seconds | **0.46** (0.35-0.47) | 0.60 (0.56-0.62) |
 | Empty tasks a second | 69,000 (63,000-71,000) | **102,000** (99,000-112,000) |
 
-**We kept placing.** Asking leaves a slot idle for a round trip before every task, which is a quarter more time for tasks
-of a millisecond, and it bought nothing in the two cases that it was meant for. With forty jobs it was also less even:
-some finished long before the rest.
+## The choice
 
-**The wrong guess** was that asking would win beside a slow node, since it strands one task there where placing strands
-three. In stages the two are level. What a stage waits for is presumably the task that has already started, which neither
-design takes back.
+We kept placing. Asking leaves a slot idle for a round trip before every task, which is a quarter more time for tasks of
+a millisecond, and it bought nothing in the two cases that it was meant for. With forty jobs it was also less even: some
+finished long before the rest.
 
-**Asking won once**, for empty tasks on many nodes. It always sends a full handful, whereas placing tops a node up by
-whatever has just ended, so its messages are probably smaller. Waiting for room for a handful is the thing to try there.
+Asking won once, for empty tasks on many nodes. It always sends a full batch, whereas placing tops a node up by however
+many tasks have just ended, so placing's messages are probably smaller. The thing to try there is to wait until a node
+has room for a full batch.
 
 A node could ask a task or two ahead to hide the round trip. We did not build that: it would hold the same queue that
 placing does, and need the same recalls.
+
+## Wrong guesses
+
+We guessed that asking would win beside a slow node, since it strands one task there where placing strands three. For a
+job in stages, the two are level. What a stage waits for is presumably the task that has already started, which neither
+design takes back.
+
+## Measuring it again
+
+Run this here, and at bb078b6:
+
+```sh
+python bench/placement.py
+```

@@ -1,0 +1,77 @@
+# Log: the early searches of the simulator
+
+[simulator.md](../simulator.md) describes the simulator. These searches used its first rules, which
+[were later made stricter](../strict-simulator.md).
+
+| Commit | Seeds | Result |
+|---|---|---|
+| d7cf199 | 0 to 99,999 | All passed, with 7.9 million tasks, 15.1 million values read and 255,023 faults. The search took 403 s on 10 threads of a busy machine. |
+| af2c178 | The same | **Seven failed,** although the first 10,000 had passed. |
+| e7bd029 | The same | All 100,000 passed. |
+| cd729a2 | The same | All 100,000 passed. |
+
+Four of the seven showed that a driver with no node was given a ref to a generator's item that never came to exist. Two
+showed that a driver which one node took for dead was ignored by that node for ever. One showed that an actor whose
+creator was cancelled just after claiming its name kept its callers waiting.
+
+Seeds from 1,000,000,000 up are biased. Their programs pass refs from process to process, and the processes that pass
+them are killed during a partition or a pause.
+
+Some limits are reached only by large jobs: budgets, credits, the lengths of lists, and the size of the grid. We shrank
+those by hand to two or three items, and ran 90,000 seeds. That found three of the bugs below, and none in the limits
+themselves.
+
+## The bugs that the searches found
+
+### With no fault at all
+
+- A membership list that arrived in the same turn as a tick made a task with node affinity "unschedulable".
+- `kill(no_restart=False)` started the new instance while the old one was still taking calls.
+
+### In replication
+
+- A node that was cut off one way reported results of which it had the only copy, and the owner acknowledged them.
+- A rerun that needed a freed piece marked the whole record lost, the pieces with two good copies included.
+- A repair passed on a spilled copy unchecked. Two copies on one machine stayed there after another machine came back.
+- A draining node had four bugs. It left with its copies when the other nodes were merely silent. It could commit a put
+  after saying goodbye. Its refusals of copies were counted as "no room". And it waited for tasks that could run only on
+  it, and which were therefore waiting for it.
+- A task that found no room was retried on the same node until its retries ran out, and an actor's call was run again.
+
+### In handling silence
+
+- A driver took any frame for an answer, so it never noticed a node that it could hear and not reach.
+- A driver that moved kept its old node's opinion that the new one was silent, and never placed a task again.
+- An idle worker kept a stale "given up" verdict, and failed its next task's read of a healthy owner.
+- A driver that had been taken for dead went from node to node for ever, with its waiters unanswered.
+- A driver whose node died before sending the membership list had nowhere to go. A large put that was made while the
+  driver had no node stayed pending.
+- A stalled disk was waited for twice over, which took more than 30 s.
+
+### In the lifetimes of objects and processes
+
+- An abandoned attempt's children were cancelled although others held their results.
+- Objects that had been passed to an attempt on a silent node were freed after 30 s, and that node then came back.
+- A subscription made just as its owner's node died was never dropped.
+- A worker whose job ended as it started was sent a task without the job's settings.
+
+### Two more, found while tuning the driver
+
+- A reader's wait for a rerun was not counted towards its deadline: see [read-deadlines](../read-deadlines.md).
+- A dead borrower's 30 s of grace ran out while the owner's node was paused, with the next borrower's registration
+  waiting in that node. So a live object was freed. The first fix still let a receiver that was itself out of touch for
+  all 30 s find the object freed. [The borrow barrier](../borrow-barrier.md) replaced it.
+
+## What the checker once accepted
+
+Each of these began as a failing seed, and was taken for a limit of the design. Most were bugs, and
+[the checker has since been rewritten](../strict-simulator.md) without them.
+
+- A rerun, and a small value read after its owner died, may hold refs that have been freed. They give a lost error.
+- A driver whose TCP link is reset, and who is then unheard for 10 s, is taken for dead. It is told so.
+- A drain ends the actors and owning workers that are still there after 30 s.
+- A stalled disk behind a full store counts as a full disk.
+- Each fault starts a waiter's 30 s again.
+- Corruption is found only when a copy is read, so corruption and any later failure count as two failures at once.
+- A call that is retried on the same instance has had its turn, and may run after later ones. A constructor that was
+  abandoned may still run; its instance never takes a call.
