@@ -7,6 +7,7 @@ import enum
 import fractions
 import logging
 import threading
+import types
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -206,3 +207,29 @@ def test_a_generator_may_change_a_class_between_its_returns():
             yield kind()
 
     assert treadle.get(make.remote()[1]).version == 2
+
+
+@pytest.mark.parametrize("hook", ["__reduce__", "__getstate__", "serializer"])
+def test_several_returns_whose_reducers_fill_one_shared_array_each_keep_their_own_state(hook):
+    @treadle.remote(num_returns=3)
+    def make():
+        scratch = np.zeros(50_000)
+
+        def fill(row):
+            scratch[:] = row.number
+            return scratch
+
+        hooks = {
+            "__reduce__": {"__reduce__": lambda row: (types.SimpleNamespace, (), {"cells": fill(row)})},
+            "__getstate__": {"__getstate__": lambda row: {"cells": fill(row)}},
+            "serializer": {},
+        }
+        kind = type("Row", (), hooks[hook])
+        if hook == "serializer":
+            register_serializer(kind, serializer=fill, deserializer=lambda cells: types.SimpleNamespace(cells=cells))
+        rows = [kind() for _ in range(3)]
+        for number, row in enumerate(rows):
+            row.number = number
+        return rows
+
+    assert [row.cells[-1] for row in treadle.get(make.remote())] == [0, 1, 2]

@@ -60,13 +60,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._chunks: list[bytes] = []
         self._buffers: list[pickle.PickleBuffer] = []
         self._tables: tables.Reducer | None = None
+        # The classes of the objects in the present value, apart from builtin ones and those of the table libraries.
+        self._kinds: set[type] = set()
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
-    def parts(self, value: object) -> list[Any]:
-        """Returns the value's pickle, followed by its out-of-band buffers."""
+    def parts(self, value: object, *, is_one_of_several: bool = False) -> list[Any]:
+        """Returns the value's pickle, followed by its out-of-band buffers.
+
+        The buffers of several values are all written after the last value has been pickled. A user's own reducer may
+        fill the same array for each value, so the buffers of a value that has such a reducer are copied now.
+        """
         try:
             self.dump(value)
+            if is_one_of_several and self._buffers and any(map(_has_python_reducer, self._kinds)):
+                self._buffers[:] = [pickle.PickleBuffer(bytes(buffer.raw())) for buffer in self._buffers]
             return [b"".join(self._chunks), *self._buffers]
         except (TypeError, pickle.PicklingError) as error:
             raise SerializationError(
@@ -82,6 +90,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.globals_ref.clear()
         self._chunks.clear()
         self._buffers.clear()
+        self._kinds.clear()
         self._tables = None
 
     def continue_from(self, start: PickledClass) -> None:
@@ -99,10 +108,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
                 return reduced
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
+            self._kinds.add(kind)
             return reducer(obj)
         if str(kind.__module__).startswith(tables.LIBRARIES):
             self._tables = self._tables or tables.Reducer()
             return self._tables.reduce(obj)
+        self._kinds.add(kind)
         return NotImplemented
 
 
@@ -152,6 +163,13 @@ class DefinitionPickler(_Pickler):
         return reduced
 
 
+def _has_python_reducer(kind: type) -> bool:
+    """Whether pickling an instance of this class runs code that a user may have written."""
+    hooks = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__getnewargs_ex__")
+    is_registered = kind in serializers or kind in copyreg.dispatch_table
+    return is_registered or any(type(getattr(kind, name, None)) is FunctionType for name in hooks)
+
+
 def _is_importable(definition: type | FunctionType) -> bool:
     """Whether cloudpickle is sure to pickle this class or function by its name. False leaves the choice to it."""
     module = getattr(definition, "__module__", None)
@@ -187,7 +205,7 @@ def pickle_parts(
             classes[kind] = PickledClass.of(kind)
         if (start := classes[kind]) is not None:
             pickler.continue_from(start)
-    parts = pickler.parts(value)
+    parts = pickler.parts(value, is_one_of_several=classes is not None)
     idle.append(pickler)
     return parts
 
