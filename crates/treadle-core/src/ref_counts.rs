@@ -1,4 +1,5 @@
-//! A count for each index of a record, kept as runs: 2,000 refs that are made and dropped in order cost one entry.
+//! A reference count for each index of a record, stored as runs of equal counts. So 2,000 refs that are made and
+//! dropped in order cost one entry.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,14 +17,16 @@ struct Run {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RefCounts(Runs);
 
-/// Runs ascend, do not overlap, have no zero count, and differ in count where they touch.
+/// The runs are in ascending order and do not overlap. No run has a zero count, and runs that touch have different
+/// counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 enum Runs {
     #[default]
     None,
     One(Run),
-    /// By their ends. A tree, since refs that are dropped in no order leave a run for every few of them.
-    #[expect(clippy::box_collection, reason = "every record has a tally, and few have a tree")]
+    /// The runs, keyed by their ends. They need a tree, because refs that are dropped in random order leave a run for
+    /// every few refs.
+    #[expect(clippy::box_collection, reason = "every record has counts, and few have a tree")]
     Many(Box<BTreeMap<u32, Run>>),
 }
 
@@ -32,15 +35,17 @@ impl RefCounts {
         matches!(self.0, Runs::None)
     }
 
+    /// Adds one to the count of each index in the range.
     pub fn add(&mut self, indices: Range<u32>) {
         self.change(indices, |count| count + 1);
     }
 
-    /// Stops at zero.
+    /// Subtracts `amount` from the count of each index in the range. A count that would become negative becomes zero.
     pub fn subtract(&mut self, indices: Range<u32>, amount: u32) {
         self.change(indices, |count| count.saturating_sub(amount));
     }
 
+    /// Whether any index in the range has a count above zero.
     pub fn overlaps(&self, indices: Range<u32>) -> bool {
         self.ending_from(indices.start + 1).next().is_some_and(|run| run.start < indices.end)
     }
@@ -49,7 +54,7 @@ impl RefCounts {
         self.overlaps(index..index + 1)
     }
 
-    /// Whether every one of these has a count.
+    /// Whether every index in the range has a count above zero.
     pub fn covers(&self, indices: Range<u32>) -> bool {
         let mut reached = indices.start;
         for run in self.ending_from(indices.start + 1) {
@@ -65,14 +70,14 @@ impl RefCounts {
         self.ending_from(0).map(|run| (run.start..run.end, run.count))
     }
 
-    /// The indices that have a count here and none in `other`.
+    /// Returns the indices that have a count here and none in `other`.
     pub fn without(&self, other: &RefCounts) -> Vec<Range<u32>> {
         let mut rest = self.clone();
         other.runs().for_each(|(indices, _)| rest.subtract(indices, u32::MAX));
         rest.support()
     }
 
-    /// The indices that have a count.
+    /// Returns the indices that have a count above zero.
     pub fn support(&self) -> Vec<Range<u32>> {
         let mut support: Vec<Range<u32>> = Vec::new();
         for (indices, _) in self.runs() {
@@ -94,7 +99,7 @@ impl RefCounts {
     }
 
     fn change(&mut self, indices: Range<u32>, change: impl Fn(u32) -> u32) {
-        // Runs that merely touch the range are taken too, so that they can merge with it.
+        // Runs that only touch the range are rebuilt too, so that they can merge with it.
         let old: SmallVec<[Run; 4]> =
             self.ending_from(indices.start).take_while(|run| run.start <= indices.end).collect();
         let mut rebuilt = SmallVec::<[Run; 4]>::new();

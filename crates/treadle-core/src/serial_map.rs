@@ -1,5 +1,6 @@
-//! A map for keys that come and go in the order of their serials, as tasks do. Neighbouring serials hash to
-//! neighbouring buckets, so a map that has outgrown the cache misses once for several of them.
+//! A hash map for keys that are inserted and removed roughly in the order of their serial numbers, as tasks are.
+//! Consecutive serials hash to neighbouring buckets, so a map that has outgrown the CPU's cache misses once for several
+//! keys.
 
 use std::hash::{BuildHasherDefault, Hasher};
 
@@ -7,7 +8,8 @@ use rustc_hash::FxHasher;
 
 const NEIGHBOURS: u64 = 8;
 
-/// The last `u64` in a key is taken for a serial. The order of iteration replays.
+/// The last `u64` in a key is taken to be its serial. The hasher has no random seed, so a simulated run replays
+/// exactly.
 #[expect(clippy::disallowed_types, reason = "its hasher has no random seed")]
 pub(crate) type SerialMap<K, V> = std::collections::HashMap<K, V, BuildHasherDefault<SerialHasher>>;
 

@@ -1,4 +1,4 @@
-//! Why there is no value.
+//! The reasons why an object has no value: its task failed, or the object was lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,71 +8,61 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{NodeId, ObjectId, RecordId};
 use crate::protocol::wire::Blob;
 
+/// The error that `get` raises in place of an object's value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
     /// The task raised this exception, as Python encoded it.
     Raised(Blob),
-    WorkerCrashed {
-        reason: String,
-    },
+    /// The worker's process ended while it was running the task, and the task had no retry left.
+    WorkerCrashed { reason: String },
+    /// The node that was running the task was lost, and the task had no retry left.
     NodeDied(NodeId),
-    Cancelled {
-        task: RecordId,
-    },
+    /// The user cancelled `task`, which is this object's task or a task that it depends on.
+    Cancelled { task: RecordId },
+    /// The task ran for longer than this timeout.
     TimedOut(Duration),
-    /// The task, or else `actor`, is tied to a node that is gone, or can never run it.
-    Unschedulable {
-        actor: Option<RecordId>,
-        reason: String,
-    },
-    /// `cause` is the exception, if the constructor raised one.
-    ActorDied {
-        actor: RecordId,
-        reason: String,
-        cause: Option<Blob>,
-    },
+    /// The task is tied to a node that is gone or can never run it. If `actor` is set, it is that actor which is so
+    /// tied.
+    Unschedulable { actor: Option<RecordId>, reason: String },
+    /// The actor has ended for good. `cause` is the exception, if the actor's constructor raised one.
+    ActorDied { actor: RecordId, reason: String, cause: Option<Blob> },
     /// The call may or may not have run, and will not be sent again. The actor may take later calls.
-    ActorUnavailable {
-        actor: RecordId,
-        reason: String,
-    },
-    /// Too few nodes have room for the copies of what this one made, in their stores or on their disks.
-    NoRoom {
-        node: NodeId,
-    },
+    ActorUnavailable { actor: RecordId, reason: String },
+    /// Too few nodes have room, in their stores or on their disks, for the replicas of the result that `node` made.
+    NoRoom { node: NodeId },
     /// The stream ended before this item.
     EndOfStream,
-    /// `object` is this object, or an input or an actor that its task needed.
-    Lost {
-        object: ObjectId,
-        cause: Loss,
-    },
+    /// An object cannot be read. `object` is the object that was asked for, or an input or actor that its task needed.
+    Lost { object: ObjectId, cause: Loss },
 }
 
 impl Failure {
-    /// Any other failure is a task's recorded outcome, and counts as ready.
+    /// Whether this is a loss. Any other failure is a task's recorded outcome, and `wait` counts it as ready.
     pub fn is_loss(&self) -> bool {
         matches!(self, Self::Lost { .. })
     }
 
-    /// Whether this is a loss that may pass. Such a failure is never recorded as an outcome, and a later read may succeed.
+    /// Whether this is a loss that may be temporary. Such a failure is never recorded as an outcome, and a later read
+    /// may succeed.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Lost { cause, .. } if !cause.is_final())
     }
 }
 
+/// The reason why an object cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Loss {
+    /// The object's owner died, and no other process inherited the object.
     OwnerDied,
     /// The owner does not answer, and may yet come back.
     OwnerSilent,
-    /// Every copy has been destroyed, and the object cannot be computed again.
+    /// Every replica has been destroyed, and the object cannot be computed again.
     NoCopy,
-    /// No copy can be reached, and computing the object again is taking too long.
+    /// No replica can be reached, and computing the object again is taking too long.
     RerunTooSlow,
-    /// A copy may still exist, but its node is silent, its disk has stalled, or the reader is partitioned from it.
+    /// A replica may still exist, but its node is silent, its disk has stalled, or the reader is partitioned from it.
     Unreachable,
-    /// Its owner knew of no holder, and let it go.
+    /// The object's owner knew of no reference to the object, and freed it.
     Freed,
     /// The object is an actor whose process or node does not answer.
     ActorSilent,
@@ -81,7 +71,7 @@ pub enum Loss {
 }
 
 impl Loss {
-    /// Whether waiting cannot help.
+    /// Whether the loss is permanent, so that waiting cannot help.
     pub fn is_final(self) -> bool {
         matches!(self, Self::OwnerDied | Self::NoCopy | Self::Freed)
     }
@@ -96,7 +86,7 @@ impl Loss {
 pub struct Interruption {
     pub object: ObjectId,
     pub cause: Loss,
-    /// Differs each time that a loss is raised, and stays the same when that exception is passed on.
+    /// Identifies one raising of the loss. It stays the same when that exception propagates from task to task.
     pub occurrence: u64,
 }
 

@@ -1,4 +1,5 @@
-//! What crosses one link. A link may drop frames when it breaks; channels make up for that, end to end.
+//! The frames that can be forwarded across the cluster. Each variant means the same as the [`Frame`] variant of that
+//! name.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,41 +13,50 @@ use crate::protocol::wire::Blob;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Frame {
-    /// Passed on by nodes until it reaches its addressee.
+    /// From any endpoint to any other: carries a channel's messages and acknowledgements. Nodes forward a packet until
+    /// it reaches its addressee.
     Packet(Packet),
-    /// From the node that saw `owner` die, to a party that has dealt with it.
+    /// From the node that saw `owner` die, to an endpoint that has exchanged packets with `owner`. It has no answer. A
+    /// process that receives its own id here has been declared dead.
     OwnerDied { owner: OwnerId, to: Endpoint },
-    /// From an owner to its node, once a beat while it depends on anyone: how are these?
+    /// From a process to its node, once in each heartbeat interval while the process depends on any peer: asks the
+    /// node's failure detector to watch these endpoints. Answered by `HealthReport`.
     WatchRequest { watching: Vec<Endpoint> },
-    /// The answer to a pulse. Those not listed are fine.
+    /// From a node to one of its processes, in answer to `WatchRequest`. Endpoints that are not listed are healthy.
     HealthReport(HealthReport),
-    /// The same, sent unasked because it has changed. So it does not show that the node hears its owner.
+    /// From a node to one of its processes, unasked, when the last report has become out of date. Unlike
+    /// `HealthReport`, it does not show that the node can hear the process.
     HealthChanged(HealthReport),
-    /// From a node to one of its processes that has said nothing for a while. The answer is `Receiving`.
+    /// From a node to one of its processes that has sent nothing for a while. Answered by `KeepAlive`.
     Ping,
-    /// Either way between a process and its node, at most once a beat: your bytes are arriving. On a slow link or a
-    /// starved machine, a ping or an answer can be stuck behind a long frame for minutes, and this stands in for it.
+    /// Between a process and its node, in either direction, at most once in each heartbeat interval: says that the
+    /// other side's bytes are arriving. On a slow link or a starved machine, a ping or its answer can be stuck behind a
+    /// long frame for minutes, and this frame counts as the answer.
     KeepAlive,
-    /// From a node to its drivers, once a tick while it cannot reach the rest of the cluster properly. They move to
-    /// another node if they can.
+    /// From a node to its drivers, on each tick while the node cannot reach the rest of the cluster properly. The
+    /// drivers move to another node if they can. `is_degraded` means that the node's transfers with some peer are
+    /// failing.
     NodeIsolated { is_degraded: bool },
-    /// From a driver to its node, or the other way if it was stopped: the job is over.
+    /// From a driver to its node when the driver shuts down, or from a node to a driver whose job was stopped. It means
+    /// that the job is over, and has no answer.
     Goodbye,
-    /// From one node to another, which is to pass it on to `node`. If the parcel is from a process, packets for that
-    /// process are to be written to its node at most once in `interval` (`node/routes/fan_out.rs`).
+    /// From one node to a relay node, which is to forward `routed_frame` to `node`. If that frame is from a process,
+    /// packets for the process are to be written to its node at most once in `interval`, so that they share writes.
     Relay { node: NodeId, routed_frame: RoutedFrame, interval: Duration },
-    /// The answer, when that node seems to be out of reach, and when it is back.
+    /// From a relay node to the nodes that send through it: says that `node` seems to be out of the relay's reach, or
+    /// that it can be reached again.
     RelayStatus { node: NodeId, status: RelayStatus },
-    /// From one node to another, perhaps through a third: I send to you over a link of my own, so do likewise.
+    /// From one node to another, perhaps through a relay: says that `from` sends to the receiver over a direct link, so
+    /// the receiver should do the same. It has no answer.
     UseDirectLink { from: NodeId },
-    /// From one node to another: filler that shows whether full-size packets get through on this lane. With `echo`, the
-    /// receiver sends one back.
+    /// From one node to another: padding that shows whether full-size packets get through on this lane. If `echo` is
+    /// set, the receiver answers with a `TestTransfer` of its own.
     TestTransfer { lane: Lane, echo: bool, padding: Blob },
-    /// From one node to another: all the failure detector's probes and replies that are to cross this link just now.
+    /// From one node to another: all of the failure detector's probes and replies that are due to cross this link.
     Probes(Vec<Probe>),
 }
 
-/// A failure detector's probe, or the reply to one. A node passes on a probe that is addressed to another.
+/// A failure detector's probe, or the reply to one. A node forwards a probe that is addressed to another node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub from: NodeId,
@@ -56,12 +66,13 @@ pub struct Probe {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ProbeBody {
-    /// Are you there, and how are these processes of yours?
+    /// Asks whether the addressed node is alive, and how these processes of that node are. Answered by `Reply`.
     Request(Vec<OwnerId>),
+    /// Answers `Request`, with a report on each process that was asked about.
     Reply(Vec<(OwnerId, ProcessReport)>),
 }
 
-/// What a node says of one of its own processes.
+/// A node's report on one of its own processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProcessReport {
     Answering,
@@ -70,10 +81,12 @@ pub enum ProcessReport {
     Dead,
 }
 
+/// Whether a relay node can reach a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RelayStatus {
     Open,
-    /// It is `affects_many` if several others are being told the same.
+    /// The relay cannot reach the destination. `affects_many` means that the relay is telling several other nodes the
+    /// same.
     Blocked {
         affects_many: bool,
     },
@@ -98,7 +111,7 @@ impl From<RoutedFrame> for Frame {
 }
 
 impl RoutedFrame {
-    /// Only a packet has one.
+    /// Returns the endpoint that sent the frame. Only a packet names its sender.
     pub(crate) fn sender(&self) -> Option<Endpoint> {
         if let Self::Packet(packet) = self { Some(packet.from) } else { None }
     }
@@ -118,14 +131,15 @@ impl RoutedFrame {
     }
 }
 
+/// Lists the unhealthy endpoints among those that a process watches.
 pub type HealthReport = Vec<PeerHealth>;
 
-/// What a node's failure detector concludes about a party that is not healthy.
+/// A node's failure detector's conclusion about an endpoint that is not healthy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerHealth {
     pub endpoint: Endpoint,
     pub health: Health,
-    /// How long ago the party was last known to be good. It is a duration because the receiver has another clock.
+    /// How long ago the endpoint was last known to be healthy. It is a duration because the receiver has another clock.
     pub silent_for: Duration,
 }
 
@@ -138,7 +152,8 @@ impl Frame {
         }
     }
 
-    /// Whether it is part of a transfer, as opposed to the probes and acknowledgements that even idle nodes exchange.
+    /// Whether the frame is part of a transfer, as opposed to the probes and acknowledgements that even idle nodes
+    /// exchange.
     pub fn carries_data(&self) -> bool {
         match self {
             Self::Packet(packet) | Self::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => {
@@ -149,24 +164,28 @@ impl Frame {
     }
 }
 
-/// Between two nodes each lane has its own connection, so that gigabytes never stand in front of a small message.
+/// One of the two connections between a pair of nodes. Large payloads take the bulk lane, so that gigabytes never queue
+/// in front of a small message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Main,
     Bulk,
 }
 
+/// The unit that a channel sends, acknowledges and retransmits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub from: Endpoint,
     pub to: Endpoint,
     pub lane: Lane,
-    /// How many packets with messages came before this one.
+    /// The number of packets with messages that the sender sent on this channel before this packet.
     pub sequence: u64,
-    /// How many packets with messages the sender has taken from the addressee.
+    /// A cumulative acknowledgement: the number of packets with messages that the sender has received in order from the
+    /// addressee.
     pub acknowledged: u64,
     pub flags: PacketFlags,
-    /// Shared with the sender, which keeps them until they are acknowledged.
+    /// The messages are shared with the sending channel, which keeps them until they are acknowledged. A packet without
+    /// messages carries only the acknowledgement and the flags.
     pub messages: Option<Arc<Vec<Message>>>,
 }
 
@@ -178,10 +197,10 @@ impl Packet {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacketFlags {
-    /// Answer at once.
+    /// Asks the receiver to answer at once.
     pub probe: bool,
-    /// This answers a probe.
+    /// Marks the packet as the answer to a probe.
     pub answer: bool,
-    /// Something was dropped: send again all that is not acknowledged.
+    /// Reports a gap in the sequence, and asks the receiver to retransmit every unacknowledged packet.
     pub resend: bool,
 }

@@ -1,4 +1,4 @@
-//! Who and what: one type for each kind of name.
+//! The ids of nodes, processes, jobs, objects and attempts. Each kind of id has its own type.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// One run of one node. A node that restarts has a new id, so nothing said of the old one is believed of the new.
+/// Identifies one run of one node. A node that restarts has a new id, so nothing that was known about the old run is
+/// applied to the new one.
 ///
-/// The top bits name the machine, so that anyone can tell from two ids whether they fail together.
+/// The top bits identify the machine, so two ids show whether their nodes can fail together.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeId([u8; 8]);
 
-/// As one word. Derived, it would be hashed as a slice of any length.
+/// Hashes the id as one word. A derived implementation would hash it as a slice of any length, which is slower.
 impl Hash for NodeId {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -21,7 +22,7 @@ impl Hash for NodeId {
     }
 }
 
-/// The order of its bytes, without the call to `memcmp` that deriving it would cost.
+/// Orders ids by their bytes, without the call to `memcmp` that a derived implementation would make.
 impl Ord for NodeId {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -55,11 +56,12 @@ impl NodeId {
     }
 }
 
-/// One Python process. `home` is where it first attached: a worker dies with that node, a driver may move on.
+/// Identifies one Python process, which is a driver or a worker. `home` is the node to which the process first
+/// attached. A worker dies with that node, but a driver may move to another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OwnerId {
     pub home: NodeId,
-    /// Odd for drivers, even for workers.
+    /// The number is odd for a driver and even for a worker.
     pub number: u32,
 }
 
@@ -72,7 +74,7 @@ impl OwnerId {
         Self { home, number: nth << 1 }
     }
 
-    /// Among its home's drivers, or among its workers.
+    /// The process's position among its home node's drivers, or among that node's workers.
     pub fn nth(self) -> u32 {
         self.number >> 1
     }
@@ -82,13 +84,13 @@ impl OwnerId {
     }
 }
 
-/// A driver and every worker that runs for it.
+/// Identifies a job, which is a driver and every worker that runs for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobId {
     pub driver: OwnerId,
 }
 
-/// Either end of a channel or a link.
+/// A node or a process, as one end of a channel or a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Endpoint {
     Node(NodeId),
@@ -107,13 +109,13 @@ impl From<OwnerId> for Endpoint {
     }
 }
 
-/// The objects that become ready together: a task's returns, one item of a stream, or a run of puts.
-/// A task, and an actor, go by the id of the record that they were submitted with.
+/// Identifies a record, which is a group of objects that become ready together: a task's returns, one item of a stream,
+/// or a run of puts. A task or an actor is identified by the id of the record that it was submitted with.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordId {
     pub owner: OwnerId,
     pub serial: u64,
-    /// Zero, except for the items that a streaming task yields, which count from one, and for a run of puts.
+    /// This is zero, except for a run of puts and for the items that a streaming task yields, which count from one.
     pub item: u32,
 }
 
@@ -125,7 +127,7 @@ impl RecordId {
         self.item == Self::RUN_OF_PUTS
     }
 
-    /// The task that makes this record.
+    /// Returns the id of the task that makes this record.
     pub fn task(self) -> RecordId {
         Self { item: 0, ..self }
     }
@@ -139,6 +141,7 @@ impl RecordId {
     }
 }
 
+/// Identifies one object, which is what one `ObjectRef` refers to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ObjectId {
     pub record: RecordId,
@@ -151,8 +154,8 @@ impl ObjectId {
     }
 }
 
-/// Neighbouring objects of one record. Lists of refs cross every boundary as spans, so that a task's 2,000 returns
-/// cost what one does.
+/// A range of consecutive objects of one record. Lists of refs are always passed as spans, so a task's 2,000 returns
+/// cost what one return does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Span {
     pub record: RecordId,
@@ -187,11 +190,12 @@ impl Span {
     }
 }
 
-/// One try at running a task. Its owner acknowledges exactly one.
+/// Numbers the tries at running one task. The task's owner accepts the result of exactly one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Attempt(pub u32);
 
-/// What one attempt made of one record. Copies are stored and asked for under this name.
+/// Identifies one attempt at one record. Replicas are stored and fetched under this id, so two attempts' results never
+/// mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttemptId {
     pub record: RecordId,
@@ -199,21 +203,23 @@ pub struct AttemptId {
 }
 
 impl AttemptId {
-    /// The attempt that makes this version, which differs from it only for a stream's item.
+    /// Returns the id of the task's own attempt, which differs from `self` only for an item of a stream.
     pub fn task(self) -> AttemptId {
         Self { record: self.record.task(), ..self }
     }
 }
 
-/// A function, class or method. Chosen at random where it is defined, and kept wherever it travels.
+/// Identifies a function, class or method. The id is chosen at random where the function is defined, and is the same in
+/// every process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FunctionId(pub [u8; 16]);
 
-/// A list of input records, numbered by the owner that submitted tasks on it.
+/// Identifies an input list, which is a list of records that several tasks take their arguments from. Each owner
+/// numbers its own lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InputListId(pub u64);
 
-/// A question that an owner could not answer on the spot.
+/// Identifies a pending operation of an owner, such as a `get` that could not be answered at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OperationId(pub u64);
 

@@ -1,4 +1,4 @@
-//! A job as people see it. Nothing here bears on any decision.
+//! The facts about a job that are shown to people. No decision depends on any of them.
 
 use std::ops::AddAssign;
 
@@ -6,18 +6,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::JobId;
 
-/// Who started a job, in the driver's own words.
+/// Who started a job, as its driver reports it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobOrigin {
     pub name: String,
     pub user: String,
     pub host: String,
     pub pid: u32,
-    /// Seconds since 1970.
+    /// The time at which the job started, in seconds since 1970.
     pub started: u64,
 }
 
-/// How many tasks and actor calls were submitted, and how they have ended. Retries and reruns do not count.
+/// Counts the tasks and actor calls that were submitted, and how they have ended. Retries and reruns do not count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskCounts {
     pub submitted: u64,
@@ -39,16 +39,16 @@ impl AddAssign for TaskCounts {
     }
 }
 
-/// One node's part in one job. The parts add up to the whole.
+/// One node's statistics for one job. The statistics of all nodes add up to those of the whole job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobStats {
     pub job: JobId,
-    /// Only from the node that the driver is attached to, or from every node while the driver is silent.
+    /// This is set only by the node that the driver is attached to, or by every node while the driver is silent.
     pub origin: Option<JobOrigin>,
     pub driver_is_silent: bool,
-    /// Of the tasks that this node's processes submitted, wherever they ran.
+    /// Counts the tasks that this node's processes submitted, wherever those tasks ran.
     pub task_counts: TaskCounts,
-    /// In [`crate::protocol::resources::UNIT`]s.
+    /// The CPUs that the job is using on this node, in [`crate::protocol::resources::UNIT`]s.
     pub cpu: u64,
     pub workers: usize,
     pub tasks_running: usize,

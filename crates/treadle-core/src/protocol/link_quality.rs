@@ -1,8 +1,8 @@
-//! What is measured about a link between two nodes, and what the two ends tell each other about it.
+//! The measurements of a link between two nodes, and what the two ends tell each other about the link.
 //!
 //! The sender's kernel knows whether the bytes that it was given are being acknowledged, for transfers of any size, and
-//! it knows this even when the receiving process is paused or starved. The daemon turns its counters into
-//! [`LinkSample`]s. This module judges one sample; `node::cluster::transfer_monitor` judges a peer from many.
+//! it knows this even when the receiving process is paused or starved. The daemon turns the kernel's counters into
+//! [`LinkSample`]s. This module judges one sample, and the node's transfer monitor judges a peer from many.
 
 use std::time::Duration;
 
@@ -22,11 +22,11 @@ pub struct LinkSample {
     /// For how much of the period bytes were waiting to be acknowledged, though the receiver had room for them.
     pub busy: Duration,
     pub delivered_bytes: u64,
-    /// This includes the retransmitted ones.
+    /// The number of TCP segments that were sent, including retransmissions.
     pub sent_segments: u32,
     pub retransmitted_segments: u32,
     pub round_trip: Duration,
-    /// How much longer that is than the shortest round trip on this link.
+    /// How much longer `round_trip` is than the shortest round trip on this link.
     pub queueing: Duration,
     /// The retransmission timer has expired, and nothing has been acknowledged since.
     pub is_timing_out: bool,
@@ -35,12 +35,12 @@ pub struct LinkSample {
 }
 
 impl LinkSample {
-    /// A period in which nothing got through, such as a dial that timed out.
+    /// Returns a sample of a period in which nothing got through, such as a dial that timed out.
     pub fn stalled(period: Duration) -> Self {
         Self { period, busy: period, is_timing_out: true, has_backlog: true, ..Self::default() }
     }
 
-    /// A period in which everything that was sent got through.
+    /// Returns a sample of a period in which everything that was sent got through.
     pub fn clean(period: Duration, delivered_bytes: u64) -> Self {
         Self { period, delivered_bytes, ..Self::default() }
     }
@@ -60,8 +60,9 @@ impl LinkSample {
         self.delivered_bytes > 0 && !self.is_lossy()
     }
 
-    /// For how much time this sample counts as evidence. A full queue can starve one connection for seconds. That
-    /// connection measures no round trips meanwhile, but the heartbeats to the same peer wait in the same queue.
+    /// Returns the amount of time for which this sample counts as evidence. It counts for less if the link may be
+    /// congested, because a full queue can starve one connection for seconds. That connection measures no round trips
+    /// meanwhile, but the heartbeats to the same peer wait in the same queue.
     pub fn weight(&self, heartbeat_round_trip: Duration) -> Duration {
         let has_lost_packets = self.retransmitted_segments > 0 || self.is_timing_out;
         let may_be_congested = has_lost_packets && heartbeat_round_trip >= CONGESTED_FROM_QUEUEING;
@@ -76,13 +77,14 @@ impl LinkSample {
     }
 }
 
-/// Carried by the heartbeats to a peer while transfers with it are failing, and for a little longer. Only the sender
-/// can see that a link fails, and it cannot say so over that link.
+/// A notice that the heartbeats to a peer carry while transfers with that peer are failing, and for a little longer.
+/// Only the sender can see that a link fails, and it cannot say so over that link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StallNotice {
     /// Whether the sender's own transfers to the addressee are failing.
     pub is_sending_stalled: bool,
-    /// The edition of the sender's listing, if it has listed itself as degraded. Its gossip may be stalled too.
+    /// The sender's incarnation, if the sender has listed itself as degraded. It is repeated here because the sender's
+    /// gossip may be stalled too.
     pub degraded_incarnation: Option<u32>,
 }
 

@@ -1,4 +1,5 @@
-//! A node as the rest of the cluster knows it.
+//! A node as the rest of the cluster knows it: its fixed details, its gossiped status, and its health as one observer
+//! sees it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,21 +10,22 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::resources::Resources;
 use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AT_THE_LATEST};
 
-/// What never changes about a node.
+/// The details of a node that never change while it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
     /// The advertised name or address.
     pub host: String,
-    /// Links (TCP) and heartbeats (UDP).
+    /// The port for both links (TCP) and heartbeats (UDP).
     pub port: u16,
     pub http_port: u16,
     pub pid: u32,
     pub resources: Resources,
     pub store_bytes: u64,
-    /// The memory of its machine, or of its control group if that is less. It is only reported, and places nothing.
+    /// The memory of the node's machine, or of its control group if that is less. It is only reported, and plays no
+    /// part in placement.
     pub memory_limit_bytes: u64,
-    /// The major and minor version that its workers run, unless that could not be found out.
+    /// The major and minor version of the Python that the node's workers run, or `None` if that could not be found out.
     pub python: Option<(u8, u8)>,
 }
 
@@ -40,7 +42,7 @@ impl Member {
         if self.host.contains(':') { format!("[{}]:{port}", self.host) } else { format!("{}:{port}", self.host) }
     }
 
-    /// A member with made-up details, for the tests of this crate and of those that use it.
+    /// Returns a member with made-up details, for the tests of this crate and of the crates that use it.
     pub fn sample(id: NodeId) -> Arc<Self> {
         let (host, resources) = Default::default();
         Arc::new(Self {
@@ -57,30 +59,31 @@ impl Member {
     }
 }
 
-/// What the roster says of a node. Short of `Dead` it is a hint for placement, and never fails a waiter.
+/// The status of a node in the gossiped membership. Every status except `Dead` is only a hint for placement, and never
+/// fails a waiter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberStatus {
     Alive,
-    /// It answers heartbeats, but has found that its transfers with most other nodes fail, or that its machine is far
-    /// slower than theirs. It gets no new work or copies while another node can take them.
+    /// The node answers heartbeats, but has found that its transfers with most other nodes fail, or that its machine is
+    /// far slower than theirs. It gets no new work or replicas while another node can take them.
     Degraded,
-    /// Takes no new work, and wants its copies moved.
+    /// The node takes no new work, and is moving its replicas to other nodes before it leaves.
     Draining,
-    /// A neighbour gave up on it. The node itself refutes this if it can.
+    /// A neighbour has given up on the node. If the node is alive, it refutes this by raising its incarnation.
     Silent,
-    /// It has been silent for an hour, and no longer counts as a member. It rejoins by refuting this.
+    /// The node has been silent for an hour, and no longer counts as a member. It can rejoin by refuting this status.
     Expired,
-    /// It said that it was leaving, or its death was proved. Final.
+    /// The node said that it was leaving, or its death was proved. This status is final.
     Dead,
 }
 
 impl MemberStatus {
-    /// Whether it should answer if it is asked.
+    /// Whether a node with this status should answer when it is asked.
     pub fn is_running(self) -> bool {
         self <= Self::Draining
     }
 
-    /// As users see it.
+    /// Returns the status as users see it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Alive => "alive",
@@ -93,24 +96,26 @@ impl MemberStatus {
     }
 }
 
+/// One node's entry in the gossiped membership.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberState {
     pub member: Arc<Member>,
-    /// Raised only by the node itself.
+    /// As in SWIM, only the node itself raises its incarnation, which it does to change its status or to refute a
+    /// suspicion.
     pub incarnation: u32,
     pub status: MemberStatus,
 }
 
 impl MemberState {
-    /// A node raises its edition past this when it begins to drain. Every later listing of it then shows that it was
-    /// draining, including one in which another node calls it silent or dead.
+    /// A node raises its incarnation past this when it begins to drain. Every later state of the node then shows that
+    /// it was draining, including a state in which another node calls it silent or dead.
     pub const FIRST_DRAINING_INCARNATION: u32 = 1 << 31;
 
     pub fn has_begun_to_drain(&self) -> bool {
         self.incarnation >= Self::FIRST_DRAINING_INCARNATION
     }
 
-    /// Whether this is later news than `other`. Every node picks the same winner, in any order of arrival.
+    /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub fn supersedes(&self, other: &MemberState) -> bool {
         let rank = |member_state: &MemberState| {
             (member_state.status == MemberStatus::Dead, member_state.incarnation, member_state.status)
@@ -119,17 +124,21 @@ impl MemberState {
     }
 }
 
-/// What one party concludes about another from what it hears itself.
+/// The failure detector's conclusion about an endpoint, from what the observer itself hears.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Healthy,
+    /// The endpoint has been silent for a few seconds. It gets no new work, and its work is also started elsewhere.
     Suspect,
+    /// The endpoint has been silent for so long that waiters who need it are failed. Nothing is deleted, and it may
+    /// recover.
     GivenUp,
-    /// Its death was proved, or its job has ended. The only state with no way back.
+    /// The endpoint's death was proved, or its job has ended. This is the only state from which there is no recovery.
     Dead,
 }
 
-/// The best health that an endpoint can have after so long without a round trip, whatever else is heard from it.
+/// Returns the best health that an endpoint can have after this long without a round trip, whatever else is heard from
+/// it.
 pub(crate) fn health_after(silence: Duration) -> Health {
     match silence {
         _ if silence >= GIVE_UP_AFTER => Health::GivenUp,

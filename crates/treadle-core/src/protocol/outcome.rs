@@ -1,4 +1,4 @@
-//! What a ready record is, as told to anyone but its owner.
+//! The outcome of a ready record, in the form in which its owner tells other endpoints of it.
 
 use std::sync::Arc;
 
@@ -10,18 +10,20 @@ use crate::protocol::ids::{Endpoint, ObjectId};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::wire::Blob;
 
+/// Says where a ready record's pieces are, or why the record has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// The record's only piece, small enough to travel with the news.
+    /// The record's only piece, which is small enough to travel inside the message.
     Value(Blob),
-    /// Small pieces that the owner keeps in its own memory.
+    /// The pieces are small, and the owner keeps them in its own memory.
     WithOwner,
+    /// The pieces are in the stores of these nodes.
     Stored(Arc<ReplicaLocations>),
     Failed(Arc<Failure>),
 }
 
 impl Outcome {
-    /// Those who could serve this object.
+    /// Returns the endpoints from which this object can be fetched.
     pub(crate) fn sources(&self, object: ObjectId) -> SmallVec<[Endpoint; 2]> {
         match self {
             Self::Stored(locations) => {

@@ -1,7 +1,8 @@
-//! One object's bytes: a header with a checksum, a body, and padding. The process that makes a piece writes the
-//! checksum and the process that uses it checks it, so every memory, wire and disk in between is covered.
+//! A piece is one object's bytes: a header with a checksum, a body, and padding. The process that makes a piece writes
+//! the checksum, and the process that uses the piece checks it, so every memory, wire and disk in between is covered.
 //!
-//! The checksum also covers the object's id, so an intact piece that turns up in another object's place is rejected too.
+//! The checksum also covers the object's id, so an intact piece that turns up in another object's place is rejected
+//! too.
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -9,9 +10,9 @@ use twox_hash::XxHash3_64;
 use crate::protocol::ids::{ObjectId, RecordId, Span};
 
 pub const HEADER_BYTES: usize = 16;
-/// Pieces are padded to this, so that arrays inside them stay aligned however they are packed.
+/// Pieces are padded to a multiple of this, so that arrays inside them stay aligned however the pieces are packed.
 pub const ALIGNMENT: usize = 16;
-/// A longer body is summed block by block, so that several threads can share the work.
+/// A body longer than this is checksummed block by block, so that several threads can share the work.
 pub const BLOCK_BYTES: usize = 4 << 20;
 
 /// A hash of an object's id, or of a list of ids in order. A piece's checksum is that of its contents, XORed with the
@@ -33,12 +34,12 @@ impl IdHash {
         Self(block_sum(words.as_flattened())).later(index)
     }
 
-    /// The hash of the object that comes `by` places after this one in the same record.
+    /// Returns the hash of the object that comes `by` places after this one in the same record.
     pub fn later(self, by: u32) -> Self {
         Self(self.0.wrapping_add(by.into()))
     }
 
-    /// The hash of this list with one more object at its end.
+    /// Returns the hash of this list with one more object at its end.
     pub fn followed_by(self, next: IdHash) -> Self {
         Self(self.0.wrapping_mul(Self::BASE).wrapping_add(next.0))
     }
@@ -55,7 +56,7 @@ impl IdHash {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ColumnHashes {
     at_index_zero: IdHash,
-    /// What the hash grows by from each index to the next.
+    /// The amount by which the hash grows from each index to the next.
     step: IdHash,
 }
 
@@ -75,7 +76,7 @@ impl ColumnHashes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub checksum: u64,
-    /// How the body is encoded. Means nothing to the core.
+    /// Says how the body is encoded. Only the Python extension interprets the tag.
     pub tag: u8,
     pub body_bytes: usize,
 }
@@ -85,13 +86,13 @@ impl Header {
         Self::from_block_sums(tag, body.len(), body.chunks(BLOCK_BYTES).map(block_sum))
     }
 
-    /// The same as [`Header::of`], given the [`block_sum`] of each [`BLOCK_BYTES`] of the body.
+    /// Returns the same header as [`Header::of`], given the [`block_sum`] of each [`BLOCK_BYTES`] of the body.
     pub fn from_block_sums(tag: u8, body_bytes: usize, sums: impl IntoIterator<Item = u64>) -> Self {
         Self { checksum: fold_sums(u64::from(tag) ^ (body_bytes as u64) << 8, sums), tag, body_bytes }
     }
 
-    /// The id that this stored header claims, given the header `computed` from the body that came with it. If the body or
-    /// the header was damaged, the result is no object's hash.
+    /// Returns the id that this stored header claims, given the header `computed` from the body that came with it. If
+    /// the body or the header was damaged, the result is no object's hash.
     pub fn id_hash(self, computed: Header) -> IdHash {
         IdHash(self.checksum ^ computed.checksum)
     }
@@ -101,7 +102,7 @@ impl Header {
         (u128::from(word) << 64 | u128::from(self.checksum)).to_le_bytes()
     }
 
-    /// The header and body of a piece, unchecked.
+    /// Splits a piece into its header and its body, without verifying the checksum.
     pub fn split(piece: &[u8]) -> Option<(Header, &[u8])> {
         let (header, rest) = piece.split_first_chunk()?;
         let bits = u128::from_le_bytes(*header);
@@ -114,18 +115,18 @@ pub fn block_sum(block: &[u8]) -> u64 {
     XxHash3_64::oneshot(block)
 }
 
-/// Sums in order, into one.
+/// Combines a sequence of checksums into one, which depends on their order.
 pub(crate) fn fold_sums(seed: u64, sums: impl IntoIterator<Item = u64>) -> u64 {
     let fold = |folded: u64, sum: u64| block_sum(&(u128::from(folded) << 64 | u128::from(sum)).to_le_bytes());
     sums.into_iter().fold(fold(seed, 0), fold)
 }
 
-/// The length of the piece that holds a body of this length.
+/// Returns the length of the piece that holds a body of this length.
 pub fn padded_len(body_bytes: usize) -> usize {
     (HEADER_BYTES + body_bytes).next_multiple_of(ALIGNMENT)
 }
 
-/// Appends a whole piece. If it is to be an object, it must then be bound to its id with [`bind`].
+/// Appends a whole piece. A piece that is to be an object must then be bound to its id with [`bind`].
 pub fn write(out: &mut Vec<u8>, tag: u8, body: &[u8]) {
     let end = out.len() + padded_len(body.len());
     out.reserve(end - out.len());
@@ -140,7 +141,7 @@ pub fn bind(piece: &mut [u8], id: IdHash) {
     *checksum = (u64::from_le_bytes(*checksum) ^ id.0).to_le_bytes();
 }
 
-/// The tag and body, if the piece is as it was written, and was written for this object.
+/// Returns the tag and the body, if the piece is undamaged and was written for this object.
 pub fn open(piece: &[u8], object: ObjectId) -> Option<(u8, &[u8])> {
     let (header, body) = Header::split(piece)?;
     (header.id_hash(Header::of(header.tag, body)) == IdHash::of(object)).then_some((header.tag, body))

@@ -1,8 +1,9 @@
-//! Where a stored record's copies are.
+//! Says which nodes hold the replicas of a stored record.
 //!
-//! The first copy stays whole on the node that made it. The second is cut by index into stripes, one for each node of
-//! a row. Sibling tasks use the same rows, so a reader of one index from each finds them gathered on a few nodes.
-//! If the maker had no room, every stripe is listed as moved, and the maker holds none.
+//! The first replica stays whole on the node that made the record. The second replica is divided by index into stripes,
+//! one for each node of a row. Sibling tasks use the same rows, so a reader that wants the same index from each of them
+//! finds those pieces gathered on a few nodes. If the node that made the record had no room, every stripe is listed as
+//! moved, and that node holds none.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,15 +16,19 @@ use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 /// In a cluster of up to this many nodes the grid is a single row, so every node talks directly to every other.
 pub const ONE_ROW_UP_TO: usize = 64;
 
-/// The nodes that take second copies, one for each stripe. Empty if there is to be only one copy.
+/// The nodes that take the second replica, one for each stripe. The row is empty if there is to be only one replica.
 pub type StripeRow = Arc<[NodeId]>;
+/// The nodes that hold a replica of one stripe.
 pub type Holders = SmallVec<[NodeId; 2]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaLocations {
     pub attempt: Attempt,
+    /// The number of pieces in the record.
     pub pieces: u32,
+    /// The total size of the pieces.
     pub bytes: u64,
+    /// The node that made the record, which holds the first replica of every stripe that is not in `moved`.
     pub home: NodeId,
     pub row: StripeRow,
     /// The stripes whose holders are not the ones that `home` and `row` imply.
@@ -48,13 +53,13 @@ impl ReplicaLocations {
         start(stripe)..start(stripe + 1)
     }
 
-    /// The stripes that have any of these pieces.
+    /// Returns the stripes that have any of these pieces.
     pub fn stripes_with(&self, indices: Range<u32>) -> Range<u32> {
         let end = indices.end.min(self.pieces);
         if indices.start < end { self.stripe_of(indices.start)..self.stripe_of(end - 1) + 1 } else { 0..0 }
     }
 
-    /// Who was given this stripe, the best to read from first. Some may have died since.
+    /// Returns the nodes that were given this stripe, with the best one to read from first. Some may have died since.
     pub fn holders(&self, stripe: u32) -> Holders {
         if let Some((_, holders)) = self.moved.iter().find(|(moved, _)| *moved == stripe) {
             return holders.clone();
@@ -66,7 +71,8 @@ impl ReplicaLocations {
         }
     }
 
-    /// The stripe's node in the row, unless that would fail together with the first copy and another would not.
+    /// Returns the node for a stripe's second replica. That is the stripe's node in the row, unless it would fail
+    /// together with `home` and another node of the row would not.
     pub fn second_holder(&self, stripe: u32) -> Option<NodeId> {
         let (before, from) = self.row.split_at_checked(stripe as usize)?;
         let candidates = || from.iter().chain(before).copied();
@@ -83,7 +89,7 @@ impl ReplicaLocations {
         (0..self.stripes()).any(|stripe| self.holders(stripe).contains(&node))
     }
 
-    /// Everyone who may hold any part, each once.
+    /// Returns every node that may hold any stripe, each once.
     pub fn all_holders(&self) -> Vec<NodeId> {
         let mut nodes: Vec<NodeId> = (0..self.stripes()).flat_map(|stripe| self.holders(stripe)).collect();
         nodes.push(self.home);

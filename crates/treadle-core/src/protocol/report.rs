@@ -8,7 +8,7 @@ use crate::protocol::ids::JobId;
 use crate::protocol::member::MemberState;
 use crate::protocol::resources::Resources;
 
-/// A node's view of itself, for people and for metrics.
+/// A snapshot of one node's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub member_state: MemberState,
@@ -18,15 +18,15 @@ pub struct NodeReport {
     pub tasks_running: usize,
     pub jobs: Vec<JobId>,
     pub stored_parts: usize,
-    /// Copies and cached pieces in memory.
+    /// The bytes of replicas and cached pieces that are in memory.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
-    /// Bytes that should have two copies, of which this node has the only one within reach.
+    /// Counts the bytes that should have two replicas, but whose only reachable replica is on this node.
     pub under_replicated_bytes: u64,
-    /// The node has taken the place of a lost one, whose copies are still being replaced.
+    /// The node has taken the place of a lost node, whose replicas are still being replaced.
     pub is_catching_up: bool,
     pub drain: Option<DrainReport>,
-    /// Records that local processes are waiting for.
+    /// The number of records that this node's processes are waiting for.
     pub subscriptions: usize,
     pub counters: Counters,
 }
@@ -39,13 +39,13 @@ pub struct Counters {
     pub workers_started: u64,
     pub peers_suspected: u64,
     pub peers_given_up: u64,
-    /// Nodes that this one found dead, or was the first to call silent.
+    /// Counts the nodes that this node found dead, or was the first to call silent.
     pub peers_lost: u64,
-    /// Times that transfers with a peer failed, though it answered heartbeats.
+    /// Counts the times that transfers with a peer failed, though the peer answered heartbeats.
     pub links_stalled: u64,
-    /// Times that this node found its machine far slower than its peers' machines.
+    /// Counts the times that this node found its machine far slower than its peers' machines.
     pub times_found_slow: u64,
-    /// Pushes and fetches that were withdrawn from a slow peer, and made with another.
+    /// Counts the pushes and fetches that were withdrawn from a slow peer, and made with another peer.
     pub transfers_hedged: u64,
     pub corrupt_copies: u64,
     pub spills_failed: u64,
@@ -53,7 +53,7 @@ pub struct Counters {
     pub bytes_fetched: u64,
 }
 
-/// What a draining node is waiting for. Once the node has left, this is what ended with it.
+/// Lists what a draining node is waiting for. Once the node has left, it lists what ended with the node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainReport {
     /// How much longer tasks, actors and workers are waited for.
@@ -67,8 +67,8 @@ pub struct DrainReport {
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.
     pub undelivered_results: usize,
-    /// Replicas that must still be copied to other nodes.
+    /// The bytes of replicas that must still be copied to other nodes.
     pub bytes_to_move: u64,
-    /// Those of them that no healthy node which is staying has at all.
+    /// The part of `bytes_to_move` of which no healthy node that is staying has any replica.
     pub last_copy_bytes: u64,
 }

@@ -1,19 +1,20 @@
-//! What a node has and what a task needs, in ten-thousandths so that fractions add up exactly.
+//! The resources that a node has or that a task needs. Amounts are in ten-thousandths, so that fractions add up
+//! exactly.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// One CPU, one GPU, or one of anything else.
+/// The amount that stands for one CPU, one GPU, or one of any custom resource.
 pub const UNIT: u64 = 10_000;
 pub const CPU: &str = "CPU";
 pub const GPU: &str = "GPU";
 
-/// Amounts by name. No amount is zero, so equal amounts compare equal.
+/// The amount of each named resource. A zero amount is never stored, so equal sets of resources compare equal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Resources {
-    /// Kept apart because nearly every task asks for nothing else.
+    /// CPUs are stored outside the map, because nearly every task asks for nothing else.
     pub cpu: u64,
     named: BTreeMap<String, u64>,
 }
@@ -53,12 +54,12 @@ impl Resources {
         (self.cpu > 0).then_some((CPU, self.cpu)).into_iter().chain(self.named())
     }
 
-    /// Everything but the CPUs.
+    /// Returns the amounts of all resources other than CPUs.
     pub fn named(&self) -> impl Iterator<Item = (&str, u64)> {
         self.named.iter().map(|(name, &amount)| (name.as_str(), amount))
     }
 
-    /// How many tasks that each need `demand` fit at once; `u64::MAX` if it is nothing.
+    /// Returns how many tasks that each need `demand` fit at once, which is `u64::MAX` if the demand is empty.
     pub fn fits(&self, demand: &Resources) -> u64 {
         demand.iter().map(|(name, amount)| self.get(name) / amount).min().unwrap_or(u64::MAX)
     }
@@ -69,7 +70,7 @@ impl Resources {
         }
     }
 
-    /// Stops at zero.
+    /// Subtracts `other`. An amount that would become negative becomes zero.
     pub fn subtract(&mut self, other: &Resources) {
         for (name, amount) in other.iter() {
             self.set(name, self.get(name).saturating_sub(amount));

@@ -1,4 +1,6 @@
-//! Pieces of one record, packed into one buffer: all of a task's returns, a stripe of them, or what is left of either.
+//! A segment is several pieces of one record, packed into one buffer. It may hold all of a task's returns, a stripe of
+//! them, or the pieces that compaction has left of either. Decoding checks a segment's layout, so no method here can
+//! panic on a segment that came from a peer.
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
@@ -13,12 +15,14 @@ use crate::protocol::wire::Blob;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Indices {
+    /// The indices are consecutive, and start at this one.
     From(u32),
-    /// Ascending. What compaction leaves.
+    /// The indices have gaps, which compaction leaves, and are listed in ascending order.
     Listed(Box<[u32]>),
 }
 
-/// Where each piece ends, ascending. Most segments have one piece; those that have thousands are cheap to clone.
+/// The offset at which each piece ends, in ascending order. Most segments have one piece, and those that have thousands
+/// are cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Ends {
     One(u64),
@@ -45,7 +49,7 @@ impl Deref for Ends {
     }
 }
 
-/// Which pieces a buffer holds, and where.
+/// Says which pieces a segment's buffer holds, and where each one is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     indices: Indices,
@@ -53,7 +57,7 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Pieces of these indices and lengths, back to back.
+    /// Returns the layout of pieces that have these indices and lengths, and lie back to back.
     pub fn packed(pieces: impl IntoIterator<Item = (u32, u64)>) -> Self {
         let mut end = 0;
         let add = |(index, length)| {
@@ -74,7 +78,7 @@ impl Contents {
         self.ends.len()
     }
 
-    /// One more than the highest index. It exceeds `count` if there are gaps.
+    /// Returns one more than the highest index. That exceeds `count` if there are gaps.
     pub fn index_limit(&self) -> u32 {
         self.count().checked_sub(1).map_or(0, |last| self.entry(last).0 + 1)
     }
@@ -83,13 +87,13 @@ impl Contents {
         self.ends.last().copied().unwrap_or(0)
     }
 
-    /// The bytes of the pieces in a range of indices.
+    /// Returns the total size of the pieces in a range of indices.
     pub fn bytes_within(&self, indices: Range<u32>) -> u64 {
         let bytes_before = |index| self.rank(index).checked_sub(1).map_or(0, |last| self.ends[last]);
         bytes_before(indices.end) - bytes_before(indices.start)
     }
 
-    /// How many pieces come before `index`.
+    /// Returns how many of the pieces have an index below `index`.
     fn rank(&self, index: u32) -> usize {
         match &self.indices {
             Indices::From(first) => (index.saturating_sub(*first) as usize).min(self.count()),
@@ -109,7 +113,7 @@ impl Contents {
         self.within(index..index + 1).next().map(|(_, place)| place)
     }
 
-    /// The index and place of each piece in a range of indices.
+    /// Returns the index and the byte range of each piece in a range of indices.
     pub fn within(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Range<u64>)> {
         (self.rank(indices.start)..self.rank(indices.end)).map(|rank| self.entry(rank))
     }
@@ -118,7 +122,7 @@ impl Contents {
         self.within(0..u32::MAX)
     }
 
-    /// The pieces in a range of indices, and the part of the buffer that they fill.
+    /// Returns the layout of the pieces in a range of indices, and the part of the buffer that they fill.
     pub fn cut(&self, indices: Range<u32>) -> (Contents, Range<u64>) {
         let start = self.within(indices.clone()).next().map_or(0, |(_, place)| place.start);
         let contents = Self::packed(self.within(indices).map(|(index, place)| (index, place.end - place.start)));
@@ -126,12 +130,12 @@ impl Contents {
         (contents, start..end)
     }
 
-    fn is_sound(&self) -> bool {
-        let indices_sound = match &self.indices {
+    fn is_valid(&self) -> bool {
+        let indices_are_valid = match &self.indices {
             Indices::From(first) => u64::from(*first) + (self.count() as u64) < u64::from(u32::MAX),
             Indices::Listed(indices) => indices.len() == self.count() && indices.is_sorted_by(|a, b| a < b),
         };
-        indices_sound && self.ends.is_sorted()
+        indices_are_valid && self.ends.is_sorted()
     }
 }
 
@@ -139,7 +143,7 @@ impl Contents {
 #[serde(try_from = "(Contents, Blob)")]
 pub struct Segment {
     pub contents: Contents,
-    /// As long as `contents` says.
+    /// The buffer, whose length is always the one that `contents` gives.
     pub data: Blob,
 }
 
@@ -147,13 +151,13 @@ impl TryFrom<(Contents, Blob)> for Segment {
     type Error = &'static str;
 
     fn try_from((contents, data): (Contents, Blob)) -> Result<Self, Self::Error> {
-        let sound = contents.is_sound() && contents.bytes() == data.len() as u64;
-        sound.then_some(Self { contents, data }).ok_or("a segment's contents do not match its data")
+        let is_valid = contents.is_valid() && contents.bytes() == data.len() as u64;
+        is_valid.then_some(Self { contents, data }).ok_or("a segment's contents do not match its data")
     }
 }
 
 impl Segment {
-    /// Pieces numbered from zero, that end at `ends`.
+    /// Returns a segment whose pieces are numbered from zero, and end at the offsets `ends`.
     pub fn new(ends: impl IntoIterator<Item = u64>, data: Bytes) -> Self {
         let ends: SmallVec<[u64; 1]> = ends.into_iter().collect();
         let contents = Contents { indices: Indices::From(0), ends: ends[..].into() };
@@ -168,20 +172,20 @@ impl Segment {
         self.contents.find(index).map(|place| slice(&self.data, place))
     }
 
-    /// The pieces in a range of indices, uncopied.
+    /// Returns the pieces in a range of indices, without copying them.
     pub fn cut(&self, indices: Range<u32>) -> Segment {
         let (contents, place) = self.contents.cut(indices);
         Segment { contents, data: Blob(slice(&self.data, place)) }
     }
 
-    /// Whether every piece is as it was written for its place in this record.
+    /// Whether every piece passes its checksum for its index in this record.
     pub fn is_intact(&self, record: RecordId) -> bool {
         self.contents
             .iter()
             .all(|(index, place)| piece::open(&slice(&self.data, place), record.object(index)).is_some())
     }
 
-    /// Equal for two attempts only if they made the same bytes.
+    /// Returns a hash of the pieces' checksums. Two attempts have the same digest only if they made the same bytes.
     pub fn digest(&self) -> u64 {
         let checksum = |(_, place): (u32, Range<u64>)| {
             Header::split(&self.data[place.start as usize..]).map_or(0, |(header, _)| header.checksum)

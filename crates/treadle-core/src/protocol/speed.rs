@@ -17,7 +17,7 @@ impl Speed {
         self.0
     }
 
-    /// The speed of a node that got `used` of each of its CPUs during `elapsed`.
+    /// Returns the speed of a node that got `used` of each of its CPUs during `elapsed`.
     pub fn of(used: Duration, elapsed: Duration) -> Self {
         Self((100.0 * used.div_duration_f32(elapsed)).min(100.0) as u8)
     }

@@ -1,4 +1,4 @@
-//! What is to be run, and how.
+//! Describes what is to be run: a task's options, its function and its job.
 
 use std::time::Duration;
 
@@ -9,28 +9,31 @@ use crate::protocol::job::JobOrigin;
 use crate::protocol::resources::Resources;
 use crate::protocol::wire::Blob;
 
-/// Everything that calls made with the same options have in common.
+/// The options that a remote function was called with. All calls with the same options share one template.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Template {
     pub kind: Kind,
-    /// For a method, any id that is the same for each of its calls: run times are remembered under it.
+    /// Identifies the function. For a method, this is any id that is the same for each of its calls, because run times
+    /// are remembered under it.
     pub function: FunctionId,
-    /// For people.
+    /// The name that is shown to people.
     pub name: String,
     pub returns: Returns,
-    /// Held while the task runs, or for an actor's life. Nothing, for a method.
+    /// The resources that are held while the task runs, or for an actor's whole life. A method needs none.
     pub demand: Resources,
     pub strategy: Strategy,
-    /// Further attempts after a crash or a retryable exception; for an actor, restarts. `u32::MAX` is no limit.
+    /// The number of further attempts after a crash or a retryable exception, or the number of an actor's restarts.
+    /// `u32::MAX` means no limit.
     pub retries: u32,
-    /// A worker retires after this many calls of the function. Zero is no limit.
+    /// A worker retires after this many calls of the function. Zero means no limit.
     pub max_calls: u32,
     pub timeout: Option<Duration>,
-    /// Whether stored results get a second copy.
+    /// Whether stored results get a second replica.
     pub second_copy: bool,
-    /// For a method: later calls go ahead of one whose input has yet to be made.
+    /// For a method, whether later calls may run ahead of a call whose input has not been made yet.
     pub may_be_passed: bool,
-    /// What only Python needs: the method's name, the exceptions to retry, an actor's concurrency.
+    /// The options that only Python reads, such as the method's name, the exceptions to retry and an actor's
+    /// concurrency.
     pub details: Blob,
     /// Which libraries a worker that is started for this task may be forked with, in terms that only Python reads.
     /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
@@ -40,16 +43,17 @@ pub struct Template {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Function,
-    /// A constructor. It returns one piece, and then its worker serves methods.
+    /// An actor's constructor. It returns one piece, and its worker then serves the actor's methods.
     Actor,
     Method,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Returns {
-    /// At least one: a task that returns nothing returns one piece that nobody holds.
+    /// The task has this many returns, which is at least one. A task that returns nothing has one piece that no ref
+    /// points to.
     Fixed(u32),
-    /// Any number of items, and then one piece that marks the end.
+    /// The task yields any number of items, and then returns one piece that marks the end.
     Stream,
 }
 
@@ -63,18 +67,19 @@ impl Returns {
     }
 }
 
+/// The scheduling strategy, as in Ray.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Strategy {
     Default,
     Spread,
-    /// If `soft`, any node will do when that one is gone or too small.
+    /// The task must run on `node`. If `soft` is set, any node will do when that node is gone or too small.
     OnNode {
         node: NodeId,
         soft: bool,
     },
 }
 
-/// A pickled function or class. It crosses to each node, and to each worker, once.
+/// A pickled function or class. It is sent to each node, and to each worker, only once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Function {
     pub id: FunctionId,

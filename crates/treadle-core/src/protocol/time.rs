@@ -1,11 +1,11 @@
-//! Time as an argument, and a clock that does not count pauses.
+//! The time that callers pass to the state machines, and a clock that does not count pauses.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Microseconds on this machine's `CLOCK_BOOTTIME`. Never compared with a time from another machine.
+/// Microseconds on this machine's `CLOCK_BOOTTIME`. A time is never compared with a time from another machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
@@ -31,7 +31,8 @@ impl Sub for Time {
     }
 }
 
-/// A clock that stands still while its process is paused, so that a process that was paused accuses no one.
+/// A clock that stands still while its process is paused, so that the process does not take its own pause for its
+/// peers' silence.
 #[derive(Debug)]
 pub(crate) struct RunningClock {
     last_seen: Time,
@@ -39,7 +40,8 @@ pub(crate) struct RunningClock {
 }
 
 impl RunningClock {
-    /// Longer than any gap between the turns of a machine that is waiting for something.
+    /// The most that one reading can advance the clock. It is longer than any gap between two turns of a state machine
+    /// that is waiting for something.
     const LONGEST_STEP: Duration = Duration::from_millis(600);
 
     pub fn new(now: Time) -> Self {
@@ -52,12 +54,12 @@ impl RunningClock {
         self.running
     }
 
-    /// The machine's time, pauses included.
+    /// Returns the machine's time, which includes pauses.
     pub fn real(&self) -> Time {
         self.last_seen
     }
 
-    /// When the running clock will show `running`, if there is no pause before then.
+    /// Returns the machine's time at which this clock will show `running`, if there is no pause before then.
     pub fn to_real(&self, running: Time) -> Time {
         self.last_seen + (running - self.running)
     }

@@ -17,9 +17,9 @@ const fn fit_within(durations: &[Duration], limit: Duration) -> bool {
 
 // The event loop.
 
-/// How often a busy machine looks at its timers.
+/// How often a busy state machine checks its timers.
 pub const TICK: Duration = Duration::from_millis(250);
-/// How often heartbeats, pulses and probes are sent.
+/// How often heartbeats, watch requests and channels' probes are sent.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 // The failure detector.
@@ -28,22 +28,25 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// The longest that a probe and its reply are held for batching: a tick at the relay each way, and one at the far node.
 const PROBE_HELD_FOR: Duration = TICK.saturating_mul(3);
-/// How long a healthy party stays watched after the last sign that anything depends on it.
+/// How long a healthy endpoint stays watched after the last sign that anything depends on it.
 pub const WATCH_FOR: Duration = Duration::from_secs(3);
-/// Silence that is not yet suspect, but is longer than the gap between two heartbeats.
+/// A peer is late after this much silence, which is longer than the gap between two heartbeats but is not yet suspect.
 pub const LATE_AFTER: Duration = Duration::from_secs(1);
-/// Silence after which a peer gets no new work, and its work is started elsewhere, while local health is good.
+/// After this much silence a peer is suspect, as long as local health is good. It gets no new work, and its work is
+/// started elsewhere.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// A peer is suspect after this long without a round trip, whatever local health and its heartbeats say.
 pub const SUSPECT_AT_THE_LATEST: Duration = Duration::from_secs(8);
 /// A pause or a partition of up to this long causes no error.
 pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
-/// Time without a round trip after which waiters that nothing else can help are failed. Nothing is deleted.
+/// After this long without a round trip, a peer is given up on, and the waiters that nothing else can help are failed.
+/// Nothing is deleted.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// A node that has been silent for this long no longer counts against the observer's local health.
 pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
-/// The longest from a party's falling silent until a process that depends on it hears that it is given up on, whichever
-/// packets are dropped: the process's next pulse, its node's next tick, the fixed wait, and the tick that ends the wait.
+/// The longest time from an endpoint's falling silent until a process that depends on it hears that it is given up on,
+/// whichever packets are dropped. It adds up the process's next watch request, its node's next tick, the fixed wait,
+/// and the tick that ends the wait.
 pub const DETECTION_LIMIT: Duration =
     HEARTBEAT_INTERVAL.saturating_add(GIVE_UP_AFTER).saturating_add(TICK.saturating_mul(2));
 const _: () = assert!(fit_within(&[DETECTION_LIMIT], LOSS_DEADLINE));
@@ -58,15 +61,17 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 /// How long a relayed packet with no messages is held on each hop, so that those of many channels share one write.
 pub const HOLD_ACKNOWLEDGEMENTS_FOR: Duration = Duration::from_millis(100);
-/// About what one small packet and its answer cost a virtual machine's core, from its network to the process.
+/// The approximate CPU time that one small packet and its answer cost a virtual machine, from its network to the
+/// process.
 pub const PACKET_COST: Duration = Duration::from_micros(200);
-/// The longest that a packet with messages is held on one hop, for a process that deals with many parties at once.
+/// The longest that a packet with messages is held on one hop, for a process that deals with many endpoints at once.
 pub const LONGEST_WRITE_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a link stays in use after the last reason for it, and a relay is avoided after it has failed.
 pub const KEEP_ROUTE_FOR: Duration = Duration::from_secs(30);
 /// How long a node with no working relay waits before it dials. One end is most likely slow, and will soon catch up.
 pub const DIAL_DIRECTLY_AFTER: Duration = Duration::from_secs(3);
-/// The same, when many peers have no working relay. A link to everyone would make a slow node slower still.
+/// Replaces [`DIAL_DIRECTLY_AFTER`] when many peers have no working relay, since a link to every peer would make a slow
+/// node slower still.
 pub const DIAL_MANY_DIRECTLY_AFTER: Duration = Duration::from_secs(7);
 const _: () = assert!(fit_within(&[DIAL_MANY_DIRECTLY_AFTER, TICK, CONNECT_LIMIT], GIVE_UP_AFTER));
 
@@ -76,9 +81,10 @@ const _: () = assert!(fit_within(&[DIAL_MANY_DIRECTLY_AFTER, TICK, CONNECT_LIMIT
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
 pub const STALLED_AFTER: Duration = Duration::from_millis(1500);
-/// That excess is capped here. So this is also the longest that a failing link must work again before it is trusted.
+/// The cap on a link's excess of bad samples over good ones. It is therefore also the longest that a failing link must
+/// work again before it is trusted.
 pub const MOST_STALL_SCORE: Duration = Duration::from_secs(2);
-/// How long the receiving end of a failing link believes that, after the last heartbeat that said so.
+/// How long the receiving end of a link treats the link as failing, after the last heartbeat that said so.
 pub const STALL_NOTICE_LASTS: Duration = Duration::from_millis(2500);
 /// The longest gap between two tests of a link that is in doubt.
 pub const LINK_TEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -107,9 +113,9 @@ const _: () = assert!(fit_within(
 
 /// A busy node tests its speed once two ticks in a row have come this late.
 pub const TICK_IS_LATE_AFTER: Duration = Duration::from_millis(5);
-/// A test first watches the node's own work for this long, which is the usual period of a CPU quota.
+/// A speed test first watches the node's own work for this long, which is the usual period of a CPU quota.
 pub const SPEED_TEST_WATCHES_FOR: Duration = Duration::from_millis(100);
-/// If that work used little CPU time, the test then adds load of its own for up to this long.
+/// If the node's own work used little CPU time, a speed test then adds load of its own for up to this long.
 pub const SPEED_TEST_LOADS_FOR: Duration = Duration::from_millis(200);
 pub const SPEED_TEST_LASTS: Duration = SPEED_TEST_WATCHES_FOR.saturating_add(SPEED_TEST_LOADS_FOR);
 /// The least time between two tests that a node begins for its own sake.
@@ -137,7 +143,7 @@ pub const LONGEST_EJECTION: Duration = Duration::from_secs(60);
 
 // Disks and the store.
 
-/// A disk that holds copies and has not been read for this long is probed.
+/// A disk that holds replicas is probed when it has not been read for this long.
 pub const DISK_PROBE_EVERY: Duration = Duration::from_secs(2);
 /// A read of the disk that makes no progress for this long is failed, so that another copy is tried.
 pub const DISK_SUSPECT_AFTER: Duration = Duration::from_secs(3);
@@ -176,14 +182,16 @@ pub const LONGEST_STALLED_READ: Duration = SUSPECT_AT_THE_LATEST;
 pub const TIME_TO_LOCATE: Duration = SUSPECT_AFTER;
 /// A reader's misses belong to one outage if no two are further apart than this.
 pub const LONGEST_GAP_BETWEEN_MISSES: Duration = Duration::from_secs(10);
-/// A partition between a reader and a holder is believed in only for this long after a read has met it.
+/// A partition between a reader and a holder is assumed to last for this long after a read has met it.
 pub const PARTITION_BELIEVED_FOR: Duration = Duration::from_secs(2);
-// A waiter that is not reading is told by the owner's timers: one tick finds the deadline, and one wakes everybody.
+// A waiter that is not reading is told by the owner's timers: one tick finds the deadline, and the next wakes every
+// waiter.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, TICK], Duration::from_secs(25)));
 // A waiter whose read began just before the deadline is told when that read misses.
 const _: () = assert!(fit_within(&[LOSS_DEADLINE, LONGEST_STALLED_READ, TICK, TICK], Duration::from_secs(29)));
 const _: () = assert!(fit_within(&[Duration::from_secs(29)], PROMISED_LIMIT));
-// A reader that keeps trying keeps its outage going, and a parked task that keeps trying keeps a partition believed in.
+// A reader that keeps retrying stays within one outage, and a parked task that keeps retrying keeps a known partition
+// from expiring.
 const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, LONGEST_STALLED_READ, TICK], LONGEST_GAP_BETWEEN_MISSES));
 const _: () = assert!(fit_within(&[RETRY_PAUSE, TICK, TICK], PARTITION_BELIEVED_FOR));
 // A source that is only suspect, as in a harmless pause, is never overdue.
@@ -196,7 +204,8 @@ const _: () =
 
 /// How long a task is parked after an attempt that met a transient loss.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// The pause doubles each time that the task's own code is interrupted by such a loss, up to this limit.
+/// The pause before a retry doubles each time that the task's own code is interrupted by a transient loss, up to this
+/// limit.
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
 /// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.
 pub const OWN_SILENCE_WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
@@ -224,13 +233,14 @@ const _: () = assert!(fit_within(
 
 // Drivers, and silences that last.
 
-/// Silence after which a driver's job ends, a node leaves the membership, and a borrower's references are released.
+/// After this much silence, a driver's job ends, a node leaves the membership, and a borrower's references are
+/// released.
 pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// How often a node works out which drivers and nodes are silent, and for how long they have been.
 pub const REVIEW_SILENCES_EVERY: Duration = Duration::from_secs(2);
 /// How often a driver that needs another node is offered candidates.
 pub const FAILOVER_RETRY_EVERY: Duration = Duration::from_secs(1);
-/// How long a driver stays at a node that is cut off, after it has found that it fares no better at another.
+/// How long a driver stays at an isolated node, after it has found that it fares no better at another node.
 pub const STAY_AFTER_FAILED_MOVE: Duration = Duration::from_secs(60);
 /// How long a driver waits for one candidate to answer.
 pub const FAILOVER_DIAL_LIMIT: Duration = Duration::from_secs(1);
@@ -258,17 +268,19 @@ const _: () = assert!(fit_within(&[LEASE, LEASE_SLACK], GIVE_UP_AFTER));
 
 // Borrowed and inherited references.
 
-/// How long a worker that borrows from many owners waits before it registers its holds.
+/// How long a worker that borrows from many owners waits before it registers its borrows.
 pub const DEFER_BORROWS_FOR: Duration = Duration::from_secs(10);
-/// How long every process has to answer a roll call, which shows that no hold on a dead process's refs is unregistered.
+/// How long every process has to answer a borrow barrier, which shows that no ref that a dead process passed on is
+/// still unregistered.
 pub const BORROW_BARRIER_LASTS: Duration = Duration::from_secs(5);
-/// The time from a death to the first roll call that counts for it.
+/// The time from a process's death to the first borrow barrier that counts for that death.
 pub const BORROW_BARRIER_AFTER: Duration = Duration::from_secs(14);
-/// The pause after a roll call that somebody did not answer.
+/// The pause after a borrow barrier that some process did not answer.
 pub const RETRY_BORROW_BARRIER_AFTER: Duration = Duration::from_secs(15);
-/// How long a dead process's holds last at the least, so that whoever it passed a ref to can register.
+/// The least time for which a dead process's borrows are kept, so that any process to which it passed a ref can
+/// register its own.
 pub const DEAD_BORROWER_GRACE: Duration = Duration::from_secs(30);
-// Two roll calls fit in the grace, even if another is under way when the first is due.
+// Two barriers fit in the grace period, even if another barrier is under way when the first is due.
 const _: () = assert!(fit_within(&[BORROW_BARRIER_AFTER, BORROW_BARRIER_LASTS.saturating_mul(3)], DEAD_BORROWER_GRACE));
 /// How long a worker remembers where the driver said that other workers' objects are, after it last needed to know.
 pub const KEEP_LOCATIONS_FOR: Duration = Duration::from_secs(10);
@@ -277,7 +289,7 @@ pub const KEEP_LOCATIONS_FOR: Duration = Duration::from_secs(10);
 /// a silence.
 pub const HEIRS_REPORT_WITHIN: Duration = Duration::from_secs(4);
 const _: () = assert!(fit_within(&[SUSPECT_AFTER, HEARTBEAT_INTERVAL, TICK], HEIRS_REPORT_WITHIN));
-/// How long it waits for an heir that it knows of. Borrowers are then given an error that is not final.
+/// How long the driver waits for a silent heir that it knows of. Borrowers are then given an error that is not final.
 pub const SILENT_HEIR_LIMIT: Duration = Duration::from_secs(12);
 const _: () = assert!(fit_within(&[HARMLESS_PAUSE, HEARTBEAT_INTERVAL, TICK], SILENT_HEIR_LIMIT));
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILENT_HEIR_LIMIT, TICK], PROMISED_LIMIT));
@@ -315,5 +327,6 @@ pub const KEEP_SURPLUS_WORKER: Duration = Duration::from_secs(2);
 
 /// How long a driver or a worker keeps the pages of freed buffers for reuse.
 pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
-/// The same for a node, whose next job will want as many, unless memory is short. An idle node is small within 10 s.
+/// How long a node keeps the pages of freed buffers for its next job, unless memory is short. An idle node is small
+/// within 10 s.
 pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);

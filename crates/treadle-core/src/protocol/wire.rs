@@ -1,4 +1,5 @@
-//! Values to bytes and back. Structure goes through postcard; payloads of any size go beside it, uncopied.
+//! Encodes values as bytes, and decodes them. A value's structure is encoded with postcard. Large payloads are not
+//! copied into that encoding, and travel beside it as attachments.
 
 use std::cell::RefCell;
 use std::fmt;
@@ -9,7 +10,7 @@ use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-/// Below this, copying a payload is cheaper than tracking it.
+/// Below this size, copying a payload is cheaper than tracking it as an attachment.
 const ATTACH_FROM_BYTES: usize = 8 << 10;
 /// From this size a value lives in shared memory, so it travels as an attachment of its own.
 pub const SHARE_FROM_BYTES: usize = 1 << 20;
@@ -19,11 +20,12 @@ pub type Attachment = SmallVec<[Bytes; 1]>;
 
 #[derive(Debug, Default)]
 pub struct Encoded {
+    /// The postcard encoding of everything except the attachments.
     pub head: Vec<u8>,
     pub attachments: Vec<Attachment>,
-    /// Which of the attachments are [`DeduplicatedBlob`].
+    /// The positions of the attachments that are [`DeduplicatedBlob`]s.
     pub deduplicated: Vec<usize>,
-    /// The receiver keeps the attachments for long (see [`kept_for_long`]).
+    /// Whether the receiver will keep the attachments for long (see [`kept_for_long`]).
     pub is_kept_for_long: bool,
 }
 
@@ -31,7 +33,7 @@ pub struct Encoded {
 #[error("malformed message: {0}")]
 pub struct Malformed(#[from] postcard::Error);
 
-// Serde passes no context to the values it visits, so attachments wait here for the length of one call.
+// Serde passes no context to the values that it visits, so attachments are kept in these variables during one call.
 thread_local! {
     static OUTGOING: RefCell<Option<Encoded>> = const { RefCell::new(None) };
     static INCOMING: RefCell<std::vec::IntoIter<Bytes>> = RefCell::default();
@@ -69,11 +71,11 @@ fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Err
     serializer.serialize_bytes(bytes)
 }
 
-/// A payload: opaque to the core, and shared rather than copied.
+/// A payload that is opaque to the core, and is shared rather than copied.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Blob(pub Bytes);
 
-/// Payloads that are sent as if they were one.
+/// Several payloads that are sent as if they were one.
 struct Joined<'a>(&'a [Bytes]);
 
 impl Serialize for Joined<'_> {
@@ -125,7 +127,8 @@ impl fmt::Debug for Blob {
     }
 }
 
-/// A payload that goes to many nodes, and so may cross one link many times. The link need carry it only once.
+/// A payload that goes to many nodes, and so may cross one link many times. The link caches it, and carries it only
+/// once.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct DeduplicatedBlob(pub Blob);
 
@@ -138,14 +141,14 @@ impl Serialize for DeduplicatedBlob {
     }
 }
 
-/// For `serialize_with`, on payloads that their receiver keeps for long. A link must not lend it the memory that it uses
-/// again and again for other frames: the payloads would fill that memory, and it counts against the sender.
+/// Use this with `serialize_with`, on payloads that their receiver keeps for long. A link must not pass those through
+/// its shared arena, because they would fill the arena, and its memory counts against the sender.
 pub fn kept_for_long<S: Serializer>(blobs: &Blobs, serializer: S) -> Result<S::Ok, S::Error> {
     OUTGOING.with_borrow_mut(|outgoing| outgoing.as_mut().map(|it| it.is_kept_for_long = true));
     blobs.serialize(serializer)
 }
 
-/// Many payloads. Runs of small ones are gathered into one attachment, and arrive as slices of one buffer.
+/// A list of payloads. Consecutive small payloads are gathered into one attachment, and arrive as slices of one buffer.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Blobs(pub Vec<Bytes>);
 

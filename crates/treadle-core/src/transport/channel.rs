@@ -1,7 +1,9 @@
-//! One direction-pair of ordered, exactly-once delivery, under credit, over links that are ordered but may drop.
+//! One end of a channel, which delivers messages in both directions exactly once and in order, with flow control. The
+//! links underneath keep order but may drop packets.
 //!
-//! Links keep order, so a gap in the sequence means a loss, or at worst a change of way. Nothing is sent twice on a
-//! guess: a sender that hears nothing sends only an empty probe, which shows the receiver the gap if there is one.
+//! A gap in the sequence numbers means a loss, or at worst a change of route, and the receiver then asks for a
+//! go-back-N retransmission. No timer ever retransmits data. A sender that hears nothing sends only an empty probe,
+//! which shows the receiver the gap if there is one.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -14,46 +16,54 @@ use crate::protocol::message::Message;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
 
-/// The credit: no new packet is sent while this much is unacknowledged.
+/// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;
-/// A packet takes no more messages once it has this much, which also bounds the time to handle one.
+/// A packet takes no more messages once it has this many bytes, which also bounds the time that it takes to handle one.
 const PACKET_BYTES: usize = 256 << 10;
-/// Less than this is acknowledged with other traffic, or at the next tick.
+/// Once this many bytes have arrived, they are acknowledged at once. Fewer are acknowledged with other traffic, or at
+/// the next tick.
 const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Channel {
+    /// The messages that have not been put in a packet yet, each with its weight.
     waiting: VecDeque<(Message, usize)>,
     waiting_bytes: usize,
-    /// The weight of every message that has ever been sent.
+    /// The total weight of every message that has ever been queued.
     sent_bytes: u64,
-    /// The last packet of the next flush asks the peer to acknowledge at once.
+    /// If this is set, the last packet of the next flush asks the peer to acknowledge at once.
     wants_acknowledgement: bool,
-    /// The first has the sequence number `acknowledged`.
+    /// The unacknowledged packets, each with its weight. The first has the sequence number `acknowledged`.
     in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
     in_flight_bytes: usize,
+    /// The number of this end's packets that the peer has acknowledged.
     acknowledged: u64,
-    /// When the peer last acknowledged anything, or we last wanted to probe.
+    /// The time at which the peer last acknowledged anything, or this end last tried to probe.
     quiet_since: Time,
     /// A peer that does not answer is most likely behind, so unanswered probes are sent with exponential backoff.
     probe_backoff: Duration,
     next_probe_at: Time,
+    /// If this is set, the next flush retransmits every unacknowledged packet.
     resend_due: bool,
+    /// The time at which this end last acted on the peer's request to retransmit.
     resent_at: Option<Time>,
 
-    taken: u64,
-    /// Taken, or taken again, since we last told the peer.
-    owed_bytes: usize,
-    /// The gap that we have already reported.
+    /// The number of the peer's packets that have been delivered, which is also the next sequence number to accept.
+    received: u64,
+    /// The weight of the packets that have arrived since the last acknowledgement was sent, including duplicates.
+    bytes_to_acknowledge: usize,
+    /// The sequence number of the missing packet that this end has already asked for.
     gap_reported: Option<u64>,
+    /// The flags for the next packet.
     flags: PacketFlags,
     acknowledge_due: bool,
 }
 
+/// The result of receiving one packet.
 #[derive(Debug, Default)]
 pub(crate) struct Delivery {
     pub messages: Vec<Message>,
-    /// The peer has shown that it hears us too.
+    /// Whether the packet shows that the peer can hear this end too.
     pub round_trip: bool,
 }
 
@@ -77,7 +87,8 @@ impl Channel {
         (self.probe_backoff, self.next_probe_at) = Default::default();
     }
 
-    /// The path has changed, so whatever was on the old one may be lost.
+    /// Makes the next flush retransmit every unacknowledged packet. Call this when the route has changed, since the
+    /// packets on the old route may be lost.
     pub fn resend(&mut self) {
         self.resend_due = true;
         self.flags.probe = true;
@@ -87,7 +98,8 @@ impl Channel {
         self.waiting_bytes + self.in_flight_bytes < WINDOW_BYTES
     }
 
-    /// Returns the mark to give to `has_delivered`, for all that has been sent so far.
+    /// Asks the peer to acknowledge promptly, and returns a mark for `has_delivered` that covers every message queued
+    /// so far.
     pub fn request_acknowledgement(&mut self) -> u64 {
         self.wants_acknowledgement |= !self.is_delivered();
         self.sent_bytes
@@ -111,7 +123,7 @@ impl Channel {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.is_delivered() || self.owed_bytes > 0
+        !self.is_delivered() || self.bytes_to_acknowledge > 0
     }
 
     pub fn has_output(&self) -> bool {
@@ -123,7 +135,7 @@ impl Channel {
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.acknowledge_due |= self.owed_bytes > 0;
+        self.acknowledge_due |= self.bytes_to_acknowledge > 0;
         if !self.in_flight.is_empty() && now - self.quiet_since >= HEARTBEAT_INTERVAL {
             self.quiet_since = now;
             self.probe(now);
@@ -138,14 +150,15 @@ impl Channel {
             self.acknowledged += newly_acknowledged;
             self.quiet_since = now;
         }
-        // Probes that were already on their way when we resent will report the same gap again.
+        // Probes that were already on their way at the last retransmission report the same gap again, so requests are
+        // honoured at most once in a heartbeat interval.
         if packet.flags.resend && self.resent_at.is_none_or(|at| now - at >= HEARTBEAT_INTERVAL) {
             self.resent_at = Some(now);
             self.resend_due = true;
         }
         self.flags.answer |= packet.flags.probe;
-        if packet.sequence > self.taken && (packet.flags.probe || self.gap_reported != Some(self.taken)) {
-            self.gap_reported = Some(self.taken);
+        if packet.sequence > self.received && (packet.flags.probe || self.gap_reported != Some(self.received)) {
+            self.gap_reported = Some(self.received);
             self.flags.resend = true;
         }
 
@@ -153,11 +166,11 @@ impl Channel {
         if delivery.round_trip {
             self.forget_probes();
         }
-        self.owed_bytes += packet.weight();
+        self.bytes_to_acknowledge += packet.weight();
         if let Some(messages) = packet.messages {
-            self.acknowledge_due |= self.owed_bytes >= ACKNOWLEDGE_BYTES;
-            if packet.sequence == self.taken {
-                self.taken += 1;
+            self.acknowledge_due |= self.bytes_to_acknowledge >= ACKNOWLEDGE_BYTES;
+            if packet.sequence == self.received {
+                self.received += 1;
                 delivery.messages = Arc::unwrap_or_clone(messages);
             }
         }
@@ -176,7 +189,7 @@ impl Channel {
         let mut flags = mem::take(&mut self.flags);
         let mut packet = |offset: usize, messages| {
             let (sequence, flags) = (self.acknowledged + offset as u64, mem::take(&mut flags));
-            Packet { from, to, lane, sequence, acknowledged: self.taken, flags, messages }
+            Packet { from, to, lane, sequence, acknowledged: self.received, flags, messages }
         };
         if first == self.in_flight.len() {
             out.push(packet(first, None));
@@ -185,10 +198,22 @@ impl Channel {
         if let Some(last) = out.last_mut().filter(|_| self.waiting.is_empty()) {
             last.flags.probe |= mem::take(&mut self.wants_acknowledgement);
         }
-        (self.owed_bytes, self.acknowledge_due) = (0, false);
+        (self.bytes_to_acknowledge, self.acknowledge_due) = (0, false);
     }
 
-    /// Makes one packet of whatever has piled up.
+    /// Panics if the channel's accounting disagrees with its queues, or its window is overdrawn.
+    pub fn check_invariants(&self) {
+        assert_eq!(self.waiting_bytes, self.waiting.iter().map(|(_, weight)| weight).sum::<usize>());
+        assert_eq!(self.in_flight_bytes, self.in_flight.iter().map(|(_, weight)| weight).sum::<usize>());
+        assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
+        assert!(self.in_flight.iter().all(|(messages, _)| !messages.is_empty()));
+        let last_packet = self.in_flight.back().map_or(0, |(_, weight)| *weight);
+        assert!(self.in_flight_bytes - last_packet < WINDOW_BYTES, "a packet was sent without credit");
+        assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));
+        assert!(self.probe_backoff <= LONGEST_PROBE_BACKOFF);
+    }
+
+    /// Moves waiting messages into one new packet.
     fn pack(&mut self, now: Time) {
         let (mut messages, mut bytes) = (Vec::with_capacity(self.waiting.len().min(1024)), 0);
         while bytes < PACKET_BYTES

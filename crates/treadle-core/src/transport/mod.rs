@@ -1,4 +1,8 @@
-//! One party's channels to all others, and the names of the dead, whose letters are neither sent nor opened.
+//! Delivers messages between endpoints exactly once and in order, for as long as both endpoints live.
+//!
+//! A [`Transport`] has all of one endpoint's channels, one for each peer and lane, and the tombstones of dead peers. It
+//! sends nothing to a dead peer, and ignores packets from one. It leaves to its caller the routing of packets, and the
+//! decision that a peer is dead. The order of messages is kept within each lane.
 
 mod channel;
 mod tombstones;
@@ -11,22 +15,23 @@ use crate::protocol::message::Message;
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
+/// A message of this weight or more takes the bulk lane, if later messages may overtake it.
 const BULK_FROM_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Transport {
     me: Endpoint,
     channels: Map<(Endpoint, Lane), Channel>,
-    /// Channels that may have something to send. Short, and may repeat itself.
-    stirred: Vec<(Endpoint, Lane)>,
-    /// Channels that wait for an acknowledgement, or owe one.
-    unsettled: Set<(Endpoint, Lane)>,
+    /// The channels that may have a packet to send. The list is short, and may have duplicates.
+    dirty: Vec<(Endpoint, Lane)>,
+    /// The channels that are waiting for an acknowledgement, or that owe one.
+    needing_ticks: Set<(Endpoint, Lane)>,
     dead: Tombstones,
     pub messages_sent: u64,
     pub packets_sent: u64,
 }
 
-/// Stands for all that had been sent to one peer at some moment, on each lane.
+/// Marks everything that had been sent to one peer at some moment, on each lane. See [`Transport::is_delivered`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Receipt {
     peer: Endpoint,
@@ -35,20 +40,22 @@ pub(crate) struct Receipt {
 
 impl Transport {
     pub fn new(me: Endpoint) -> Self {
-        let (channels, stirred, unsettled, dead) = Default::default();
-        Self { me, channels, stirred, unsettled, dead, messages_sent: 0, packets_sent: 0 }
+        let (channels, dirty, needing_ticks, dead) = Default::default();
+        Self { me, channels, dirty, needing_ticks, dead, messages_sent: 0, packets_sent: 0 }
     }
 
+    /// Returns a channel, which is created if necessary and is marked dirty. Returns `None` if the peer is dead.
     fn channel(&mut self, peer: Endpoint, lane: Lane) -> Option<&mut Channel> {
         if self.is_dead(peer) {
             return None;
         }
-        if self.stirred.last() != Some(&(peer, lane)) {
-            self.stirred.push((peer, lane));
+        if self.dirty.last() != Some(&(peer, lane)) {
+            self.dirty.push((peer, lane));
         }
         Some(self.channels.entry((peer, lane)).or_default())
     }
 
+    /// Queues a message, which leaves with the next `flush` for which the channel has credit.
     pub fn send(&mut self, to: Endpoint, message: Message) {
         debug_assert_ne!(to, self.me);
         let weight = message.weight();
@@ -59,24 +66,25 @@ impl Transport {
         }
     }
 
+    /// Asks the peer to answer, unless an unanswered probe is still backing off.
     pub fn probe(&mut self, now: Time, to: Endpoint) {
         if let Some(channel) = self.channel(to, Lane::Main) {
             channel.probe(now);
         }
     }
 
-    /// The peer is back, or there is another way to it, so the next probe need not wait.
+    /// Resets the backoff of the peer's probes. Call this when the peer has come back, or there is a new route to it.
     pub fn forget_probes(&mut self, to: Endpoint) {
         for lane in [Lane::Main, Lane::Bulk] {
             self.channels.get_mut(&(to, lane)).into_iter().for_each(Channel::forget_probes);
         }
     }
 
-    /// The path to these peers has changed.
+    /// Retransmits every unacknowledged packet to the selected peers. Call this when the route to them has changed.
     pub fn resend(&mut self, to: impl Fn(Endpoint) -> bool) {
         for (&key, channel) in self.channels.iter_mut().filter(|((peer, _), _)| to(*peer)) {
             channel.resend();
-            self.stirred.push(key);
+            self.dirty.push(key);
         }
     }
 
@@ -84,34 +92,41 @@ impl Transport {
         self.channel(packet.from, packet.lane).map(|channel| channel.receive(now, packet)).unwrap_or_default()
     }
 
+    /// Returns the packets that are ready to be sent.
     pub fn flush(&mut self, now: Time) -> Vec<Packet> {
         let mut packets = Vec::new();
-        for (peer, lane) in self.stirred.drain(..) {
+        for (peer, lane) in self.dirty.drain(..) {
             let Some(channel) = self.channels.get_mut(&(peer, lane)) else { continue };
             channel.flush(now, (self.me, peer, lane), &mut packets);
             if channel.needs_ticks() {
-                self.unsettled.insert((peer, lane));
+                self.needing_ticks.insert((peer, lane));
             }
         }
         self.packets_sent += packets.len() as u64;
         packets
     }
 
+    /// Runs the channels' timers. Call this on every tick while `needs_ticks` is true.
     pub fn tick(&mut self, now: Time) {
-        self.unsettled.retain(|key| {
+        if cfg!(debug_assertions) {
+            self.check_invariants();
+        }
+        self.needing_ticks.retain(|key| {
             let Some(channel) = self.channels.get_mut(key) else { return false };
             channel.tick(now);
             if channel.has_output() {
-                self.stirred.push(*key);
+                self.dirty.push(*key);
             }
             channel.needs_ticks()
         });
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.unsettled.is_empty()
+        !self.needing_ticks.is_empty()
     }
 
+    /// Whether the main lane to this peer has room in its window. A sender of optional or bulky messages should wait
+    /// until it has.
     pub fn has_credit(&self, to: Endpoint) -> bool {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }
@@ -125,7 +140,8 @@ impl Transport {
         Receipt { peer, marks }
     }
 
-    /// Whether the messages that a receipt stands for are no longer kept: they were acknowledged, or the peer has died.
+    /// Whether the messages that a receipt marks are no longer kept, because they were acknowledged or the peer has
+    /// died.
     pub fn is_delivered(&self, Receipt { peer, marks }: Receipt) -> bool {
         let has_delivered = |(lane, mark)| self.channels.get(&(peer, lane)).is_none_or(|it| it.has_delivered(mark));
         self.is_dead(peer) || marks.into_iter().all(has_delivered)
@@ -135,18 +151,18 @@ impl Transport {
         [Lane::Main, Lane::Bulk].iter().any(|&lane| self.channels.get(&(to, lane)).is_some_and(Channel::has_unsent))
     }
 
-    /// The messages on the main lane that this peer has not acknowledged.
+    /// Returns the messages on the main lane that this peer has not acknowledged.
     pub fn undelivered_to(&self, peer: Endpoint) -> impl Iterator<Item = &Message> {
         self.channels.get(&(peer, Lane::Main)).into_iter().flat_map(Channel::undelivered_messages)
     }
 
-    /// The peers that have not acknowledged everything.
+    /// Returns the peers that have not acknowledged everything. A peer may be listed more than once.
     pub fn undelivered(&self) -> impl Iterator<Item = Endpoint> {
         let waiting = |key: &&(Endpoint, Lane)| self.channels.get(key).is_some_and(|channel| !channel.is_delivered());
-        self.unsettled.iter().chain(&self.stirred).filter(waiting).map(|&(peer, _)| peer)
+        self.needing_ticks.iter().chain(&self.dirty).filter(waiting).map(|&(peer, _)| peer)
     }
 
-    /// Every message, to any peer, that has not been acknowledged.
+    /// Returns every message, to any peer, that has not been acknowledged.
     pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
         self.channels.values().flat_map(Channel::undelivered_messages)
     }
@@ -163,7 +179,8 @@ impl Transport {
         self.dead.contains(peer)
     }
 
-    /// Returns whether this is news.
+    /// Drops a dead peer's channels and leaves a tombstone. A dead node's workers are dead too. Returns whether the
+    /// death was news.
     pub fn mark_dead(&mut self, now: Time, peer: Endpoint) -> bool {
         if self.is_dead(peer) {
             return false;
@@ -182,4 +199,20 @@ impl Transport {
     pub fn forget_old_tombstones(&mut self, now: Time) {
         self.dead.forget_old_workers(now);
     }
+
+    /// Panics if a dead peer still has a channel, or if a channel has work that neither `flush` nor `tick` would find.
+    /// Builds with debug assertions, such as the simulator's, run this on every tick.
+    pub fn check_invariants(&self) {
+        let dirty: Set<_> = self.dirty.iter().collect();
+        for (key @ (peer, _), channel) in &self.channels {
+            channel.check_invariants();
+            assert!(!self.is_dead(*peer), "{peer:?} is dead, but has a channel");
+            assert!(!channel.has_output() || dirty.contains(key), "{key:?} would not be flushed");
+            let will_tick = dirty.contains(key) || self.needing_ticks.contains(key);
+            assert!(!channel.needs_ticks() || will_tick, "{key:?} would not be ticked");
+        }
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,7 @@
-//! What processes say to each other so that a saved object outlives the worker that created it (`owner/inheritance`).
+//! The messages with which a saved object outlives the worker that created it.
+//!
+//! The *creator* is the worker that owns a record. An *heir* is a process that keeps a standby copy of the record's
+//! metadata. If the creator dies, the heirs give their copies to the driver, which becomes the owner.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,54 +11,45 @@ use crate::protocol::outcome::Outcome;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inheritance {
-    /// From an heir to a creator: send me these once they are saved. Values up to `inline_bytes` may come with them.
-    RequestStandby {
-        records: IdRuns<RecordId>,
-        inline_bytes: u32,
-    },
-    /// Answers `Request`. It is also sent unasked when a record that the heir has accepted has changed.
-    StandbyRecords {
-        saved: Vec<SavedRecord>,
-        declined: Vec<RecordId>,
-    },
-    /// From an heir to a creator: I have standby copies of these. Answered by `Freed`, when they are.
+    /// From an heir to a creator: asks for standby copies of these records once they are saved. Values of up to
+    /// `inline_bytes` may be included. Answered by `StandbyRecords`.
+    RequestStandby { records: IdRuns<RecordId>, inline_bytes: u32 },
+    /// From a creator to an heir, in answer to `RequestStandby`. `declined` lists the records that cannot be inherited.
+    /// The creator also sends this unasked when a record that the heir has accepted has changed.
+    StandbyRecords { saved: Vec<SavedRecord>, declined: Vec<RecordId> },
+    /// From an heir to a creator: says that the heir keeps standby copies of these records. Answered by `Freed`, when
+    /// the creator frees them.
     StandbyAccepted(IdRuns<RecordId>),
+    /// From a creator to an heir: says that these records have been freed, so the heir can drop its standby copies.
     Freed(IdRuns<RecordId>),
 
-    /// From a worker to the driver: keep standby copies of these. Answered by `HandedOver`. `no_other_borrowers` means
-    /// that the worker is exiting, and that no process but the driver borrows from it.
-    HandOver {
-        id: RequestId,
-        saved: Vec<SavedRecord>,
-        no_other_borrowers: bool,
-    },
+    /// From a worker to the driver: asks the driver to keep standby copies of these records. `no_other_borrowers` means
+    /// that the worker is exiting, and that no process but the driver borrows from it. Answered by `HandedOver`.
+    HandOver { id: RequestId, saved: Vec<SavedRecord>, no_other_borrowers: bool },
+    /// From the driver to a worker, in answer to `HandOver`: says that the driver has the records.
     HandedOver(RequestId),
 
-    /// From a worker to the driver: I have standby copies of this creator's records, or I no longer have any.
-    IsHeir {
-        creator: OwnerId,
-        is_heir: bool,
-    },
+    /// From a worker to the driver: says that the worker has standby copies of this creator's records, or no longer has
+    /// any.
+    IsHeir { creator: OwnerId, is_heir: bool },
 
-    /// From a borrower to the driver: where are these records? Answered by `Found` and `NotFound`.
-    Lookup {
-        creator_died: bool,
-        records: IdRuns<RecordId>,
-    },
+    /// From a borrower to the driver, when a creator does not answer: asks where these records are. Answered by `Found`
+    /// and `NotFound`.
+    Lookup { creator_died: bool, records: IdRuns<RecordId> },
+    /// From the driver to a borrower, in answer to `Lookup`: gives the outcomes of the records that the driver knows.
     Found(Sources),
-    NotFound {
-        creator_died: bool,
-        records: IdRuns<RecordId>,
-    },
-    /// From the driver: a `Lookup` that found nothing, or has not been answered, would now have another answer.
+    /// From the driver to a borrower, in answer to `Lookup`: lists the records of which the driver has no standby copy.
+    NotFound { creator_died: bool, records: IdRuns<RecordId> },
+    /// From the driver to a borrower: says that a `Lookup` which found nothing, or has not been answered, would now
+    /// have another answer. The borrower repeats its lookups.
     LookAgain,
 }
 
-/// All that a process needs to become the owner of a saved record.
+/// Everything that a process needs in order to become the owner of a saved record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedRecord {
     pub id: RecordId,
-    /// Never `WithOwner`.
+    /// The outcome is never `WithOwner`, since the pieces must outlive their owner.
     pub outcome: Outcome,
     pub nested: RefsByPiece,
     pub one_copy: bool,
@@ -66,7 +60,7 @@ impl SavedRecord {
         self.nested.iter().flat_map(|(_, spans)| spans).map(|span| span.record)
     }
 
-    /// The attempt whose copies it names, if it is stored.
+    /// Returns the attempt whose replicas the outcome names, if the record is stored.
     pub(crate) fn attempt(&self) -> Option<Attempt> {
         if let Outcome::Stored(locations) = &self.outcome { Some(locations.attempt) } else { None }
     }
@@ -75,7 +69,7 @@ impl SavedRecord {
         if let Outcome::Value(piece) = &self.outcome { piece.len() } else { 0 }
     }
 
-    /// Roughly the bytes that these keep in memory.
+    /// Returns roughly the bytes that these records keep in memory.
     pub(crate) fn weight_of(records: &[Self]) -> usize {
         records.iter().map(|record| size_of::<Self>() + record.value_bytes()).sum()
     }

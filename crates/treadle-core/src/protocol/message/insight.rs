@@ -1,5 +1,5 @@
-//! What people are told of their jobs: why a future is pending, what has run, and what was printed.
-//! Nothing else in the protocol depends on any of it.
+//! The payloads of the messages that tell people about their jobs: why a future is pending, what has run, and what was
+//! printed. Nothing else in the protocol depends on any of them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::resources::Resources;
 
-/// Whom to ask about a task. Its owner knows where it is, its node whether it has a slot, and its worker the rest.
+/// Names the task and the process that printed the lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ExplainTarget {
     Owner(RecordId),
@@ -27,14 +27,15 @@ impl ExplainTarget {
     }
 }
 
-/// What one party knows of a task.
+/// What one endpoint knows about why a task has not finished.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Explanation {
-    /// Given by the task's owner.
+    /// The task's name, which only the task's owner fills in.
     pub name: Option<String>,
     pub cause: PendingReason,
-    /// How long this has been so, where that is known.
+    /// How long the task has been in this state, where that is known.
     pub lasted: Option<Duration>,
+    /// The endpoint or the task to ask about next, if there is more to find out.
     pub next: Option<ExplainTarget>,
 }
 
@@ -42,20 +43,22 @@ pub struct Explanation {
 pub enum PendingReason {
     Ready,
     WaitingForInput,
-    /// A call, whose actor has not started or is restarting.
+    /// The task is a call to an actor that has not started or is restarting.
     WaitingForActor,
-    /// A call that has not had its turn.
+    /// The task is a call that must wait for an earlier call to the same actor.
     WaitingForEarlierCall,
+    /// No node in the cluster has these resources.
     Infeasible(Resources),
-    /// In its owner's backlog or its node's queue.
+    /// The task waits for these resources, in its owner's backlog or in its node's queue.
     WaitingForResources(Resources),
-    /// The next lead knows more.
+    /// The task has been sent on, and the `next` endpoint knows more.
     SentOnward,
+    /// The task's node is fetching its inputs.
     Fetching,
     WorkerStarting,
-    /// With a next lead, it is blocked in `get` or `wait` on that.
+    /// The task is running. If `next` is set, the task is blocked in `get` or `wait` on that target.
     Running,
-    /// On its way to a worker, or its result is on its way back.
+    /// The task is on its way to a worker, or its result is on its way back.
     InTransit,
 }
 
@@ -77,7 +80,8 @@ impl Explanation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryPage {
     pub runs: Vec<PastRun>,
-    /// How many ended before these. They are forgotten if asking for them gives no runs.
+    /// The number of attempts that ended before those on this page. If asking for them gives no runs, the node has
+    /// forgotten them.
     pub earlier: u64,
 }
 
@@ -98,7 +102,7 @@ pub struct PrintedLines {
     pub label: String,
     pub is_stderr: bool,
     pub lines: Vec<String>,
-    /// How many more were left out after them.
+    /// The number of further lines that were left out after these.
     pub omitted: u64,
 }
 

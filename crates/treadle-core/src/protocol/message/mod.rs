@@ -1,4 +1,8 @@
-//! What parties say to each other, over channels that deliver it once and in order.
+//! The messages that nodes and owners send each other. Channels deliver every message exactly once and in order for as
+//! long as both ends live, so no sender retransmits and no receiver has to detect duplicates.
+//!
+//! There is one enum for each pair of sender and receiver. An *owner* here is any driver or worker, since each contains
+//! an [`Owner`](crate::owner::Owner). A variant whose comment names no answer has none.
 
 mod inheritance;
 mod insight;
@@ -34,7 +38,8 @@ pub use self::work::{
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;
-/// A subscription this short is somebody's get, not part of a flood, and may overtake longer ones.
+/// A subscription with at most this many records is taken to be a single `get` and not part of a flood, so it may
+/// overtake longer ones.
 pub(crate) const SHORT_LIST: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,12 +50,12 @@ pub enum Message {
     OwnerToOwner(OwnerToOwner),
 }
 
-/// Matches an answer to its request. Each party numbers its own.
+/// Matches an answer to its request. Each endpoint numbers its own requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
 impl Message {
-    /// Roughly the bytes that it keeps in memory, for credits.
+    /// Returns roughly the bytes that the message keeps in memory, which is what a channel's flow control counts.
     pub(crate) fn weight(&self) -> usize {
         const ENTRY: usize = 64;
         let payload = match self {
@@ -95,13 +100,14 @@ impl Message {
         4 * ENTRY + payload
     }
 
-    /// Whether two far nodes may exchange it through a relay. Any other message between nodes earns them a direct link.
+    /// Whether two nodes may exchange this message through a relay. Any other message between two nodes makes them open
+    /// a direct link.
     pub(crate) fn may_be_relayed(&self) -> bool {
         use NodeToNode::{AwaitRepairs, Fetch, Fetched, RepairsDone};
         matches!(self, Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs(_) | RepairsDone))
     }
 
-    /// Whether it may be overtaken by later messages, and so may take the bulk lane.
+    /// Whether later messages may overtake this message, which lets it take the bulk lane.
     pub(crate) fn may_be_overtaken(&self) -> bool {
         matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))
     }

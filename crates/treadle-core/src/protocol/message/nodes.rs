@@ -1,4 +1,4 @@
-//! What nodes say to each other: who is in the cluster, and copies.
+//! The messages that nodes send each other: gossip about the membership, and the replication and fetching of objects.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,20 +15,27 @@ use crate::protocol::wire::Blobs;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToNode {
-    /// Answered by `Welcome` or `Introduction`.
+    /// From a new node to the member through which it joins. Answered by `Welcome` or `Introduction`.
     Join(MemberState),
+    /// From a member to a joining node, in answer to `Join`: gives the whole membership.
     Welcome(Vec<GossipUpdate>),
-    /// Instead of `Welcome`, in a large cluster: a few nodes to choose neighbours from, who will tell the rest.
+    /// From a member of a large cluster to a joining node, in place of `Welcome`: gives a few nodes to choose
+    /// neighbours from. The neighbours then send the rest of the membership.
     Introduction(Vec<GossipUpdate>),
-    /// Neighbours watch each other and pass on every rumour.
+    /// From a node to a peer that it has chosen as a gossip neighbour. Neighbours watch each other, and pass every
+    /// update on to each other.
     AddNeighbour,
+    /// From a node to a peer that it had chosen as a gossip neighbour: withdraws that choice.
     RemoveNeighbour,
+    /// From a node to a neighbour: gives the updates that the neighbour has not been sent yet.
     Gossip(Vec<GossipUpdate>),
-    /// The sender is short of CPU time, and wants to know whether others are too. Answered by `Speed`.
+    /// From a node that is short of CPU time, to a few peers: asks whether they are short of it too. Answered by
+    /// `Speed`.
     AskSpeed,
+    /// Answers `AskSpeed`, with the result of the peer's own speed test.
     Speed(Speed),
 
-    /// Keep this copy. Answered by `Pushed`.
+    /// From a node that has a stripe to a node that is to store a replica of it. Answered by `Pushed`.
     Push {
         id: RequestId,
         attempt_id: AttemptId,
@@ -38,90 +45,83 @@ pub enum NodeToNode {
         segment: Segment,
         origin: PushOrigin,
     },
-    Pushed {
-        id: RequestId,
-        push_result: PushResult,
-    },
-    /// The sender has taken a replica of a stripe that the receiver is thought to hold too.
+    /// Answers `Push`, and says whether the replica was stored.
+    Pushed { id: RequestId, push_result: PushResult },
+    /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
     ReplicaAdded {
         attempt_id: AttemptId,
         indices: Range<u32>,
         /// A node that the receiver counts as a holder, but which had no room for its own replica.
         replaces: Option<NodeId>,
     },
-    /// The sender has no good replica of this stripe.
-    ReplicaLost {
-        attempt_id: AttemptId,
-        indices: Range<u32>,
-    },
-    /// From a node that is catching up. Answered by `RepairsDone`.
+    /// From a node that was thought to hold a stripe, to the stripe's other holders: says that the sender has no good
+    /// replica.
+    ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
+    /// From a node that is catching up to the other nodes, with the sender's own state. Answered by `RepairsDone`.
     AwaitRepairs(MemberState),
-    /// The sender has replaced every lost replica that it can.
+    /// Answers `AwaitRepairs`, once the sender has replaced every lost replica that it can.
     RepairsDone,
-    /// From a draining node to each node that shares a stripe with it. Answered by `LeavingNoted`.
+    /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
+    /// `LeavingNoted`.
     Leaving(MemberState),
-    /// Carries the sender's own listing, since it may be draining too.
+    /// Answers `Leaving`. It carries the sender's own state, since the sender may be draining too.
     LeavingNoted(MemberState),
-    Fetch {
-        id: RequestId,
-        pieces: Vec<(AttemptId, u32)>,
-        options: FetchOptions,
-    },
-    /// Fetch these for me, from holders that I cannot reach. Answered as `Fetch` is.
+    /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or
+    /// `Redirect`.
+    Fetch { id: RequestId, pieces: Vec<(AttemptId, u32)>, options: FetchOptions },
+    /// From a node that cannot reach the holders of these pieces, to a node that is to fetch the pieces for it.
+    /// Answered as `Fetch` is.
     ProxyFetch {
         id: RequestId,
         pieces: Vec<(AttemptId, u32, Holders)>,
         options: FetchOptions,
-        /// About how large they are together, for the proxy's byte credit.
+        /// The approximate total size of the pieces, for the proxy's byte credit.
         expected_bytes: u64,
     },
-    /// A piece that could not be had is empty. If there are fewer than were asked for, ask again for the rest.
-    Fetched {
-        id: RequestId,
-        pieces: Blobs,
-        status: FetchStatus,
-    },
-    /// Instead of `Fetched`, for one large piece in demand: that node has it, or soon will.
-    Redirect {
-        id: RequestId,
-        to: NodeId,
-    },
+    /// Answers `Fetch` or `ProxyFetch`. A piece that could not be read is empty. If there are fewer pieces than were
+    /// asked for, the reader asks again for the rest.
+    Fetched { id: RequestId, pieces: Blobs, status: FetchStatus },
+    /// Answers a `Fetch` of one large piece that many nodes want: tells the reader to fetch from `to`, which has the
+    /// piece or soon will.
+    Redirect { id: RequestId, to: NodeId },
 }
 
 /// Why a replica is pushed, which tells its receiver where the other replicas are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PushOrigin {
-    /// The second copy of a new result. The sender has the first, and will tell the owner of both.
+    /// The push is the second replica of a new result. The sender has the first, and will tell the owner of both.
     Commit,
-    /// Any later copy. The receiver tells the owner and the other holders that it has it.
+    /// The push is any later replica. The receiver tells the owner and the other holders that it has the replica.
     Repair(Box<RepairOrigin>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairOrigin {
-    /// The nodes that have a replica. If the sender is not among them, the new replica takes the place of its own.
+    /// The nodes that have a replica. If the sender is not among them, the new replica takes the place of the sender's
+    /// own.
     pub holders: Holders,
     /// Whether the stripe should have two replicas, and not just one.
     pub second_copy: bool,
-    /// Every piece passed its checksum at the sender. A replica that did not is copied for the sake of its other pieces.
+    /// Whether every piece passed its checksum at the sender. A replica with a damaged piece is still copied, for the
+    /// sake of its other pieces.
     pub was_intact: bool,
 }
 
-/// What became of a copy that was pushed.
+/// Says what the receiver did with a replica that was pushed to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PushResult {
     Stored,
     NoRoom,
-    /// The node is leaving, the copy's owner is dead, or the copy was damaged on its way.
+    /// The receiver is leaving, the record's owner is dead, or the replica was damaged on its way.
     Declined,
 }
 
 /// How a fetch is to be served.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FetchOptions {
-    /// Check each piece's checksum first, and drop a copy that fails.
+    /// Makes the holder verify each piece's checksum first, and drop a replica that fails.
     pub verify: bool,
-    /// Leave out this many bytes at the start of the piece, which the reader already has.
+    /// Makes the holder leave out this many bytes at the start of the piece, which the reader already has.
     pub offset: u64,
     pub redirect: Redirect,
 }
@@ -133,13 +133,15 @@ impl FetchOptions {
     }
 }
 
+/// Says how to interpret the pieces in a `Fetched`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FetchStatus {
-    /// Each piece that is not empty is there to its end. The sender has no good copy of the others.
+    /// Each piece that is not empty is complete. The sender has no good replica of the empty pieces.
     Whole,
-    /// The one piece is only a range. Ask again from where it ends.
+    /// The one piece is incomplete. The reader asks again from the offset at which it ends.
     Partial,
-    /// As `Whole`, but the sender may have copies of the empty ones on a disk that has been unreadable for this long.
+    /// Each piece that is not empty is complete. The sender may have replicas of the empty pieces on a disk that has
+    /// been unreadable for this long.
     Unavailable(Duration),
 }
 
@@ -149,11 +151,11 @@ pub enum Redirect {
     #[default]
     Refused,
     Accepted,
-    /// This fetch follows one, so it is asking for a cached piece.
+    /// This fetch is following a redirect, so it asks for a piece from the receiver's cache.
     Followed,
 }
 
-/// One entry of the roster.
+/// One entry of the gossiped state. Entries can be merged in any order, so every node ends with the same state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GossipUpdate {
     Node(MemberState),
@@ -176,25 +178,26 @@ impl GossipUpdate {
     }
 }
 
-/// What the membership says of a driver. One that has never moved or fallen silent is not listed.
+/// A driver's entry in the gossiped state. A driver that has never moved or fallen silent has no entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriverState {
     pub owner: OwnerId,
-    /// How often it has tried to attach to a node since its first.
+    /// The number of times that the driver has tried to attach to a node since its first attachment.
     pub moves: u32,
-    /// Raised by its node each time that the status changes without a move.
+    /// The driver's node raises this each time that the status changes without a move.
     pub incarnation: u32,
     pub status: DriverStatus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DriverStatus {
+    /// The driver is attached to this node.
     At(NodeId),
-    /// This node, which it was last attached to, has given up on it.
+    /// The driver was last attached to this node, which has given up on it.
     SilentAt(NodeId),
-    /// It exited, or was silent for an hour.
+    /// The driver exited, or was silent for an hour.
     Ended,
-    /// Someone stopped its job.
+    /// A user stopped the driver's job.
     Stopped,
 }
 
@@ -203,7 +206,7 @@ impl DriverState {
         Self { owner, moves: u32::MAX, incarnation: u32::from(status == DriverStatus::Stopped), status }
     }
 
-    /// The node through which the driver is reached, unless its job is over.
+    /// Returns the node through which the driver is reached, unless the driver's job is over.
     pub(crate) fn node(&self) -> Option<NodeId> {
         match self.status {
             DriverStatus::At(node) | DriverStatus::SilentAt(node) => Some(node),
@@ -211,7 +214,7 @@ impl DriverState {
         }
     }
 
-    /// Whether this is later news than `other`. Every node picks the same winner, in any order of arrival.
+    /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub(crate) fn supersedes(&self, other: &Self) -> bool {
         (self.moves, self.incarnation) > (other.moves, other.incarnation)
     }

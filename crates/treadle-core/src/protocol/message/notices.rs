@@ -1,4 +1,4 @@
-//! What a node tells an owner.
+//! The messages that a node sends to a driver or a worker.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,120 +20,118 @@ use crate::protocol::wire::Blobs;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToOwner {
+    /// To the owner of a task or a put: reports how an attempt that it sent with `RunTasks`, or a `Put`, has ended.
     AttemptEnded(AttemptReport),
-    /// This task has given up its slot to wait, so there is room for another.
+    /// To a task's owner: says that the task has given up its slot in order to wait, so the node has room for another
+    /// task.
     TaskBlocked(AttemptId),
-    /// The worker that was sent this task has stopped answering. Sent when it becomes suspect, and when it is given up on.
-    WorkerFrozen {
-        attempt_id: AttemptId,
-        is_given_up: bool,
-    },
-    /// Your tasks are waiting for these resources here. `Free` follows when the resources are going spare.
+    /// To a task's owner: says that the worker that was sent the task has stopped answering. It is sent when the worker
+    /// becomes suspect, and again when the worker is given up on.
+    WorkerFrozen { attempt_id: AttemptId, is_given_up: bool },
+    /// To an owner whose tasks are queued on this node for these resources. `ResourcesAvailable` follows when the node
+    /// has room again.
     ResourcesBusy(Resources),
+    /// To an owner that was sent `ResourcesBusy`: says that these resources are free again.
     ResourcesAvailable(Resources),
-    /// `more` if others of yours are still waiting.
-    QueuedTasksRecalled {
-        demand: Resources,
-        more: bool,
-    },
-    ActorEnded {
-        actor: RecordId,
-        epoch: Attempt,
-        reason: String,
-        may_restart: bool,
-    },
-    /// This instance's process has been given up on while its node runs on, or has answered again since.
-    ActorFrozen {
-        actor: RecordId,
-        epoch: Attempt,
-        is_frozen: bool,
-    },
-    RenewLease {
-        asked: Time,
-    },
+    /// Answers `RecallQueuedTasks`, after each recalled task has been reported as `NotStarted`. `more` means that other
+    /// tasks of the owner are still queued.
+    QueuedTasksRecalled { demand: Resources, more: bool },
+    /// To an actor's owner: says that the process of this instance of the actor has ended.
+    ActorEnded { actor: RecordId, epoch: Attempt, reason: String, may_restart: bool },
+    /// To an actor's owner: says that this instance's process has been given up on while its node runs on, or that the
+    /// process has answered again.
+    ActorFrozen { actor: RecordId, epoch: Attempt, is_frozen: bool },
+    /// To the owner of actors that this node hosts: asks for permission to keep running them. `asked` is on the node's
+    /// clock. Answered by `GrantLease`.
+    RenewLease { asked: Time },
 
+    /// To the owner of records that this node's processes are waiting for. Answered by `Outcomes`, as each record
+    /// becomes ready.
     Subscribe(IdRuns<RecordId>),
-    Fetch {
-        id: RequestId,
-        objects: Vec<ObjectId>,
-    },
-    /// The sender has these replicas, all stored by `stamp`. Answered by `Unwanted`, if any of them is.
-    ReplicaReport {
-        stamp: u64,
-        replicas: Vec<(AttemptId, Range<u32>)>,
-    },
-    /// We were thought to have these pieces, and have no good copy of them.
-    CopyLost {
-        attempt_id: AttemptId,
-        indices: Range<u32>,
-    },
-    /// These copies are on a disk that was last known to be readable `stalled_for` ago. `DiskStirred` follows if it recovers.
-    DiskStalled {
-        copies: Vec<(AttemptId, Range<u32>)>,
-        stalled_for: Duration,
-    },
+    /// To an owner that keeps these small objects in its own memory. Answered by `Fetched`.
+    Fetch { id: RequestId, objects: Vec<ObjectId> },
+    /// To an owner: lists replicas of its records that this node has. `stamp` is the store's latest sequence number,
+    /// which covers all of them. Answered by `DeleteOrphans`, if the owner does not want some of them.
+    ReplicaReport { stamp: u64, replicas: Vec<(AttemptId, Range<u32>)> },
+    /// To an owner: says that this node was thought to hold these pieces, but has no good replica of them.
+    CopyLost { attempt_id: AttemptId, indices: Range<u32> },
+    /// To an owner: says that these replicas are on a disk that was last known to be readable `stalled_for` ago.
+    /// `DiskRecovered` follows if the disk recovers.
+    DiskStalled { copies: Vec<(AttemptId, Range<u32>)>, stalled_for: Duration },
+    /// To an owner that was sent `DiskStalled`: says that the disk can be read again.
     DiskRecovered,
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
-    /// Who else must answer this call.
-    BarrierParticipants {
-        id: RequestId,
-        endpoints: Vec<Endpoint>,
-    },
+    /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.
+    BarrierParticipants { id: RequestId, endpoints: Vec<Endpoint> },
+    /// Answers `AskReport`.
     Report(OperationId, Box<NodeReport>),
+    /// Answers `OwnerToNode::Explain`.
     Explained(OperationId, Box<Explanation>),
+    /// Answers `AskHistory`.
     History(OperationId, HistoryPage),
 
-    // The rest go only to a node's own processes.
+    // A node sends the remaining messages only to its own processes.
+    /// Answers `WatchRecords`, with the outcomes of the records that have become ready.
     Outcomes(Sources),
-    ReadResult {
-        id: RequestId,
-        result: Result<Blobs, ReadMiss>,
-    },
-    /// Some pieces of a bulk read, sent ahead. The message that completes the read leaves these positions empty.
+    /// Answers `Read` or `Reread`, with the pieces or with the first object that could not be read.
+    ReadResult { id: RequestId, result: Result<Blobs, ReadMiss> },
+    /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the
+    /// read leaves these positions empty.
     Streamed {
         stream: StreamId,
         positions: Vec<u32>,
         #[serde(serialize_with = "crate::protocol::wire::kept_for_long")]
         pieces: Blobs,
     },
-    /// This attempt will not be sent here after all, so drop the inputs that were streamed for it.
+    /// To a worker: says that this attempt will not be sent to it after all, so it should drop the inputs that were
+    /// streamed for the attempt.
     DropInputs(AttemptId),
-    /// Before a driver's first `Membership`: there are no more drivers here than CPUs, so start your tasks here.
+    /// To a driver, before its first `Membership`: says that this node has no more drivers than CPUs, so the driver
+    /// should start its tasks here.
     PreferLocalNode,
+    /// Answers `SubscribeToMembership`, first with every node's state and then with the states that have changed.
     Membership(Vec<MemberState>),
+    /// Answers `Demand`, with the nodes that the process's job is to work on.
     NodeSet(super::NodeSet),
-    /// All the nodes that the roster calls silent, though they still answer us.
+    /// To a process that subscribes to the membership: lists all the nodes that gossip calls silent, but that still
+    /// answer this node.
     StillReachable(Vec<NodeId>),
+    /// To a worker, before its first task: describes the job that the worker runs for.
     DefineJob(Arc<Job>),
+    /// To a worker, before the first `Execute` that names the function.
     DefineFunction(Arc<Function>),
+    /// To a worker that has been sent too many functions: tells it to drop them all. The node sends each again when it
+    /// is needed.
     ForgetFunctions,
-    Execute {
-        batch: Arc<Batch>,
-        executions: Vec<Execution>,
-    },
-    Interrupt {
-        attempt_id: AttemptId,
-        children: ChildPolicy,
-    },
-    /// This result could not be stored, so the refs inside it need not be kept.
+    /// To a worker: gives it tasks to run, with their inputs. Each task is answered by `AttemptEnded`.
+    Execute { batch: Arc<Batch>, executions: Vec<Execution> },
+    /// To a worker: tells it to cancel this attempt. The attempt still ends with an `AttemptEnded`.
+    Interrupt { attempt_id: AttemptId, children: ChildPolicy },
+    /// To a worker: says that this result could not be stored, so the worker need not keep the refs inside it alive.
     ResultDiscarded(AttemptId),
-    /// On this machine's clock.
+    /// To an actor's worker: says until when the actor may run, on the clock that the worker shares with its node.
     LeaseUntil(Time),
-    /// Answers a call's `InputMissing`: the node has taken back that caller's later calls, so any that follow may run.
+    /// To an actor's worker, in answer to a call's `InputMissing`: says that the node has taken back that caller's
+    /// later calls, so any call that arrives from now on may run.
     ResumeCalls(OwnerId),
+    /// To a worker: tells it when to exit.
     Retire(RetirePolicy),
 }
 
-/// When a worker is to exit, from the least urgent to the most. It always finishes the tasks that it is running.
+/// Says when a worker is to exit. The variants go from the least urgent to the most. A worker always finishes the tasks
+/// that it is running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RetirePolicy {
-    /// When no other process borrows from it, and the tasks that it submitted have ended.
+    /// The worker exits when no other process borrows from it, and the tasks that it submitted have ended.
     WhenUnneeded,
-    /// When the tasks that it submitted have ended. The driver inherits what others still borrow from it.
+    /// The worker exits when the tasks that it submitted have ended. The driver inherits the records that others still
+    /// borrow from it.
     WhenItsTasksEnd,
-    /// The same, but its node is leaving, so it cannot stay on to serve its objects while the driver is silent.
+    /// The worker exits as for `WhenItsTasksEnd`. Its node is leaving, so it cannot stay to serve its objects while the
+    /// driver is silent.
     BeforeItsNodeLeaves,
-    /// Without waiting for the tasks that it submitted. The driver inherits those of its records that are saved.
+    /// The worker exits without waiting for the tasks that it submitted. The driver inherits those of its records that
+    /// are saved.
     WhenIdle,
 }

@@ -1,4 +1,8 @@
-//! What owners say to each other: who holds what, and where objects and actors are.
+//! The messages that drivers and workers send each other: distributed reference counting, and the locations of objects
+//! and actors.
+//!
+//! A *borrower* is a process that has a ref to an object that another process owns. A *borrow* is the count that the
+//! borrower registers with the owner, which keeps the object alive.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,85 +17,75 @@ use crate::protocol::wire::Blob;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerToOwner {
-    /// Count me as a holder of these. Answered by `Held`.
-    AddBorrows {
-        id: RequestId,
-        spans: IdRuns<Span>,
-    },
+    /// From a borrower to the owner of these objects: registers one borrow of each. Answered by `BorrowsAdded`.
+    AddBorrows { id: RequestId, spans: IdRuns<Span> },
+    /// From an owner to a borrower, in answer to `AddBorrows`: confirms that the borrows are counted.
     BorrowsAdded(RequestId),
+    /// From a borrower to the owner of these objects: withdraws one borrow of each.
     RemoveBorrows(IdRuns<Span>),
-    /// To a worker: answer with `Settled` once you have registered what you kept of this task's arguments.
+    /// From a task's owner to the worker that ran the attempt: asks the worker to register the refs that it kept from
+    /// the task's arguments. Answered by `BorrowsFlushed`.
     FlushBorrows(AttemptId),
+    /// From a worker to a task's owner, once the worker's borrows are confirmed. The owner can then unpin the task's
+    /// arguments.
     BorrowsFlushed(AttemptId),
-    /// To a worker: I have registered the refs inside this result of yours.
+    /// From a task's owner to the worker that ran the attempt: says that the owner has registered the refs inside the
+    /// result, so the worker can unpin them.
     UnpinResultRefs(AttemptId),
-    /// A roll call: answer with `Present` once every hold that you have taken is confirmed.
+    /// From an owner that wants to release a dead process's borrows, to every process of the job. Answered by
+    /// `BorrowBarrierReached`.
     BorrowBarrier(RequestId),
+    /// Answers `BorrowBarrier`, once every borrow that the sender has taken is confirmed.
     BorrowBarrierReached(RequestId),
+    /// Carries one message of the protocol by which saved objects outlive their creator.
     Inheritance(Inheritance),
 
-    /// I could not read this. Answered by `Located`, `Lost` or `PartlyLost`.
+    /// From a borrower to an owner: says that the borrower could not read this object. Answered by `Located`, `Lost` or
+    /// `PartlyLost`.
     Locate(ObjectId),
-    Located {
-        record: RecordId,
-        outcome: Outcome,
-    },
-    /// Before that answer: this piece of the record was let go, and nothing can make it again.
+    /// From an owner to a borrower: says where the record's pieces are now, which cancels any earlier loss.
+    Located { record: RecordId, outcome: Outcome },
+    /// From an owner to a borrower, before the answer to `Locate`: says that this piece was freed, and that nothing can
+    /// make it again.
     PieceFreed(ObjectId),
-    /// Holds until a `Located`.
-    Lost {
-        record: RecordId,
-        cause: Loss,
-    },
-    /// Only these pieces are lost, and the others are where `outcome` says. Holds until a `Located` or a `Lost`.
-    PartlyLost {
-        record: RecordId,
-        outcome: Outcome,
-        pieces: Vec<(Range<u32>, Loss)>,
-    },
-    /// This pending record is blocked by a transient loss, or, with `None`, no longer is.
-    RecordBlocked {
-        record: RecordId,
-        loss: Option<Arc<Failure>>,
-    },
-    Cancel {
-        record: RecordId,
-        force: bool,
-        children: ChildPolicy,
-    },
+    /// From an owner to a borrower: says that the record is lost. The loss stands until a `Located` arrives.
+    Lost { record: RecordId, cause: Loss },
+    /// From an owner to a borrower: says that only these pieces are lost, and that the others are where `outcome` says.
+    /// The loss stands until a `Located` or a `Lost` arrives.
+    PartlyLost { record: RecordId, outcome: Outcome, pieces: Vec<(Range<u32>, Loss)> },
+    /// From an owner to a borrower: says that a transient loss blocks this pending record or, with `None`, that it no
+    /// longer does.
+    RecordBlocked { record: RecordId, loss: Option<Arc<Failure>> },
+    /// From a borrower to an owner: asks the owner to cancel the task that makes this record.
+    Cancel { record: RecordId, force: bool, children: ChildPolicy },
 
-    /// Answered by `Actor`, now and whenever that changes.
+    /// From a caller to an actor's owner. Answered by `ActorState`, at once and whenever the state changes.
     SubscribeToActor(RecordId),
-    ActorState {
-        actor: RecordId,
-        actor_state: ActorState,
-    },
-    KillActor {
-        actor: RecordId,
-        restart: bool,
-    },
-    /// To the job's driver. Answered by `Named`.
-    ResolveActorName {
-        operation: OperationId,
-        name: String,
-        claim: Option<NamedActor>,
-    },
-    ActorNameResolved {
-        operation: OperationId,
-        existing: Option<NamedActor>,
-    },
+    /// From an actor's owner to a caller that has subscribed: gives the actor's current state.
+    ActorState { actor: RecordId, actor_state: ActorState },
+    /// From a process that has an actor's handle to the actor's owner: asks the owner to kill the actor. `restart` lets
+    /// the actor use its remaining restarts.
+    KillActor { actor: RecordId, restart: bool },
+    /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
+    /// if it is free. Answered by `ActorNameResolved`.
+    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },
+    /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
+    ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
+    /// From an actor's owner to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
 
-    /// Answered by `Explained`.
+    /// From any process to a task's owner or worker: asks why the task has not finished. Answered by `Explained`.
     Explain(OperationId, ExplainTarget),
+    /// Answers `Explain`.
     Explained(OperationId, Box<Explanation>),
-    /// To the job's driver.
+    /// From a worker to the job's driver: carries lines that a task printed.
     Printed(PrintedLines),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NamedActor {
     pub actor: RecordId,
-    /// What Python needs to make a handle, less the ref itself: a name does not keep an actor alive.
+    /// The details that Python needs in order to make a handle. They leave out the ref itself, because a name does not
+    /// keep an actor alive.
     pub description: Blob,
 }

@@ -10,20 +10,22 @@ use crate::protocol::ids::AttemptId;
 use crate::protocol::segment::Segment;
 use crate::protocol::wire::Blobs;
 
-/// Which bulk read some streamed pieces belong to.
+/// Identifies the large read that some streamed pieces belong to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum StreamId {
-    /// The inputs of this attempt, whose `Execute` completes them.
+    /// The pieces are inputs of this attempt, and its `Execute` completes them.
     Task(AttemptId),
-    /// The request whose `Gathered` completes them.
+    /// The pieces belong to this read, and its `ReadResult` completes them.
     Read(RequestId),
 }
 
+/// The inputs of one task. They always arrive as `Listed`.
 #[derive(Clone, Debug)]
 pub enum InputPieces {
     Listed(Blobs),
-    /// This piece of each segment, every one of which has it. They are picked out when the message is encoded, which
-    /// many threads can do at once, so the node's one core loop does nothing for each piece.
+    /// Stands for the piece with this index in each segment. Every segment has that piece. The pieces are picked out
+    /// when the message is encoded, which many threads can do at once, so the node's one core loop does no work for
+    /// each piece.
     Column {
         segments: Arc<[Segment]>,
         index: u32,

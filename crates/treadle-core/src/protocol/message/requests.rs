@@ -1,4 +1,4 @@
-//! What an owner asks of a node.
+//! The messages that a driver or a worker sends to a node.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,129 +17,104 @@ use crate::protocol::wire::{Blobs, DeduplicatedBlob};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerToNode {
-    /// Comes before this owner's first `Run`, as do the functions and tables that a `Run` names.
+    /// To a node, before the owner's first `RunTasks`: describes the owner's job.
     DefineJob(Arc<Job>),
+    /// To a node, before the first `RunTasks` that names the function: gives the function's pickled code.
     DefineFunction(FunctionId, DeduplicatedBlob),
+    /// To a node that was sent the function: says that the owner will not name the function again.
     ForgetFunction(FunctionId),
-    /// `sources` is an encoded [`Sources`], so that it is encoded once however many nodes get it.
-    DefineInputList {
-        id: InputListId,
-        sources: DeduplicatedBlob,
-    },
+    /// To a node, before the first `RunTasks` that names the list. `sources` is an already encoded [`Sources`], so that
+    /// it is encoded once however many nodes get it.
+    DefineInputList { id: InputListId, sources: DeduplicatedBlob },
+    /// To a node that was sent the input list: says that the owner will not name the list again.
     ForgetInputList(InputListId),
-    /// From now on, keep the second copies of this job's results on these nodes. If there are none, use the grid.
+    /// To a node that runs the job's tasks: tells it to put the second replicas of the job's results on these nodes
+    /// from now on. An empty row means the node's own row of the grid.
     SetStripeRow(crate::protocol::replica_locations::StripeRow),
-    RunTasks {
-        batch: Arc<Batch>,
-        specs: Vec<TaskSpec>,
-    },
-    /// An input is out of reach. Hand this attempt back, unless it has its inputs already.
+    /// To the node on which the owner has placed these tasks. Each task is answered by `AttemptEnded`.
+    RunTasks { batch: Arc<Batch>, specs: Vec<TaskSpec> },
+    /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has
+    /// its inputs already. The attempt is answered by `AttemptEnded` either way.
     RecallAttempt(AttemptId),
-    /// Hand back up to `most` tasks that have not started. Answered by `Recalled`.
-    RecallQueuedTasks {
-        demand: Resources,
-        most: u32,
-    },
-    Cancel {
-        attempt_id: AttemptId,
-        force: bool,
-        children: ChildPolicy,
-    },
-    StopActor {
-        actor: RecordId,
-        epoch: Attempt,
-        force: bool,
-    },
-    /// Kill its process as if by accident. Answered by `ActorEnded`, or by its constructor's failure, once it is gone.
-    CrashActor {
-        actor: RecordId,
-        epoch: Attempt,
-    },
-    /// Answers `RenewLease`.
-    GrantLease {
-        asked: Time,
-    },
+    /// To a busy node: asks for up to `most` queued tasks back, so that they can run elsewhere. Answered by
+    /// `QueuedTasksRecalled`.
+    RecallQueuedTasks { demand: Resources, most: u32 },
+    /// To an attempt's node: cancels the attempt. With `force`, the node kills the worker instead of interrupting it.
+    Cancel { attempt_id: AttemptId, force: bool, children: ChildPolicy },
+    /// From an actor's owner to its node: ends this instance of the actor. With `force`, the node kills the process
+    /// instead of asking it to exit.
+    StopActor { actor: RecordId, epoch: Attempt, force: bool },
+    /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
+    /// node answers with `ActorEnded`, or with the failure of the actor's constructor.
+    CrashActor { actor: RecordId, epoch: Attempt },
+    /// From the owner of actors to their node, in answer to `RenewLease`. The lease runs from `asked`.
+    GrantLease { asked: Time },
 
+    /// From an owner to a holder: deletes everything that the holder stores of this attempt.
     DeleteReplicas(AttemptId),
-    /// Nobody holds the other pieces.
+    /// From an owner to a holder: says that only the pieces in `live` are still referenced, so the holder may delete
+    /// the others.
     CompactReplicas {
         attempt_id: AttemptId,
         live: Vec<Range<u32>>,
-        /// Delete them even if that saves little room, because the refs inside them are no longer kept alive.
+        /// Makes the holder delete the other pieces even if that saves little room, because the refs inside them are no
+        /// longer kept alive.
         must_delete: bool,
     },
-    /// Answers `Replicas`.
-    DeleteOrphans {
-        stamp: u64,
-        attempt_ids: Vec<AttemptId>,
-    },
-    /// Give this stripe one more replica than it has. The node that takes it sends `Replicas`.
-    AddReplica {
-        attempt_id: AttemptId,
-        indices: Range<u32>,
-    },
-    /// Answered at once by `ReportsFlushed`, which the channel delivers after any earlier report of a replica.
+    /// From an owner to a holder, in answer to `ReplicaReport`: deletes the replicas of these attempts, except those
+    /// that were stored after `stamp`.
+    DeleteOrphans { stamp: u64, attempt_ids: Vec<AttemptId> },
+    /// From an owner to a holder: asks it to give this stripe one more replica than it has. The node that takes the
+    /// replica sends `ReplicaReport`.
+    AddReplica { attempt_id: AttemptId, indices: Range<u32> },
+    /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
+    /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),
-    /// From an owner or an heir that can reach no holder. Answered by `Replicas`, if the node has any of these.
+    /// From an owner or an heir that can reach no holder, to other nodes. Answered by `ReplicaReport`, if the node has
+    /// any of these attempts' replicas.
     FindReplicas(Vec<AttemptId>),
-    /// Answers `Subscribe`.
+    /// From an owner to a node, in answer to `Subscribe`: gives the outcomes of the records that have become ready.
     Outcomes(Sources),
-    /// Answers `Fetch`. A piece that is gone is empty.
-    Fetched {
-        id: RequestId,
-        pieces: Blobs,
-    },
-    /// Answered by `Roll`, unless some node is out of touch. The `first` to be asked also lists the nodes and the driver.
-    ListBarrierParticipants {
-        id: RequestId,
-        job: JobId,
-        first: bool,
-    },
+    /// From an owner to a node, in answer to `NodeToOwner::Fetch`. A piece that the owner no longer has is empty.
+    Fetched { id: RequestId, pieces: Blobs },
+    /// From an owner that runs a borrow barrier, to each node: asks for the job's workers on that node. The `first`
+    /// node to be asked also lists the other nodes and the driver. Answered by `BarrierParticipants`, unless some node
+    /// is out of touch.
+    ListBarrierParticipants { id: RequestId, job: JobId, first: bool },
+    /// To any node: asks for its [`NodeReport`](crate::protocol::report::NodeReport). Answered by `Report`.
     AskReport(OperationId),
-    /// Answered by `Explained`.
+    /// To an attempt's node: asks why the attempt has not finished. Answered by `Explained`.
     Explain(OperationId, AttemptId),
-    /// Answered by `History`.
-    AskHistory {
-        operation: OperationId,
-        job: JobId,
-        before: u64,
-    },
+    /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
+    AskHistory { operation: OperationId, job: JobId, before: u64 },
 
-    // The rest go only to the sender's own node.
-    /// Answered by `Outcomes`, as each stops being pending.
+    // A process sends the remaining messages only to its own node.
+    /// Asks the node to subscribe to these borrowed records at their owners. Answered by `Outcomes`, as each record
+    /// stops being pending.
     WatchRecords(IdRuns<RecordId>),
-    /// Answered by `Gathered`.
-    Read {
-        id: RequestId,
-        sources: Sources,
-        input_indices: InputIndices,
-        verify: bool,
-    },
-    /// Answered by `AttemptReport`.
-    Put {
-        attempt_id: AttemptId,
-        segment: Segment,
-        second_copy: bool,
-    },
-    /// Answered by `Membership`, now and whenever it changes.
+    /// Asks the node for one piece of each record in `sources`. `verify` makes the holders check the pieces' checksums
+    /// first. Answered by `ReadResult`.
+    Read { id: RequestId, sources: Sources, input_indices: InputIndices, verify: bool },
+    /// Asks the node to store and replicate a value that the process has made. Answered by `AttemptEnded`.
+    Put { attempt_id: AttemptId, segment: Segment, second_copy: bool },
+    /// Asks for the cluster's membership. Answered by `Membership`, at once and whenever the membership changes.
     SubscribeToMembership,
-    /// Answered by `NodeSet`, now and whenever that changes, until the demand is withdrawn.
+    /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,
+    /// until the demand is withdrawn.
     Demand(super::Demand),
-    /// Once a tick at most.
+    /// Reports the process's counts of tasks, for `treadle jobs`. It is sent at most once a tick.
     TaskCounts(TaskCounts),
-    /// From a worker: how a task went, or an item that it yielded.
+    /// From a worker: reports how an attempt from `Execute` ended, or carries an item that the attempt yielded.
     AttemptEnded(AttemptReport),
-    /// From a worker: the records that go with a result that it has reported, or why they could not be stored.
-    StandbyRecords {
-        attempt_id: AttemptId,
-        records: Result<Vec<SavedRecord>, Failure>,
-    },
+    /// From a worker: gives the standby records that go with a result that the worker has already reported, or says why
+    /// their values could not be stored.
+    StandbyRecords { attempt_id: AttemptId, records: Result<Vec<SavedRecord>, Failure> },
+    /// From a worker: says that its task has begun (`true`) or ceased (`false`) to wait in `get` or `wait`. The node
+    /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
-    /// From a worker: an input failed its checksum. Answered by `Gathered`.
-    Reread {
-        id: RequestId,
-        attempt_id: AttemptId,
-    },
-    /// From a worker: its actor asks to end for good, whether or not a call is running.
+    /// From a worker: says that an input of this attempt failed its checksum, and asks for the inputs again. Answered
+    /// by `ReadResult`.
+    Reread { id: RequestId, attempt_id: AttemptId },
+    /// From a worker: says that its actor asks to end for good, whether or not a call is running.
     ExitActor,
 }

@@ -1,12 +1,13 @@
-//! Lists of ids, as runs of consecutive serials. A flood's ids mostly come in the order in which they were made. They
-//! stay folded until their turn comes, so a million of them cost their owner and its node next to nothing to read past.
+//! A run-length encoding for lists of ids. The ids of a large burst of tasks mostly have consecutive serials. A list
+//! stays encoded until it is processed, so a million queued ids cost their owner and its node almost nothing.
 
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{RecordId, Span};
 
+/// An id that contains the serial number of a record.
 pub trait Numbered: Copy + Eq {
-    /// The same thing of the record that its owner made this much later.
+    /// Returns the corresponding id for the record whose serial is higher by `by`.
     fn later(self, by: u8) -> Self;
 }
 
@@ -22,7 +23,8 @@ impl Numbered for Span {
     }
 }
 
-/// Each run is its first id and how many follow. That count is a byte, which bounds what a frame can unfold to.
+/// A list of ids. Each run is its first id and the number of ids that follow. That number is one byte, which bounds how
+/// far a frame can expand.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdRuns<T>(Vec<(T, u8)>);
 

@@ -1,4 +1,4 @@
-//! What owners and nodes say about sharing the cluster between jobs.
+//! The payloads of the messages with which owners and nodes divide the cluster between jobs.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,9 @@ pub struct Demand {
     pub job: JobId,
     /// The demand with the highest number is the owner's latest.
     pub sequence: u64,
-    /// In [`crate::protocol::resources::UNIT`]s. Zero withdraws the demand.
+    /// The CPUs that the owner could use, in [`crate::protocol::resources::UNIT`]s. Zero withdraws the demand.
     pub cpu: u64,
-    /// What its objects take up in the nodes' stores, replicas included.
+    /// The bytes that the owner's objects take up in the nodes' stores, including replicas.
     pub stored_bytes: u64,
 }
 
@@ -23,8 +23,8 @@ pub struct Demand {
 pub enum NodeSet {
     #[default]
     All,
-    /// In ascending order.
+    /// The job works only on these nodes, which are in ascending order.
     Only(StripeRow),
-    /// The owner is to place no confined task until it is told more.
+    /// The owner is to place no task that the set would confine until it is sent another set.
     Undecided,
 }

@@ -1,4 +1,4 @@
-//! A list of ready records, and which piece of each is wanted.
+//! Describes what a task or a `get` reads: a list of ready records, and which piece of each record is wanted.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
 
-/// One index for each entry of a [`Sources`].
+/// The index of the wanted piece for each entry of a [`Sources`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputIndices {
     Same(u32),
@@ -35,12 +35,13 @@ impl InputIndices {
     }
 }
 
-/// On the wire, each owner, row and failure is spelled out once, which leaves about 20 bytes a record.
+/// A list of ready records, each with the outcome that says where to read it. The encoding spells out each owner, row
+/// and failure only once, which leaves about 20 bytes for each record.
 #[derive(Clone, Debug, Default)]
 pub struct Sources(pub Vec<(RecordId, Outcome)>);
 
 impl Sources {
-    /// About how much a reader of one piece from each will be given.
+    /// Returns roughly how many bytes a reader of one piece from each record will be given.
     pub fn expected_bytes(&self) -> u64 {
         let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
             Outcome::Stored(locations) => locations.mean_piece_bytes(),
@@ -49,7 +50,8 @@ impl Sources {
         self.0.iter().map(bytes).sum()
     }
 
-    /// The values and exceptions that it carries itself. Neighbours that share an exception count it once.
+    /// Returns the size of the values and exceptions that the list itself carries. Consecutive entries that share an
+    /// exception count it once.
     pub(super) fn carried_bytes(&self) -> usize {
         let mut last_failure = None;
         let bytes = |(_, outcome): &(RecordId, Outcome)| match outcome {
@@ -94,9 +96,11 @@ impl Serialize for Sources {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
         let mut rows = IndexSet::<&StripeRow, FxBuildHasher>::default();
-        // Records that came in one list share their rows, and an address is far quicker to hash than a row.
+        // Records that arrived in one list share their rows in memory, and an address is far quicker to hash than a
+        // row.
         let mut rows_by_address = Map::<*const NodeId, usize>::default();
-        // One exception, of any size, can be the outcome of a million dependents.
+        // Failures are deduplicated too, because one exception of any size can be the outcome of a million dependent
+        // tasks.
         let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
         let mut entries = Vec::with_capacity(self.0.len());
         for (record, outcome) in &self.0 {

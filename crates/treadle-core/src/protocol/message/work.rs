@@ -1,4 +1,4 @@
-//! Tasks on their way to a worker, and how they went.
+//! The payloads of the messages that carry a task to its worker, and that report how the attempt ended.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,15 +15,15 @@ use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
-/// What the tasks that are sent together have in common.
+/// The details that the tasks in one message have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub template: Arc<Template>,
-    /// How long such tasks have lately taken, if any has run.
+    /// How long tasks of this template have lately taken, if any has run.
     pub estimate: Option<Duration>,
-    /// Whether one, if nothing else wants the core, takes less time than starting a worker for it.
+    /// Whether one such task, with a core to itself, takes less time than starting a worker would.
     pub short: bool,
-    /// Results up to this size go to the owner with the news, and are not stored.
+    /// A result up to this size is sent to the owner inside the `AttemptReport`, and is not stored.
     pub inline_bytes: u32,
     pub call: Option<ActorCall>,
     /// For a constructor, whether the actor has run before.
@@ -31,45 +31,48 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Whether these are so short that messages, not work, would be the cost of running them one by one.
+    /// Whether the tasks are so short that running them one by one would cost more in messages than in work.
     pub fn is_brief(&self) -> bool {
         self.estimate.is_some_and(|estimate| estimate < Duration::from_micros(250))
     }
 }
 
-/// Which actor a batch of methods is for.
+/// Identifies the actor instance that a batch of method calls is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActorCall {
     pub actor: RecordId,
+    /// The attempt of the actor's constructor, which tells one instance of the actor from its restarts.
     pub epoch: Attempt,
-    /// When a call's input is missing, its node drops every later call, until the caller has heard of that and has
-    /// begun a new round. The node and the caller each count one round for each such report.
+    /// When a call's input is missing, the node drops every later call from that caller, until the caller has heard of
+    /// the miss and has begun a new round. The node and the caller each count one round for each such miss.
     pub round: u32,
 }
 
-/// From an owner to a node: run this.
+/// One task in a `RunTasks`, as its owner sends it to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskSpec {
     pub serial: u64,
     pub attempt: Attempt,
-    /// How many tasks stand between this one and the driver.
+    /// The nesting depth, which is the number of tasks between this task and the driver.
     pub depth: u16,
-    /// Hand it back rather than start it beside another job's task: there may be an idle node.
+    /// Lets the node hand the task back rather than start it beside another job's task, since another node may be idle.
     pub may_spill_back: bool,
     pub arguments: Blob,
+    /// The objects that are passed to the task as arguments, given as one piece of each record of an input list.
     pub inputs: Option<(InputListId, InputIndices)>,
 }
 
-/// What becomes of the tasks that a cancelled task has submitted.
+/// Says what happens to the tasks that a cancelled task has submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChildPolicy {
     Spared,
-    /// Cancelled if nobody holds their results once it has stopped. No user asked for this, so no user may see it.
+    /// The children are cancelled if no ref to their results remains once the parent has stopped. No user asked for
+    /// this cancellation, so no user may observe it.
     Unwanted,
     Cancelled,
 }
 
-/// From a node to a worker: run this.
+/// One task in an `Execute`, as a node sends it to a worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Execution {
     pub attempt_id: AttemptId,
@@ -81,20 +84,22 @@ pub struct Execution {
     pub gpus: Vec<u32>,
 }
 
-/// How an attempt, a stream's item or a large put ended. Goes from the worker to its node, and on to the owner.
+/// Reports how an attempt, a stream's item or a large put ended. It goes from the worker to its node, and from there to
+/// the owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptReport {
     pub attempt_id: AttemptId,
     pub result: AttemptResult,
     pub took: Option<Duration>,
-    /// When it ended, on the clock that a worker shares with its node. It goes no further than the node.
+    /// The time at which the attempt ended, on the clock that a worker shares with its node. The node does not forward
+    /// it.
     pub at: Option<Time>,
-    /// The worker, if it ran and may have kept refs that their owners do not know of yet.
+    /// The worker, if it ran the task and may have kept refs that their owners do not know of yet.
     pub borrower: Option<OwnerId>,
 }
 
 impl AttemptReport {
-    /// For an attempt that no worker reported on.
+    /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
         Self { attempt_id, result, took: None, at: None, borrower: None }
     }
@@ -113,6 +118,7 @@ impl AttemptReport {
     }
 }
 
+/// How one attempt ended. The owner decides whether that is the task's outcome, or whether the task runs again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AttemptResult {
     Succeeded(TaskOutput),
@@ -120,23 +126,24 @@ pub enum AttemptResult {
         failure: Failure,
         retryable: bool,
     },
-    /// The task raised `error` because of a transient loss. That is its outcome only if it cannot be run again.
+    /// The task raised `error` because of a transient loss. That error is the task's outcome only if the task cannot be
+    /// run again.
     Interrupted {
         error: Blob,
         retryable: bool,
         by: Box<Interruption>,
     },
-    /// No copy of this input could be read. That may be this node's fault, so it is not an outcome.
-    /// If the task is a call, none of its caller's later calls has run, and all of those have been dropped.
+    /// No replica of an input could be read. That may be the fault of the node, so it is not an outcome. If the task is
+    /// an actor call, none of its caller's later calls has run, and all of those calls have been dropped.
     InputMissing(ReadMiss),
-    /// As `InputMissing`, for a call to an actor that runs several at once and has started a later one. Only this call
-    /// is sent again.
+    /// An input could not be read for a call to an actor that runs several calls at once, and that has already started
+    /// a later call. Only this call is sent again.
     InputMissingOutOfOrder(ReadMiss),
-    /// Handed back untouched.
+    /// The node handed the task back without starting it.
     NotStarted,
-    /// Handed back untouched, because no worker is starting on this node.
+    /// The node handed the task back without starting it, because the node cannot start a worker just now.
     NoWorker,
-    /// The actor is not here any more. Its owner will say what became of it.
+    /// The actor is no longer on this node. The actor's owner will tell the caller what became of it.
     ActorGone {
         may_have_run: bool,
     },
@@ -148,9 +155,11 @@ impl AttemptResult {
     }
 }
 
+/// The return values of a successful attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskOutput {
     pub body: OutputBody,
+    /// A hash of the pieces. An owner accepts a rerun's result only if it has the same digest as the first result.
     pub digest: u64,
     pub nested: Option<Box<NestedRefs>>,
 }
@@ -158,14 +167,15 @@ pub struct TaskOutput {
 /// The refs inside a result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NestedRefs {
-    /// It keeps them alive until it is sent `Unpin`.
+    /// The worker that made the result. It keeps the refs alive until it is sent `UnpinResultRefs`.
     pub worker: OwnerId,
     pub by_piece: RefsByPiece,
-    /// The records that the caller becomes an heir to. While the worker is still storing their bytes this is `None`, and
-    /// its node holds the result back until `OwnerToNode::StandbyRecords` supplies them.
+    /// The records to which the caller becomes an heir. This is `None` while the worker is still storing their bytes,
+    /// and the node then holds the result back until `OwnerToNode::StandbyRecords` supplies them.
     pub records: Option<Vec<SavedRecord>>,
 }
 
+/// For each piece that contains refs, the piece's index and those refs.
 pub type RefsByPiece = Vec<(u32, Vec<Span>)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,10 +184,10 @@ pub enum OutputBody {
     Stored(Arc<ReplicaLocations>),
 }
 
-/// What an actor's owner tells its callers.
+/// The state of an actor, as its owner tells it to the actor's callers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ActorState {
-    /// Calls wait.
+    /// The actor is starting or restarting, and calls wait for it.
     Starting,
     At {
         node: NodeId,
@@ -188,14 +198,15 @@ pub enum ActorState {
     Dead(Arc<Failure>),
 }
 
-/// An input that a node could not get.
+/// Describes an object that a node could not read.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadMiss {
     pub object: ObjectId,
     /// How long the object's sources have made no progress. The time that a slow but moving read took does not count.
     pub sought_for: Duration,
-    /// The node hears from none of those who have it.
+    /// Whether the node hears from none of the endpoints that have the object.
     pub cut_off: bool,
-    /// Nor from a good part of the others that it deals with, so the fault is likelier its own.
+    /// Whether the node also fails to hear from many of its other peers, which makes it likelier that the fault is the
+    /// node's own.
     pub isolated: bool,
 }

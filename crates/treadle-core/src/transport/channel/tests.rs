@@ -5,7 +5,7 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::message::{NodeToNode, PushResult, RequestId};
 use crate::protocol::timing::TICK;
 
-/// Two ends of a channel, and the packets on their way from each.
+/// Both ends of a channel, and the packets that are on their way from each end.
 #[derive(Default)]
 struct Pair {
     now: Time,
@@ -57,7 +57,7 @@ impl Pair {
         }
     }
 
-    /// This is where "exactly once, and in order" is checked.
+    /// Hands a packet to the other end, and checks that its messages arrive exactly once and in order.
     fn deliver(&mut self, from: usize, packet: Packet) {
         for message in self.ends[1 - from].receive(self.now, packet).messages {
             let Message::NodeToNode(NodeToNode::Pushed { id, .. }) = message else { panic!("nobody sent that") };
@@ -99,6 +99,7 @@ proptest! {
         for (end, step) in steps {
             pair.take(end, step);
             prop_assert!(pair.ends[end].in_flight_bytes < WINDOW_BYTES + PACKET_BYTES + WINDOW_BYTES / 2);
+            pair.ends.iter().for_each(Channel::check_invariants);
         }
         (0..200).for_each(|_| pair.run_well());
         prop_assert_eq!(pair.delivered, pair.sent);
