@@ -22,7 +22,7 @@ pub fn membership(py: Python<'_>) -> PyResult<Vec<Bound<'_, PyDict>>> {
             member_states.iter().map(|member_state| describe_member_state(py, member_state)).collect()
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
-        answer => unreachable!("the roster came as {answer:?}"),
+        answer => unreachable!("the membership came as {answer:?}"),
     }
 }
 

@@ -41,11 +41,11 @@ impl CompletionQueue {
 
     /// Opens a queue that watches all these spans. Each span's token is its index in `spans`.
     pub fn watching(session: &Arc<Session>, spans: &[Span]) -> PyResult<Self> {
-        let (feed, mut tokens) = (Self::open(session)?, 0..);
+        let (queue, mut tokens) = (Self::open(session)?, 0..);
         for chunk in spans.chunks(CHUNK) {
-            feed.watch_all(chunk.iter().map(|span| span.record).zip(&mut tokens))?;
+            queue.watch_all(chunk.iter().map(|span| span.record).zip(&mut tokens))?;
         }
-        Ok(feed)
+        Ok(queue)
     }
 
     pub fn operation(&self) -> OperationId {

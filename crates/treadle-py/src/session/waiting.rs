@@ -155,7 +155,7 @@ impl Session {
             Some(operation) => {
                 owner.take_answer(operation).map_or(Poll::Pending(WakeKey::Operation(operation)), Poll::Ready)
             }
-            None => match question.take().expect("the first poll leaves a ticket")(owner) {
+            None => match question.take().expect("the first poll starts an operation")(owner) {
                 Step::Done(answer) => Poll::Ready(answer),
                 Step::Pending(operation) => {
                     let slot = if threads::holds_slot() && waits_for_tasks(owner) {
