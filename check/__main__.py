@@ -7,7 +7,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from check import journal
+from check import recorder
 from check.cluster import Cluster
 from check.driver import drive
 from check.nemesis import Nemesis
@@ -20,7 +20,7 @@ from faultkit.network import can_make_networks
 def record(folder: Path, seed: int, nodes: int, seconds: float, only: list[str]) -> None:
     folder.mkdir(parents=True)
     with Cluster(folder, nodes, networked=can_make_networks(), disks=can_make_disks()) as cluster:
-        journal.append(folder, "nemesis", "cluster", nodes=[node.name for node in cluster.every_node()], seed=seed)
+        recorder.append(folder, "nemesis", "cluster", nodes=[node.name for node in cluster.every_node()], seed=seed)
         cluster.start()
         Nemesis(cluster, seed).run(seconds, only)
         cluster.stop_drivers()
@@ -58,13 +58,13 @@ def main() -> None:
     driver.add_argument("address")
     driver.add_argument("name")
     driver.add_argument("--flood", action="store_true", help="do nothing but overload it; needs 1 GiB")
-    driver.add_argument("--ambush", metavar="HOST", help="lie in wait for a cut of that host, until SIGUSR1")
+    driver.add_argument("--target-host", metavar="HOST", help="lie in wait for a cut of that host, until SIGUSR1")
     driver.add_argument("--via", metavar="HOST", help="the address is a forwarder's, which leads to that host alone")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")
     options = parser.parse_args()
     if options.command == "drive":
-        drive(options.address, options.name, floods=options.flood, ambushed=options.ambush, via=options.via)
+        drive(options.address, options.name, floods=options.flood, target_host=options.target_host, via=options.via)
     elif options.command == "probe":
         asyncio.run(probe({host.split("=")[0]: host.split("=")[-1] for host in options.hosts}))
     elif not (run(options) if options.command == "run" else report(options.folders)):

@@ -1,7 +1,7 @@
 """What a fault may do to an actor. Only a death ends it; a cut or a freeze makes it unavailable, started or not."""
 
 from check.history import HEAL_S, PAUSE_S, SKEW_S, Event, Fault, History, process_of
-from check.reach import are_parted
+from check.reachability import are_partitioned
 
 # A node is given up on after 15 s of silence, and still gets work in the first 2.
 _GIVEN_UP_S, _TRUSTED_S = 15, 2
@@ -13,8 +13,10 @@ def may_have_died(history: History, name: str, until: float) -> bool:
     """Whether its owner had ended or let it go or, if it cannot restart, its process may have been killed."""
     actor, births = history.actors[name], history.births[name]
     owner = process_of(actor)
-    harms = (each for each in history.harms if each.overlaps(actor["time"], until, lingering=_TRUSTED_S))
-    kills = [each for each in harms if each.destroys]
+    harmful_faults = (
+        each for each in history.harmful_faults if each.overlaps(actor["time"], until, lingering=_TRUSTED_S)
+    )
+    kills = [each for each in harmful_faults if each.destroys]
     if _was_let_go(history, name, until) or any(history.hits(kill, owner) for kill in kills):
         return True
     if actor["restarts"]:
@@ -41,17 +43,17 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
     earlier = [birth["time"] for birth in births if birth["time"] < called]
     since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
     owners, instances = {process_of(actor), process_of(declared)}, set(map(process_of, births))
-    for fault in history.harms:
+    for fault in history.harmful_faults:
         is_felt = fault.destroys or fault.start + PAUSE_S - SKEW_S <= until
         if not is_felt or not fault.overlaps(
             since if actor["restarts"] or fault.destroys else called, until, lingering=HEAL_S
         ):
             continue
         # A call that may be retried fails only when nobody can say where its actor is.
-        parties = owners if actor["retries"] else owners | instances
-        if any(history.hits(fault, each) or history.isolates(fault, each) for each in parties):
+        endpoints = owners if actor["retries"] else owners | instances
+        if any(history.hits(fault, each) or history.isolates(fault, each) for each in endpoints):
             return True
-        if are_parted(history, fault, owners | instances, until):
+        if are_partitioned(history, fault, owners | instances, until):
             return True
         if not actor["retries"] and _may_hold_up_start(history, actor, fault, error, until):
             return True
@@ -61,7 +63,7 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
 def start_may_be_held_up(history: History, call: str, told: float) -> bool:
     """Whether at that time the call's actor may have been waiting to start on a node that was out of reach."""
     actor = history.actors[history.objects[call]["actor"]]
-    active = (each for each in history.harms if each.overlaps(told, told, lingering=HEAL_S))
+    active = (each for each in history.harmful_faults if each.overlaps(told, told, lingering=HEAL_S))
     return any(_may_hold_up_start(history, actor, each, "ActorUnavailableError", told) for each in active)
 
 

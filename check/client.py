@@ -12,12 +12,12 @@ from typing import Any
 import numpy as np
 
 import treadle
-from check import journal
+from check import recorder
 from check.clock import now
 
 SMALL, STORED, LARGE = 200, 200_000, 3_000_000
 # Far past any promised bound. It only frees the thread for more work.
-_PATIENCE_S = 150
+_TIMEOUT_S = 150
 
 
 class PlannedError(Exception):
@@ -56,26 +56,28 @@ def cpus_by_host() -> dict[str, float]:
 def make(names: Sequence[str], size: int, salt: str, *, array: bool = False) -> list[Any]:
     """Values that differ for each name and salt."""
     blobs = [random.Random(name + salt).randbytes(size) for name in names]
-    journal.note("made", digests=dict(zip(names, map(digest, blobs), strict=True)))
+    recorder.note("made", digests=dict(zip(names, map(digest, blobs), strict=True)))
     return [np.frombuffer(blob, np.uint8).copy() for blob in blobs] if array else blobs
 
 
 def look(held: Mapping[str, Any]) -> None:
     """At values that this process got earlier."""
     writable = [name for name, value in held.items() if isinstance(value, np.ndarray) and value.flags.writeable]
-    journal.note("looked", digests={name: digest(value) for name, value in held.items()}, writable=writable)
+    recorder.note("looked", digests={name: digest(value) for name, value in held.items()}, writable=writable)
 
 
 @treadle.remote
-def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, ballast: bytes) -> Any:
+def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, padding: bytes) -> Any:
     names, start = plan["names"], now()
     seen = dict(zip(plan["inputs"], map(digest, inputs), strict=True))
-    journal.note("started", names=names, digests=seen)
+    recorder.note("started", names=names, digests=seen)
     time.sleep(delay)
     if plan["fails"]:
         raise PlannedError(names[0])
-    values = make(names, size, "".join(seen.values()) if plan["pure"] else journal.unique(), array=plan["array"])
-    journal.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=treadle.get_runtime_context().get_node_id())
+    values = make(names, size, "".join(seen.values()) if plan["pure"] else recorder.unique(), array=plan["array"])
+    recorder.note(
+        "ran", name=names[0], start=start, cpus=plan["cpus"], node=treadle.get_runtime_context().get_node_id()
+    )
     return values if len(names) > 1 else values[0]
 
 
@@ -88,7 +90,7 @@ def submit(
     fails: bool = False,
     delay: float = 0.0,
     copies: int = 2,
-    ballast: int = 0,
+    padding: int = 0,
     array: bool = False,
     cpus: float = 1,
     once: bool = False,
@@ -98,23 +100,23 @@ def submit(
     """One task, with a result for each name. Unless it is `pure`, each run of it gives other bytes."""
     given = [each.name for each in inputs]
     plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
-    journal.note("declare", **plan, copies=copies, once=once, timeout=timeout)
+    recorder.note("declare", **plan, copies=copies, once=once, timeout=timeout)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
     options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {}) | pinned(host)
     task: Any = _produce.options(num_returns=len(names), num_cpus=cpus, scheduling_strategy="SPREAD", **options)
     asked = now()
     try:
-        refs = task.remote(plan, size, delay, *(each.ref for each in inputs), ballast=bytes(ballast))
+        refs = task.remote(plan, size, delay, *(each.ref for each in inputs), padding=bytes(padding))
     except treadle.exceptions.BackpressureError:
-        journal.note("refused", names=names, start=asked)
+        recorder.note("refused", names=names, start=asked)
         raise
     if now() - asked > 1:
-        journal.note("blocked", start=asked)
+        recorder.note("blocked", start=asked)
     return list(map(Named, names, refs if len(names) > 1 else [refs]))
 
 
 def cancel(target: Named) -> None:
-    journal.note("cancelled", name=target.name)
+    recorder.note("cancelled", name=target.name)
     treadle.cancel(target.ref)
 
 
@@ -127,7 +129,7 @@ def _generate(names: list[str], size: int) -> Iterator[Any]:
 
 def stream(names: list[str], size: int, keep_trying: Callable[[], bool]) -> None:
     """Each item is recorded under the name that is due, so one that is skipped or repeated has the wrong bytes."""
-    journal.note("declare", names=names, pure=True, streamed=True)
+    recorder.note("declare", names=names, pure=True, streamed=True)
     items: Any = _generate.options(scheduling_strategy="SPREAD").remote(names, size)
     for name in names:
         # A lost error from the generator itself is not final, so the same item is asked for until it comes.
@@ -146,8 +148,8 @@ def _next(items: Any, name: str) -> list[Named]:
 
 def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[Named]:
     """Empty if it failed."""
-    journal.note("declare", names=[name], copies=copies)
-    [value] = make([name], size, journal.unique(), array=array)
+    recorder.note("declare", names=[name], copies=copies)
+    [value] = make([name], size, recorder.unique(), array=array)
     with _request("put", [Named(name, None)]):
         return [Named(name, treadle.put(value, copies=1) if copies == 1 else treadle.put(value))]
     return []
@@ -156,7 +158,7 @@ def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[N
 def get(objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> dict[str, Any]:
     """The values by name. Empty if it failed, unless it `raises`. The `fields` go into the history with the request."""
     with _request("get", objects, raises=raises, **fields) as reply:
-        values = treadle.get([each.ref for each in objects], timeout=_PATIENCE_S)
+        values = treadle.get([each.ref for each in objects], timeout=_TIMEOUT_S)
         named = {each.name: value for each, value in zip(objects, values, strict=True)}
         reply["digests"] = {name: digest(value) for name, value in named.items()}
         return named
@@ -166,13 +168,13 @@ def get(objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> dic
 def error_of(target: Named) -> list[str]:
     """Gets it. The class of what that raised and its bases, or nothing."""
     with _request("get", [target]) as reply:
-        reply["digests"] = {target.name: digest(treadle.get(target.ref, timeout=_PATIENCE_S))}
+        reply["digests"] = {target.name: digest(treadle.get(target.ref, timeout=_TIMEOUT_S))}
     return list(reply.get("error", []))
 
 
 def wait(objects: Sequence[Named], count: int) -> list[Named]:
     """Waits, and then asks again about what was ready, which must still be."""
-    ready = _wait("wait", objects, count, _PATIENCE_S)
+    ready = _wait("wait", objects, count, _TIMEOUT_S)
     poll(ready)
     return ready
 
@@ -193,10 +195,10 @@ def _wait(verb: str, objects: Sequence[Named], count: int, timeout: float) -> li
 
 @contextlib.contextmanager
 def _request(verb: str, objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> Iterator[dict[str, Any]]:
-    request = journal.unique()
+    request = recorder.unique()
     reply: dict[str, Any] = {}
     try:
-        journal.ask(request, verb, [each.name for each in objects], **fields)
+        recorder.ask(request, verb, [each.name for each in objects], **fields)
         yield reply
     except Exception as error:
         listed = getattr(error, "object_refs", ())
@@ -216,7 +218,7 @@ def _request(verb: str, objects: Sequence[Named], *, raises: bool = False, **fie
         reply["interrupted"] = type(interruption).__name__
         raise
     finally:
-        journal.answer(request, **reply)
+        recorder.answer(request, **reply)
 
 
 def _tell_listeners(lost: Sequence[Named]) -> None:

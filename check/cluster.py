@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 
-from check import journal
+from check import recorder
 from check.clock import Clock
 from check.driver import EXIT_S
 from faultkit.disk import Disk
@@ -115,13 +115,13 @@ class Cluster(contextlib.ExitStack):
             self.forwarder = self.enter_context(Forwarder(self.nodes[3].address, gateway))
             assert self.forwarded.network_host
             self.forwarded.network_host.run("nft -f -", _FIREWALL.format(gateway=gateway.ip))
-        self.crowded = nodes > _MOST_PROBED
+        self.is_large = nodes > _MOST_PROBED
         self._started: list[psutil.Popen] = []
         self.callback(self._kill_all)
         subprocess.run([_TREADLE, "key", self._folder / "key"], check=True, capture_output=True)
 
     def start(self) -> None:
-        for machine in self.machines if self.network and not self.crowded else []:
+        for machine in self.machines if self.network and not self.is_large else []:
             self.start_probe(machine, [other for other in self.machines if other is not machine])
         for machine in self.nodes:
             self.start_node(machine)
@@ -197,7 +197,7 @@ class Cluster(contextlib.ExitStack):
             options = [f"--address={each.address}", f"--timeout={timeout_s}"]
             self.launch(machine, [_TREADLE, "drain", each.address, *options])
         if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
-            journal.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
+            recorder.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
             signal_all(machine.daemons(), "kill")
             psutil.wait_procs(machine.daemons())
         for each in (machine, *machine.others):
@@ -226,13 +226,15 @@ class Cluster(contextlib.ExitStack):
     def _note_if_ended(self, machine: Machine, process: psutil.Popen | None) -> None:
         if process and (status := process.poll()) is not None:
             message = f"Process {process.pid} on {machine.name} had ended by itself, with status {status}"
-            journal.append(self.history, "nemesis", "surprise", message=message)
+            recorder.append(self.history, "nemesis", "surprise", message=message)
 
-    def cut(self, near: Iterable[Machine], far: Iterable[Machine], way: str) -> None:
-        """`way` says which of the near side's packets are lost: in, out or both."""
+    def partition(self, near: Iterable[Machine], far: Iterable[Machine], direction: str) -> None:
+        """`direction` says which of the near side's packets are lost: in, out or both."""
         assert self.network
         inside, outside = ([each.network_host for each in side if each.network_host] for side in (near, far))
-        self.network.cut(*((outside, inside) if way == "in" else (inside, outside)), both_ways=way == "both")
+        self.network.cut(
+            *((outside, inside) if direction == "in" else (inside, outside)), both_ways=direction == "both"
+        )
 
     def _machine(self, name: str) -> Machine:
         clock = Clock(self._folder / f"{name}.clock")
@@ -245,8 +247,8 @@ class Cluster(contextlib.ExitStack):
         return os.environ | {
             "TREADLE_HOME": str(machine.folder),
             "TREADLE_KEY_FILE": str(self._folder / "key"),
-            journal.FOLDER_VARIABLE: str(self.history),
-            journal.HOST_VARIABLE: machine.name,
+            recorder.FOLDER_VARIABLE: str(self.history),
+            recorder.HOST_VARIABLE: machine.name,
             # Or importing NumPy sets a thread spinning on every core.
             "OPENBLAS_NUM_THREADS": "1",
             **machine.clock.environment,

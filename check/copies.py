@@ -33,7 +33,7 @@ def had_one_copy(history: History, name: str, time: float) -> bool:
         and fault.overlaps(made, history.saved_at(name), lingering=HEAL_S)
         and history.saved_at(name) > fault.start
         and time < fault.end + REPAIR_S
-        for fault in history.harms
+        for fault in history.harmful_faults
     )
 
 

@@ -13,7 +13,7 @@ from collections.abc import Iterable
 
 from check.copies import can_be_recomputed, may_all_be_on
 from check.history import BOUND_S, Fault, History, Request, process_of
-from check.reach import are_parted, kept_out_of_reach
+from check.reachability import are_partitioned, kept_out_of_reach
 
 
 def deadline(history: History, request: Request) -> float:
@@ -22,14 +22,14 @@ def deadline(history: History, request: Request) -> float:
     for fault in history.faults:
         if fault.start > due + queued:
             break
-        anew = _thirty_seconds_after(history, request, max(fault.strikes, request.start))
-        if _surely_loses(history, request, fault) and (fault.destroys or fault.end > anew):
-            return anew
+        restarted_due = _thirty_seconds_after(history, request, max(fault.takes_effect_at, request.start))
+        if _surely_loses(history, request, fault) and (fault.destroys or fault.end > restarted_due):
+            return restarted_due
         if fault.overlaps(request.start, due + queued):
-            due = max(due, _due_after(history, request, fault, due, anew))
+            due = max(due, _due_after(history, request, fault, due, restarted_due))
     # A queue explains a slow task, but never a late word of a loss.
-    unhurried = _thirty_seconds_after(history, request, request.start) + queued
-    return due if request.tells_of_loss else max(due, unhurried)
+    queued_due = _thirty_seconds_after(history, request, request.start) + queued
+    return due if request.tells_of_loss else max(due, queued_due)
 
 
 def _thirty_seconds_after(history: History, request: Request, start: float) -> float:
@@ -40,31 +40,35 @@ def _thirty_seconds_after(history: History, request: Request, start: float) -> f
     return due
 
 
-def _due_after(history: History, request: Request, fault: Fault, due: float, anew: float) -> float:
+def _due_after(history: History, request: Request, fault: Fault, due: float, restarted_due: float) -> float:
     """The deadline after a fault that is not known to have put anything out of reach."""
     needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
     overlap = fault.end - max(fault.start, request.start)
     is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
     if is_pending and _leaves_job_no_slots(history, request, fault):
-        return max(due + overlap, due if fault.harmless else anew)
+        return max(due + overlap, due if fault.harmless else restarted_due)
     if is_pending and fault.kind != "clock" and _may_slow_work(history, request, fault):
-        return min(anew, due + overlap) if fault.harmless else anew
-    return anew if not fault.harmless and any(_may_lose(history, request, fault, *pair) for pair in needed) else due
+        return min(restarted_due, due + overlap) if fault.harmless else restarted_due
+    return (
+        restarted_due
+        if not fault.harmless and any(_may_lose(history, request, fault, *pair) for pair in needed)
+        else due
+    )
 
 
 def _leaves_job_no_slots(history: History, request: Request, fault: Fault) -> bool:
     """A silent driver's job gives up its slots, so no node can run the tasks of its workers until the fault ends."""
     names = request.ask["names"]
-    parties = {process_of(request.ask), *(process_of(history.objects[name]) for name in names)}
+    endpoints = {process_of(request.ask), *(process_of(history.objects[name]) for name in names)}
     driver = history.driver_of(names[0])
     needs_slots = any("actor" not in history.objects[name] for name in names)
-    return needs_slots and driver not in parties and not fault.destroys and history.isolates(fault, driver)
+    return needs_slots and driver not in endpoints and not fault.destroys and history.isolates(fault, driver)
 
 
 def _may_slow_work(history: History, request: Request, fault: Fault) -> bool:
     """The history does not say which nodes queue a task, so a fault of any node may make it start again."""
-    cast = history.cast_of(request.ask["names"][0])
-    return bool(fault.nodes & history.nodes) or any(history.hits(fault, process) for process in cast)
+    participants = history.participants_of(request.ask["names"][0])
+    return bool(fault.nodes & history.nodes) or any(history.hits(fault, process) for process in participants)
 
 
 def _may_lose(history: History, request: Request, fault: Fault, name: str, source: str) -> bool:
@@ -79,7 +83,7 @@ def _surely_loses(history: History, request: Request, fault: Fault) -> bool:
     """Whether it took from the waiter the owner, or the only copy, of something that the waiter still needed."""
     if fault.harmless or (fault.kind == "loss" and history.saved_at(request.ask["names"][0]) > request.start):
         return False
-    waiting = [name for name in request.ask["names"] if history.began_at(name) > fault.strikes]
+    waiting = [name for name in request.ask["names"] if history.began_at(name) > fault.takes_effect_at]
     inputs = [each for name in waiting for each in history.objects[name].get("inputs", [])]
     return any(_takes(history, request, fault, name) for name in [*request.ask["names"], *inputs])
 
@@ -89,12 +93,12 @@ def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
     owner = process_of(declared)
     if _takes_actor(history, request, fault, name):
         return True
-    if (fault.strikes < declared["time"]) if fault.destroys else (fault.end < request.start):
+    if (fault.takes_effect_at < declared["time"]) if fault.destroys else (fault.end < request.start):
         return False
     if fault.sides:
-        return name in request.ask["names"] and are_parted(history, fault, {reader, owner}, fault.end)
+        return name in request.ask["names"] and are_partitioned(history, fault, {reader, owner}, fault.end)
     if history.hits(fault, owner) and not history.pauses(fault, reader):
-        return not history.inherited_at(name) < fault.strikes
+        return not history.inherited_at(name) < fault.takes_effect_at
     if fault.kind == "cut" and history.hits(fault, reader):
         return True
     is_fragile = declared.get("copies") == 1 and not can_be_recomputed(history, name, fault.start)
@@ -107,11 +111,11 @@ def _takes_actor(history: History, request: Request, fault: Fault, name: str) ->
     Only a fault of its node or its death restarts an actor. One whose process alone is frozen stays where it is.
     """
     actor = history.objects[name].get("actor")
-    if not actor or history.made_at(name) < fault.strikes or (not fault.destroys and fault.end < request.start):
+    if not actor or history.made_at(name) < fault.takes_effect_at or (not fault.destroys and fault.end < request.start):
         return False
     if history.actors[actor]["restarts"] and not (fault.kind == "freeze" and fault.processes):
         return False
-    births = [birth for birth in history.births[actor] if birth["time"] < fault.strikes]
+    births = [birth for birth in history.births[actor] if birth["time"] < fault.takes_effect_at]
     return any(history.hits(fault, process_of(birth)) for birth in births[-1:])
 
 
@@ -125,7 +129,7 @@ def _time_queued(history: History, request: Request) -> float:
         for name in request.ask["names"]
         for each in history.lineage(name)
     }
-    losses = (each for each in history.harms if any(_takes(history, request, each, name) for name in needed))
+    losses = (each for each in history.harmful_faults if any(_takes(history, request, each, name) for name in needed))
     until = min([request.end, *(each.start for each in losses)])
     runs = history.first_runs(request.ask["names"][0].partition("/")[0])
     runs = runs[bisect_left(runs, request.start, key=lambda run: run["time"]) :]

@@ -5,38 +5,38 @@ from random import Random
 from typing import Any
 
 import treadle
-from check import client, journal, remotes
+from check import client, recorder, remotes
 from check.client import SMALL, Named
 from check.history import BACKLOG_BYTES
-from check.scenes import CURTAIN
+from check.workloads import STOPPING
 
 # Just small enough to wait with its task, and not in a store.
-_BALLAST = 90 << 10
+_PADDING = 90 << 10
 _BATCH, _REST_S = 200, 20
 
 
-def flood(name: str, _chance: Random) -> None:
-    fuse = _never.remote()
-    journal.note("declare", names=[f"{name}/gate"], pure=True)
-    gate = Named(f"{name}/gate", _gate.remote(f"{name}/gate", [fuse]))
+def flood(name: str, _rng: Random) -> None:
+    blocker = _never.remote()
+    recorder.note("declare", names=[f"{name}/gate"], pure=True)
+    gate = Named(f"{name}/gate", _gate.remote(f"{name}/gate", [blocker]))
     taken: list[Named] = []
     borrowers: list[Named] = []
     try:
         with contextlib.suppress(treadle.exceptions.BackpressureError):
-            while len(taken) * _BALLAST < 1.25 * BACKLOG_BYTES:
-                taken += client.submit([f"{name}/{len(taken)}"], SMALL, [gate], ballast=_BALLAST)
+            while len(taken) * _PADDING < 1.25 * BACKLOG_BYTES:
+                taken += client.submit([f"{name}/{len(taken)}"], SMALL, [gate], padding=_PADDING)
                 if len(taken) == _BATCH:
                     borrowers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", list(taken), 0))
-        journal.note("flooded", gate=gate.name, bytes=len(taken) * _BALLAST)
+        recorder.note("flooded", gate=gate.name, bytes=len(taken) * _PADDING)
     finally:
-        treadle.cancel(fuse)
+        treadle.cancel(blocker)
     # In order and a few at a time, so that no request has more than a moment's work to wait for.
     for start in range(0, len(taken), _BATCH):
         batch = taken[start : start + _BATCH]
         client.wait(batch, len(batch))
         client.get(batch)
     client.get(borrowers)
-    CURTAIN.wait(_REST_S)
+    STOPPING.wait(_REST_S)
 
 
 @treadle.remote(resources={"what no node has": 1})
@@ -45,7 +45,7 @@ def _never() -> None:
 
 
 @treadle.remote(num_cpus=0, max_retries=-1)
-def _gate(name: str, fuse: list[Any]) -> Any:
+def _gate(name: str, blocker: list[Any]) -> Any:
     with contextlib.suppress(treadle.exceptions.ObjectLostError):
-        treadle.wait(fuse)
+        treadle.wait(blocker)
     return client.make([name], SMALL, "")[0]

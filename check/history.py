@@ -81,7 +81,7 @@ class Fault:
         return self.kind in ("cut", "loss")
 
     @property
-    def strikes(self) -> float:
+    def takes_effect_at(self) -> float:
         """A drain takes nothing away until it ends."""
         return self.end if self.kind == "drain" else self.start
 
@@ -153,7 +153,7 @@ class History:
         # An outage is noted again each time that it grows.
         self.outages = list({(e["host"], e["peer"], e["start"]): e for e in self.events["outage"]}.values())
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
-        self.harms = [fault for fault in self.faults if not fault.harmless]
+        self.harmful_faults = [fault for fault in self.faults if not fault.harmless]
         self.late_heals = [late for fault in self.faults for late in self._late_heals(fault)]
         self.objects = {name: event for event in self.events["declare"] for name in event["names"]}
         self.actors = {event["actor"]: event for event in self.events["actor"]}
@@ -236,17 +236,17 @@ class History:
         firsts = {run["name"]: run for run in reversed(self.events["ran"]) if run["name"].startswith(f"{job}/")}
         return sorted(firsts.values(), key=lambda run: run["time"])
 
-    def cast_of(self, name: str) -> set[Process]:
+    def participants_of(self, name: str) -> set[Process]:
         """Every process that took part in the same run of a scene."""
-        return self._casts[_scene(name)]
+        return self._participants[_workload_run(name)]
 
     def death_of(self, process: Process, alive: float) -> float:
         """The earliest time at which a process that was `alive` may have been killed, or ended as it should.
 
         A process goes on for a moment after that. Any earlier death was that of another process with the same pid.
         """
-        kills = (each for each in self.harms if each.destroys and self.hits(each, process))
-        times = [each.start - SKEW_S for each in kills if alive < each.strikes + DYING_S]
+        kills = (each for each in self.harmful_faults if each.destroys and self.hits(each, process))
+        times = [each.start - SKEW_S for each in kills if alive < each.takes_effect_at + DYING_S]
         return min([*times, *(end for end in self._ends.get(process, []) if alive < end + HEAL_S)], default=math.inf)
 
     def has_died(self, process: Process, alive: float, time: float) -> bool:
@@ -364,11 +364,13 @@ class History:
         return made
 
     @cached_property
-    def _casts(self) -> dict[str, set[Process]]:
-        casts = defaultdict(set)
+    def _participants(self) -> dict[str, set[Process]]:
+        participants = defaultdict(set)
         for event in self.events["declare"] + self.events["started"] + self.events["ask"] + self.events["born"]:
-            casts[_scene(event["names"][0] if "names" in event else event["actor"])].add(process_of(event))
-        return casts
+            participants[_workload_run(event["names"][0] if "names" in event else event["actor"])].add(
+                process_of(event)
+            )
+        return participants
 
     @cached_property
     def _leads(self) -> dict[tuple[str, str], float]:
@@ -408,7 +410,7 @@ def _fault(event: Event) -> Fault:
     return Fault(event["kind"], event["label"], event["start"], event["time"], nodes, processes, sides, repaired)
 
 
-def _scene(name: str) -> str:
+def _workload_run(name: str) -> str:
     return "/".join(name.split("/")[:2])
 
 

@@ -19,19 +19,19 @@ from typing import Any
 
 import psutil
 
-from check import journal
+from check import recorder
 from check.cluster import Cluster, Machine, signal_all
 from check.driver import EXIT_S
 from check.history import BOUND_S, HEAL_S, PAUSE_S, REPAIR_S
-from check.onlooker import Onlooker
+from check.history_tail import HistoryTail
 from faultkit.processes import out_of_descriptors
 
 # Long enough that a waiter who is freed only by the fault's end is late.
 _LONG_S = BOUND_S + 8
 # For each so many seconds of the deck, there is an ambush after it.
-_AMBUSH_EVERY_S = 200
+_TARGETED_PARTITION_EVERY_S = 200
 _CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
-_WAYS = ("both", "in", "out")
+_DIRECTIONS = ("both", "in", "out")
 # An operator's rolling restart goes on this long after `treadle status` lists every node as alive.
 _OPERATOR_S = 3
 _CATCH_UP_S = 60
@@ -40,21 +40,21 @@ _Fault = Callable[[float], None]
 
 
 @dataclass(frozen=True)
-class _Card:
-    """`name` is what `--only` selects. `seconds` is given to `deal`, and is roughly how long it takes."""
+class _ScheduledFault:
+    """`name` is what `--only` selects. `seconds` is given to `inject`, and is roughly how long it takes."""
 
     name: str
-    deal: _Fault
+    inject: _Fault
     seconds: float
     destroys_copies: bool = False
 
 
 class Nemesis:
     def __init__(self, cluster: Cluster, seed: int) -> None:
-        self._cluster, self._chance = cluster, Random(seed)
-        self._onlooker = Onlooker(cluster.history)
+        self._cluster, self._rng = cluster, Random(seed)
+        self._tail = HistoryTail(cluster.history)
         self._repaired_at = 0.0
-        self._first_deck = self._deck_for(seed)
+        self._first_schedule = self._schedule_for(seed)
 
     def run(self, seconds: float, only: Sequence[str] = ()) -> None:
         self._await_drivers()
@@ -62,50 +62,53 @@ class Nemesis:
         if not only or "kill-two" in only:
             time.sleep(3)
             self._kill_nodes(2, True, 1)
-            self._onlooker.await_waiters()
-        deck = [card for card in self._first_deck if not only or card.name in only]
+            self._tail.await_waiters()
+        schedule = [entry for entry in self._first_schedule if not only or entry.name in only]
         while time.time() < until:
-            time.sleep(self._chance.uniform(1, 3))
-            deck = [card for card in deck if time.time() + card.seconds < until]
-            deck = deck or [card for card in self._deck() if not only or card.name in only]
+            time.sleep(self._rng.uniform(1, 3))
+            schedule = [entry for entry in schedule if time.time() + entry.seconds < until]
+            schedule = schedule or [entry for entry in self._draw_schedule() if not only or entry.name in only]
             is_repaired = time.time() > self._repaired_at
-            playable = (card for card in deck if is_repaired or not card.destroys_copies)
-            if (card := next(playable, None)) and time.time() + card.seconds < until:
-                deck.remove(card)
-                card.deal(card.seconds)
-                self._onlooker.await_waiters()
+            eligible = (entry for entry in schedule if is_repaired or not entry.destroys_copies)
+            if (entry := next(eligible, None)) and time.time() + entry.seconds < until:
+                schedule.remove(entry)
+                entry.inject(entry.seconds)
+                self._tail.await_waiters()
         time.sleep(HEAL_S + 1)
-        if self._cluster.network and (not only or "ambush" in only):
-            for _ in range(int(seconds // _AMBUSH_EVERY_S)):
-                self._ambush()
+        if self._cluster.network and (not only or "targeted-partition" in only):
+            for _ in range(int(seconds // _TARGETED_PARTITION_EVERY_S)):
+                self._targeted_partition()
 
-    def _deck_for(self, seed: int) -> list[_Card]:
+    def _schedule_for(self, seed: int) -> list[_ScheduledFault]:
         """Seeds 1 to 3 start at different thirds of the same deck, as do 4 to 6, so that short runs deal all of it."""
         shuffle, third = divmod(seed - 1, 3)
-        self._chance.seed(f"deck {shuffle}")
-        deck = self._deck()
-        self._chance.seed(seed)
-        start = third * len(deck) // 3
-        return deck[start:] + deck[:start]
+        self._rng.seed(f"deck {shuffle}")
+        schedule = self._draw_schedule()
+        self._rng.seed(seed)
+        start = third * len(schedule) // 3
+        return schedule[start:] + schedule[:start]
 
-    def _deck(self) -> list[_Card]:
+    def _draw_schedule(self) -> list[_ScheduledFault]:
         """Every kind of fault is in it briefly, and those that keep something out of reach also for over 30 s."""
-        deck = self._kills() + self._pauses() + self._disk_faults() + self._network_faults()
-        deck += [_Card("clocks", self._jump_clocks, 3)] * 2
-        self._chance.shuffle(deck)
-        return deck
+        schedule = self._kills() + self._pauses() + self._disk_faults() + self._network_faults()
+        schedule += [_ScheduledFault("clocks", self._jump_clocks, 3)] * 2
+        self._rng.shuffle(schedule)
+        return schedule
 
-    def _kills(self) -> list[_Card]:
+    def _kills(self) -> list[_ScheduledFault]:
         nodes: list[_Fault] = [partial(self._kill_nodes, 1, empty) for empty in (False, True) * 3]
         nodes += [self._roll_back_node] * 2
-        cards = [_Card("kill-node", fault, self._chance.uniform(0, 3), True) for fault in nodes]
-        cards += [_Card("rolling-restart", self._restart_each_in_turn, 20, True)]
-        cards += [_Card("kill-unattended", self._kill_while_a_driver_is_paused, REPAIR_S + 1, True)]
-        cards += [_Card("drain", self._drain, BOUND_S, True), _Card("drain", self._drain_twice, 15, True)]
-        cards += [_Card("kill-worker", fault, 0) for fault in (self._kill_workers, self._kill_owner) * 3]
-        return [*cards, _Card("kill-driver", self._kill_driver, 0)]
+        entries = [_ScheduledFault("kill-node", fault, self._rng.uniform(0, 3), True) for fault in nodes]
+        entries += [_ScheduledFault("rolling-restart", self._restart_each_in_turn, 20, True)]
+        entries += [_ScheduledFault("kill-unattended", self._kill_while_a_driver_is_paused, REPAIR_S + 1, True)]
+        entries += [
+            _ScheduledFault("drain", self._drain, BOUND_S, True),
+            _ScheduledFault("drain", self._drain_twice, 15, True),
+        ]
+        entries += [_ScheduledFault("kill-worker", fault, 0) for fault in (self._kill_workers, self._kill_owner) * 3]
+        return [*entries, _ScheduledFault("kill-driver", self._kill_driver, 0)]
 
-    def _pauses(self) -> list[_Card]:
+    def _pauses(self) -> list[_ScheduledFault]:
         pauses: dict[str, _Fault] = {
             "freeze-node": self._freeze_node,
             "freeze-owner": self._freeze_owner,
@@ -113,48 +116,64 @@ class Nemesis:
             "freeze-workers": self._freeze_workers,
         }
         short = [*pauses.items(), ("freeze-all", self._freeze_cluster)]
-        cards = [_Card(name, fault, self._chance.choice([1, 3, 6, PAUSE_S - 0.2])) for name, fault in short]
-        cards += [_Card(name, fault, _LONG_S) for name, fault in pauses.items()]
-        return [*cards, _Card("freeze-driver", self._freeze_driver, 20)]
+        entries = [_ScheduledFault(name, fault, self._rng.choice([1, 3, 6, PAUSE_S - 0.2])) for name, fault in short]
+        entries += [_ScheduledFault(name, fault, _LONG_S) for name, fault in pauses.items()]
+        return [*entries, _ScheduledFault("freeze-driver", self._freeze_driver, 20)]
 
-    def _disk_faults(self) -> list[_Card]:
-        cards = [_Card("damage", self._damage_files, 6, True), _Card("descriptors", self._exhaust_descriptors, 6)]
+    def _disk_faults(self) -> list[_ScheduledFault]:
+        entries = [
+            _ScheduledFault("damage", self._damage_files, 6, True),
+            _ScheduledFault("descriptors", self._exhaust_descriptors, 6),
+        ]
         if self._cluster.nodes[0].disk:
-            counts = self._chance.sample(range(1, len(self._cluster.nodes) + 1), 3)
-            cards += [_Card("full", partial(self._fill_disks, count), self._chance.choice([6, 14])) for count in counts]
-            cards += [_Card("stall", self._stall_disk, self._chance.choice([6, 14, _LONG_S]))]
-            cards += [_Card("read-errors", self._fail_reads, seconds) for seconds in (6, 14)]
-        return cards
+            counts = self._rng.sample(range(1, len(self._cluster.nodes) + 1), 3)
+            entries += [
+                _ScheduledFault("full", partial(self._fill_disks, count), self._rng.choice([6, 14])) for count in counts
+            ]
+            entries += [_ScheduledFault("stall", self._stall_disk, self._rng.choice([6, 14, _LONG_S]))]
+            entries += [_ScheduledFault("read-errors", self._fail_reads, seconds) for seconds in (6, 14)]
+        return entries
 
-    def _network_faults(self) -> list[_Card]:
+    def _network_faults(self) -> list[_ScheduledFault]:
         if not self._cluster.network:
             return []
-        cuts: list[_Fault] = [partial(self._cut, way, 1) for way in _WAYS]
-        cuts += [partial(self._cut, "both", 2), self._cut_owner]
-        cards = [_Card("cut", fault, self._chance.choice([1, 3, 6, 14])) for fault in cuts]
-        cards += [_Card("cut", fault, _LONG_S) for fault in self._chance.sample(cuts, 2)]
-        cards += [_Card("cut", cuts[0], 120)] if self._chance.random() < 0.2 else []
+        partitions: list[_Fault] = [partial(self._isolate_hosts, direction, 1) for direction in _DIRECTIONS]
+        partitions += [partial(self._isolate_hosts, "both", 2), self._isolate_owner]
+        entries = [_ScheduledFault("partition", fault, self._rng.choice([1, 3, 6, 14])) for fault in partitions]
+        entries += [_ScheduledFault("partition", fault, _LONG_S) for fault in self._rng.sample(partitions, 2)]
+        entries += [_ScheduledFault("partition", partitions[0], 120)] if self._rng.random() < 0.2 else []
         # Such a cut is felt only after 15 to 25 s, so most are long.
-        cards += [_Card("part", partial(self._part, *sizes), _LONG_S) for sizes in ((1, 1), (2, 2))]
-        cards += [_Card("part", partial(self._part, 1, 2), self._chance.choice([6, 14, 22]))]
+        entries += [
+            _ScheduledFault("partial-partition", partial(self._partition_partly, *sizes), _LONG_S)
+            for sizes in ((1, 1), (2, 2))
+        ]
+        entries += [
+            _ScheduledFault("partial-partition", partial(self._partition_partly, 1, 2), self._rng.choice([6, 14, 22]))
+        ]
         for which in ("large", "random", "tcp"):
-            lengths = self._chance.choice([3, 6]), _LONG_S
-            cards += [_Card(f"lose-{which}", partial(self._lose_packets, which), seconds) for seconds in lengths]
-        cards += [_Card("reset", self._reset_driver, seconds) for seconds in (0, self._chance.choice([12, 20]))]
-        cards += [_Card("forwarder", self._drop_forwarded, seconds) for seconds in (0, self._chance.choice([12, 20]))]
-        return cards + [_Card("power", self._power_off, seconds, True) for seconds in (3, _LONG_S)]
+            lengths = self._rng.choice([3, 6]), _LONG_S
+            entries += [
+                _ScheduledFault(f"lose-{which}", partial(self._lose_packets, which), seconds) for seconds in lengths
+            ]
+        entries += [
+            _ScheduledFault("reset", self._reset_driver, seconds) for seconds in (0, self._rng.choice([12, 20]))
+        ]
+        entries += [
+            _ScheduledFault("forwarder", self._drop_forwarded, seconds) for seconds in (0, self._rng.choice([12, 20]))
+        ]
+        return entries + [_ScheduledFault("power", self._power_off, seconds, True) for seconds in (3, _LONG_S)]
 
     def _kill_nodes(self, count: int, empty: bool, seconds: float) -> None:
         label = f"{count} killed, back with {'no' if empty else 'the old'} folder"
-        self._restart(label, self._chance.sample(self._cluster.nodes, count), seconds, empty=empty)
+        self._restart(label, self._rng.sample(self._cluster.nodes, count), seconds, empty=empty)
 
     def _restart_each_in_turn(self, _seconds: float) -> None:
-        for machine in self._chance.sample(self._cluster.nodes, min(5, len(self._cluster.nodes))):
+        for machine in self._rng.sample(self._cluster.nodes, min(5, len(self._cluster.nodes))):
             time.sleep(max(0, self._repaired_at - time.time()))
             self._restart("1 killed in a rolling restart", [machine], 0, empty=False)
 
     def _restart(self, label: str, machines: Sequence[Machine], seconds: float, *, empty: bool) -> None:
-        with self._noted("kill", label, machines) as fault:
+        with self._recorded("kill", label, machines) as fault:
             for machine in machines:
                 self._cluster.kill_node(machine)
             time.sleep(seconds)
@@ -169,22 +188,22 @@ class Nemesis:
         while not all(map(self._cluster.lists_all_as_alive, machines)):
             if time.time() > deadline:
                 message = f"`status` did not list every node as alive at {deadline:.2f}, {_CATCH_UP_S} s after a start"
-                journal.append(self._cluster.history, "nemesis", "surprise", message=message)
+                recorder.append(self._cluster.history, "nemesis", "surprise", message=message)
                 return
             time.sleep(0.2)
         self._repaired_at = fault["repaired"] = time.time() + _OPERATOR_S
 
     def _kill_while_a_driver_is_paused(self, seconds: float) -> None:
         """The second machine dies just after the first one's repair was due, and neither is back before then."""
-        first, second = self._chance.sample(self._cluster.nodes, 2)
-        client = self._chance.choice(self._cluster.clients)
+        first, second = self._rng.sample(self._cluster.nodes, 2)
+        client = self._rng.choice(self._cluster.clients)
         assert client.driver
-        with self._noted("freeze", "driver frozen", processes=[(client.name, client.driver.pid)]):
+        with self._recorded("freeze", "driver frozen", processes=[(client.name, client.driver.pid)]):
             signal_all([client.driver], "suspend")
-            with self._noted("kill", "1 killed while a driver is frozen", [first]) as earlier:
+            with self._recorded("kill", "1 killed while a driver is frozen", [first]) as earlier:
                 self._cluster.kill_node(first)
                 time.sleep(seconds)
-                with self._noted("kill", "1 killed while a driver is frozen", [second]) as later:
+                with self._recorded("kill", "1 killed while a driver is frozen", [second]) as later:
                     self._cluster.kill_node(second)
                     for machine in (first, second):
                         self._cluster.start_node(machine)
@@ -195,9 +214,9 @@ class Nemesis:
 
     def _power_off(self, seconds: float) -> None:
         """The machine with several nodes, or the one to which the driver with no node is attached."""
-        attached = self._onlooker.node_of_driver_on("outside")
-        machine = self._chance.choice([each for each in self._cluster.nodes if each.others or each.name == attached])
-        with self._noted("power", f"machine of {1 + len(machine.others)} powered off", [machine]) as fault:
+        attached = self._tail.node_of_driver_on("outside")
+        machine = self._rng.choice([each for each in self._cluster.nodes if each.others or each.name == attached])
+        with self._recorded("power", f"machine of {1 + len(machine.others)} powered off", [machine]) as fault:
             self._cluster.power_off(machine)
             time.sleep(seconds)
             self._cluster.power_on(machine)
@@ -205,7 +224,7 @@ class Nemesis:
         self._await_drivers()
 
     def _lose_packets(self, which: str, seconds: float) -> None:
-        network, machine = self._cluster.network, self._chance.choice(self._cluster.nodes)
+        network, machine = self._cluster.network, self._rng.choice(self._cluster.nodes)
         assert network
         assert machine.network_host
         faults: dict[str, tuple[str, Callable[..., None]]] = {
@@ -214,7 +233,7 @@ class Nemesis:
             "tcp": ("TCP lost, UDP passing", network.drop_tcp),
         }
         label, lose = faults[which]
-        with self._noted("loss", label, [machine]):
+        with self._recorded("loss", label, [machine]):
             lose(machine.network_host)
             time.sleep(seconds)
             network.heal()
@@ -224,8 +243,8 @@ class Nemesis:
         outside = self._cluster.machines[-1]
         assert self._cluster.network
         assert outside.network_host
-        with self._probed([outside], self._cluster.nodes[:2]), self._noted("cut", "driver's link reset", [outside]):
-            self._cluster.cut([outside], self._cluster.nodes, "in")
+        with self._probed([outside], self._cluster.nodes[:2]), self._recorded("cut", "driver's link reset", [outside]):
+            self._cluster.partition([outside], self._cluster.nodes, "in")
             outside.network_host.reset_connections()
             time.sleep(seconds)
             self._cluster.network.heal()
@@ -235,13 +254,13 @@ class Nemesis:
         assert self._cluster.forwarder
         assert machine.driver
         victims = [(machine.name, machine.driver.pid)]
-        with self._noted("cut", "forwarder dropped its link", processes=victims), self._cluster.forwarder.refusing():
+        with self._recorded("cut", "forwarder dropped its link", processes=victims), self._cluster.forwarder.refusing():
             time.sleep(seconds)
 
     def _fail_reads(self, seconds: float) -> None:
         machine = self._fullest()
         assert machine.disk
-        with self._noted("stall", "reads of spilled files failed", [machine]):
+        with self._recorded("stall", "reads of spilled files failed", [machine]):
             machine.disk.fail_reads(machine.node_folder / "spill")
             time.sleep(seconds)
             machine.disk.resume()
@@ -249,7 +268,7 @@ class Nemesis:
     def _exhaust_descriptors(self, seconds: float) -> None:
         machine = self._fullest()
         assert machine.node
-        with self._noted("stall", "node out of descriptors", [machine]), out_of_descriptors(machine.node.pid):
+        with self._recorded("stall", "node out of descriptors", [machine]), out_of_descriptors(machine.node.pid):
             time.sleep(seconds)
 
     def _fullest(self) -> Machine:
@@ -259,72 +278,72 @@ class Nemesis:
     def _roll_back_node(self, seconds: float) -> None:
         """To the folder that an earlier node left on that host or, if none was killed yet, to that of 3 s ago."""
         backed_up = [machine for machine in self._cluster.nodes if machine.backup.exists()]
-        machine = self._chance.choice(backed_up or self._cluster.nodes)
+        machine = self._rng.choice(backed_up or self._cluster.nodes)
         if not backed_up:
             machine.back_up()
             time.sleep(3)
-        with self._noted("kill", "1 killed, back with an older copy of its folder", [machine]) as fault:
+        with self._recorded("kill", "1 killed, back with an older copy of its folder", [machine]) as fault:
             self._cluster.kill_node(machine)
             time.sleep(seconds)
             machine.restore()
             self._cluster.start_node(machine)
             self._await_catching_up([machine], fault)
 
-    def _cut(self, way: str, count: int, seconds: float) -> None:
-        self._cut_off(str(count), self._sample(self._cluster.machines, count), way, seconds)
+    def _isolate_hosts(self, direction: str, count: int, seconds: float) -> None:
+        self._isolate(str(count), self._sample(self._cluster.machines, count), direction, seconds)
 
-    def _cut_owner(self, seconds: float) -> None:
-        for machine, _ in self._a_lender():
-            self._cut_off("owner", [machine], self._chance.choice(_WAYS), seconds)
+    def _isolate_owner(self, seconds: float) -> None:
+        for machine, _ in self._latest_lender():
+            self._isolate("owner", [machine], self._rng.choice(_DIRECTIONS), seconds)
 
-    def _cut_off(self, whom: str, machines: Sequence[Machine], way: str, seconds: float) -> None:
+    def _isolate(self, whom: str, machines: Sequence[Machine], direction: str, seconds: float) -> None:
         assert self._cluster.network
         rest = [each for each in self._cluster.machines if each not in machines]
-        with self._probed(machines, rest[:2]), self._noted("cut", f"{whom} cut off, {way}", machines):
-            self._cluster.cut(machines, rest, way)
+        with self._probed(machines, rest[:2]), self._recorded("cut", f"{whom} cut off, {direction}", machines):
+            self._cluster.partition(machines, rest, direction)
             time.sleep(seconds)
             self._cluster.network.heal()
 
-    def _part(self, near_count: int, far_count: int, seconds: float) -> None:
+    def _partition_partly(self, near_count: int, far_count: int, seconds: float) -> None:
         """Parts two groups from each other alone. The rest, a node among them, reach both and see no cut."""
         assert self._cluster.network
-        bystander = self._chance.choice(self._cluster.nodes)
+        bystander = self._rng.choice(self._cluster.nodes)
         others = [machine for machine in self._cluster.machines if machine is not bystander]
-        parted = self._sample(others, near_count + far_count)
-        near, far, way = parted[:near_count], parted[near_count:], self._chance.choice(["both", "out"])
+        partitioned = self._sample(others, near_count + far_count)
+        near, far, direction = partitioned[:near_count], partitioned[near_count:], self._rng.choice(["both", "out"])
         sides = [[machine.name for machine in side] for side in (near, far)]
-        label = f"{near_count} parted from {far_count} only, {way}"
-        with self._probed(near, far), self._noted("cut", label, parted, sides=sides):
-            self._cluster.cut(near, far, way)
+        label = f"{near_count} parted from {far_count} only, {direction}"
+        with self._probed(near, far), self._recorded("cut", label, partitioned, sides=sides):
+            self._cluster.partition(near, far, direction)
             time.sleep(seconds)
             self._cluster.network.heal()
 
-    def _ambush(self) -> None:
+    def _targeted_partition(self) -> None:
         """Parts a node from all others but one, just when a new driver on each of the two is ready for that."""
         assert self._cluster.network
-        near, bystander, *far = self._chance.sample(self._cluster.nodes, len(self._cluster.nodes))
-        way, sides = self._chance.choice(_WAYS), [[near.name], [machine.name for machine in far]]
+        near, bystander, *far = self._rng.sample(self._cluster.nodes, len(self._cluster.nodes))
+        direction, sides = self._rng.choice(_DIRECTIONS), [[near.name], [machine.name for machine in far]]
         drivers: list[psutil.Popen] = []
         with self._probed([near], far):
             for machine in (bystander, near):
-                drivers.append(self._cluster.launch_driver(machine, [f"--ambush={near.name}"]))
-                self._onlooker.await_all("poised", {drivers[-1].pid})
-            with self._noted("cut", f"1 parted from all nodes but 1, {way}", [near, *far], sides=sides):
-                self._cluster.cut([near], far, way)
+                drivers.append(self._cluster.launch_driver(machine, [f"--target-host={near.name}"]))
+                self._tail.await_all("poised", {drivers[-1].pid})
+            with self._recorded("cut", f"1 parted from all nodes but 1, {direction}", [near, *far], sides=sides):
+                self._cluster.partition([near], far, direction)
                 for driver in drivers:
                     driver.send_signal(signal.SIGUSR1)
                 time.sleep(_LONG_S)
                 self._cluster.network.heal()
-        self._onlooker.await_waiters()
+        self._tail.await_waiters()
         time.sleep(HEAL_S)
         signal_all(drivers, "terminate")
         psutil.wait_procs(drivers, timeout=EXIT_S)
 
     def _fill_disks(self, count: int, seconds: float) -> None:
         """They are topped up, since a node makes room whenever it deletes a file."""
-        machines = self._chance.sample(self._cluster.nodes, count)
+        machines = self._rng.sample(self._cluster.nodes, count)
         disks = [machine.disk for machine in machines if machine.disk]
-        with self._noted("full", f"{count} with a full disk", machines):
+        with self._recorded("full", f"{count} with a full disk", machines):
             until = time.time() + seconds
             while time.time() < until:
                 for disk in disks:
@@ -334,9 +353,9 @@ class Nemesis:
                 (disk.path / "filler").unlink()
 
     def _stall_disk(self, seconds: float) -> None:
-        machine = self._chance.choice(self._cluster.nodes)
+        machine = self._rng.choice(self._cluster.nodes)
         assert machine.disk
-        with self._noted("stall", "disk stalled", [machine]):
+        with self._recorded("stall", "disk stalled", [machine]):
             machine.disk.stall()
             time.sleep(seconds)
             machine.disk.resume()
@@ -348,56 +367,56 @@ class Nemesis:
         """
         machine = self._fullest()
         if paths := list(machine.node_folder.glob("spill/*")):
-            with self._noted("damage", "spilled files damaged", [machine]), contextlib.ExitStack() as damage:
+            with self._recorded("damage", "spilled files damaged", [machine]), contextlib.ExitStack() as damage:
                 for path in paths:
                     damage.enter_context(_flipped_bit(path))
                 time.sleep(seconds)
             self._repaired_at = time.time() + REPAIR_S + 1
 
     def _drain(self, _seconds: float) -> None:
-        self._drain_machine(self._chance.choice(self._cluster.nodes), None)
+        self._drain_machine(self._rng.choice(self._cluster.nodes), None)
 
     def _drain_twice(self, _seconds: float) -> None:
         """The machine that runs the endless task, and then the one that the task has moved to."""
         for _ in range(2):
-            host = self._onlooker.endless_host()
+            host = self._tail.endless_host()
             machine = next((each for each in self._cluster.nodes if each.name == host), self._cluster.nodes[0])
             self._drain_machine(machine, _SHORT_DRAIN_S)
             time.sleep(_OPERATOR_S)
 
     def _drain_machine(self, machine: Machine, timeout_s: int | None) -> None:
-        with self._noted("drain", "machine drained", [machine]) as fault:
+        with self._recorded("drain", "machine drained", [machine]) as fault:
             self._cluster.drain_node(machine, timeout_s)
             self._cluster.start_node(machine)
             self._await_catching_up([machine], fault)
 
     def _jump_clocks(self, seconds: float) -> None:
         """They stay wrong, through the faults that follow."""
-        machines = self._chance.sample(self._cluster.machines, 3)
-        with self._noted("clock", "3 clocks set wrong", machines):
+        machines = self._rng.sample(self._cluster.machines, 3)
+        with self._recorded("clock", "3 clocks set wrong", machines):
             for machine in machines:
-                machine.clock.set_wrong_by(self._chance.choice([-1, 1]) * self._chance.choice(_CLOCK_ERRORS_S))
+                machine.clock.set_wrong_by(self._rng.choice([-1, 1]) * self._rng.choice(_CLOCK_ERRORS_S))
             time.sleep(seconds)
 
     def _freeze_node(self, seconds: float) -> None:
-        machine = self._chance.choice(self._cluster.nodes)
-        with self._noted("freeze", "node frozen", [machine]):
+        machine = self._rng.choice(self._cluster.nodes)
+        with self._recorded("freeze", "node frozen", [machine]):
             _freeze(machine.node_processes(), seconds)
 
     def _freeze_cluster(self, seconds: float) -> None:
         # Listed beforehand: that takes long enough to make a harmless pause look like one that excuses errors.
         processes = [each for machine in self._cluster.nodes for each in machine.node_processes()]
-        with self._noted("freeze", "all nodes frozen", self._cluster.nodes):
+        with self._recorded("freeze", "all nodes frozen", self._cluster.nodes):
             _freeze(processes, seconds)
 
     def _freeze_workers(self, seconds: float) -> None:
         self._freeze_processes("workers frozen", self._some_workers(), seconds)
 
     def _freeze_owner(self, seconds: float) -> None:
-        self._freeze_processes("owner frozen", self._a_lender(), seconds)
+        self._freeze_processes("owner frozen", self._latest_lender(), seconds)
 
     def _freeze_driver(self, seconds: float) -> None:
-        machine = self._chance.choice(self._cluster.clients)
+        machine = self._rng.choice(self._cluster.clients)
         assert machine.driver
         self._freeze_processes("driver frozen", [(machine, machine.driver)], seconds)
 
@@ -405,10 +424,10 @@ class Nemesis:
         self._kill_processes("workers killed", self._some_workers())
 
     def _kill_owner(self, _seconds: float) -> None:
-        self._kill_processes("owner killed", self._a_lender())
+        self._kill_processes("owner killed", self._latest_lender())
 
     def _kill_driver(self, _seconds: float) -> None:
-        machine = self._chance.choice(self._cluster.clients)
+        machine = self._rng.choice(self._cluster.clients)
         assert machine.driver
         self._kill_processes("driver killed", [(machine, machine.driver)])
         self._cluster.start_driver(machine)
@@ -416,41 +435,41 @@ class Nemesis:
 
     def _freeze_processes(self, label: str, victims: Sequence[tuple[Machine, psutil.Process]], seconds: float) -> None:
         if victims:
-            with self._noted("freeze", label, processes=[(machine.name, each.pid) for machine, each in victims]):
+            with self._recorded("freeze", label, processes=[(machine.name, each.pid) for machine, each in victims]):
                 _freeze([each for _, each in victims], seconds)
 
     def _kill_processes(self, label: str, victims: Sequence[tuple[Machine, psutil.Process]]) -> None:
         if victims:
-            with self._noted("kill", label, processes=[(machine.name, each.pid) for machine, each in victims]):
+            with self._recorded("kill", label, processes=[(machine.name, each.pid) for machine, each in victims]):
                 signal_all([each for _, each in victims], "kill")
 
     def _some_workers(self) -> list[tuple[Machine, psutil.Process]]:
-        machine = self._chance.choice(self._cluster.nodes)
-        return [(machine, worker) for worker in machine.workers()[self._chance.randrange(2) :: 2]]
+        machine = self._rng.choice(self._cluster.nodes)
+        return [(machine, worker) for worker in machine.workers()[self._rng.randrange(2) :: 2]]
 
-    def _a_lender(self) -> list[tuple[Machine, psutil.Process]]:
-        lenders = self._onlooker.lenders()
+    def _latest_lender(self) -> list[tuple[Machine, psutil.Process]]:
+        lenders = self._tail.lenders()
         workers = {worker.pid: (machine, worker) for machine in self._cluster.nodes for worker in machine.workers()}
         return [workers[pid] for pid in lenders if pid in workers][-1:]
 
     def _sample(self, machines: Sequence[Machine], count: int) -> list[Machine]:
         """In a crowd the first is a driver's host half of the time, as it would be by chance among a few."""
-        if not self._cluster.crowded or self._chance.random() < 0.5:
-            return self._chance.sample(machines, count)
-        first = self._chance.choice([each for each in machines if each in self._cluster.clients])
-        return [first, *self._chance.sample([each for each in machines if each is not first], count - 1)]
+        if not self._cluster.is_large or self._rng.random() < 0.5:
+            return self._rng.sample(machines, count)
+        first = self._rng.choice([each for each in machines if each in self._cluster.clients])
+        return [first, *self._rng.sample([each for each in machines if each is not first], count - 1)]
 
     @contextlib.contextmanager
     def _probed(self, near: Sequence[Machine], far: Sequence[Machine]) -> Iterator[None]:
         """A crowd has probes only for the length of a cut. They show that it was real, and excuse nothing."""
-        probes = [self._cluster.start_probe(machine, far) for machine in near if self._cluster.crowded]
-        self._onlooker.await_all("probing", {probe.pid for probe in probes})
+        probes = [self._cluster.start_probe(machine, far) for machine in near if self._cluster.is_large]
+        self._tail.await_all("probing", {probe.pid for probe in probes})
         yield
         signal_all(probes, "kill")
         psutil.wait_procs(probes)
 
     @contextlib.contextmanager
-    def _noted(
+    def _recorded(
         self, kind: str, label: str, machines: Sequence[Machine] = (), **fields: Any
     ) -> Iterator[dict[str, Any]]:
         """Yields the fault's line, for more fields. After a break in the network, it lets the connections recover."""
@@ -458,12 +477,12 @@ class Nemesis:
         try:
             yield fields
         finally:
-            journal.append(self._cluster.history, "nemesis", "fault", **fields)
+            recorder.append(self._cluster.history, "nemesis", "fault", **fields)
         if kind in ("cut", "loss"):
             time.sleep(min(HEAL_S, time.time() - fields["start"]))
 
     def _await_drivers(self) -> None:
-        self._onlooker.await_all("hello", {each.driver.pid for each in self._cluster.clients if each.driver})
+        self._tail.await_all("hello", {each.driver.pid for each in self._cluster.clients if each.driver})
 
 
 @contextlib.contextmanager

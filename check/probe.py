@@ -9,12 +9,12 @@ import socket
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from check import journal
+from check import recorder
 from check.clock import now
 
 PORT = 7399
 # Each try has new sockets, so no back-off of the kernel's delays the first one after a heal.
-_EVERY_S, _PATIENCE_S = 0.5, 1.0
+_EVERY_S, _TIMEOUT_S = 0.5, 1.0
 
 
 @dataclass
@@ -29,7 +29,7 @@ class _Outage:
             self.close()
         self.failures.append(tried)
         if len(self.failures) > 1:
-            journal.note("outage", peer=self.peer, start=self.failures[0], end=tried)
+            recorder.note("outage", peer=self.peer, start=self.failures[0], end=tried)
 
     def close(self) -> None:
         self.failures.clear()
@@ -40,7 +40,7 @@ async def probe(addresses: Mapping[str, str]) -> None:
     loop = asyncio.get_running_loop()
     await loop.create_server(_Hangup, "0.0.0.0", PORT)
     await loop.create_datagram_endpoint(_Echo, ("0.0.0.0", PORT))
-    journal.note("probing")
+    recorder.note("probing")
     await asyncio.gather(*(_watch(peer, socket.gethostbyname(address)) for peer, address in addresses.items()))
 
 
@@ -63,14 +63,14 @@ async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
         line.setblocking(False)
         # A refusal has been there and back as well.
         with contextlib.suppress(ConnectionError):
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout(_TIMEOUT_S):
                 await loop.sock_connect(line, (ip, PORT))
                 if kind == socket.SOCK_DGRAM:
                     line.send(b"?")
                     await loop.sock_recv(line, 1)
         return True
     # One that overslept may have missed the answer.
-    return loop.time() - began > _PATIENCE_S + _EVERY_S
+    return loop.time() - began > _TIMEOUT_S + _EVERY_S
 
 
 class _Hangup(asyncio.Protocol):

@@ -6,20 +6,20 @@ from collections.abc import Sequence
 from typing import Any
 
 import treadle
-from check import client, journal
+from check import client, recorder
 from check.client import SMALL, STORED, Named
 
 
 def spawn(body: Any, name: str, *arguments: Any) -> Named:
     """Runs `body(fresh name, *arguments)` in a task, whose own result does not depend on how that went."""
-    journal.note("declare", names=[name], pure=True)
+    recorder.note("declare", names=[name], pure=True)
     return Named(name, _run.options(scheduling_strategy="SPREAD").remote(name, body, arguments))
 
 
 @treadle.remote
 def _run(name: str, body: Any, arguments: Sequence[Any]) -> Any:
-    journal.note("started", names=[name])
-    body(f"{name}/{journal.unique()}", *arguments)
+    recorder.note("started", names=[name])
+    body(f"{name}/{recorder.unique()}", *arguments)
     return client.make([name], SMALL, "")[0]
 
 
@@ -46,49 +46,49 @@ def nest(name: str, depth: int) -> None:
 def depend(name: str, objects: list[Named], actor: "Handle | None") -> Named:
     """A task that reads `objects`, calls `actor`, and catches no error. It has one retry, which none may cost it."""
     needs = [each.name for each in objects]
-    journal.note("declare", names=[name], pure=True, retries=1, needs=needs, calls=actor and actor.name)
+    recorder.note("declare", names=[name], pure=True, retries=1, needs=needs, calls=actor and actor.name)
     task = _depend.options(scheduling_strategy="SPREAD")
     return Named(name, task.remote(name, objects, actor and (actor.name, actor.actor)))
 
 
 @treadle.remote(max_retries=1)
 def _depend(name: str, objects: list[Named], actor: tuple[str, Any] | None) -> Any:
-    journal.note("started", names=[name])
+    recorder.note("started", names=[name])
     time.sleep(0.3)
     client.get(objects, raises=True)
     if actor:
-        client.get([Handle(*actor, f"{name}/{journal.unique()}").count(SMALL)], raises=True)
+        client.get([Handle(*actor, f"{name}/{recorder.unique()}").count(SMALL)], raises=True)
     return client.make([name], SMALL, "")[0]
 
 
 def run_for_ever(name: str) -> Named:
     """A task with one retry that ends only when it is cancelled, so that every drain of its node has to move it."""
-    journal.note("declare", names=[name], pure=True, retries=1)
+    recorder.note("declare", names=[name], pure=True, retries=1)
     return Named(name, _run_for_ever.options(scheduling_strategy="SPREAD").remote(name))
 
 
 @treadle.remote(max_retries=1, num_cpus=0)
 def _run_for_ever(name: str) -> None:
-    journal.note("started", names=[name], endless=True)
+    recorder.note("started", names=[name], endless=True)
     while True:
         time.sleep(0.1)
 
 
 def puts_of_a_task(name: str, depth: int) -> list[Named]:
     """Objects that a task put and returned, by way of `depth` other tasks. Empty if it failed."""
-    journal.note("declare", names=[name], pure=True)
+    recorder.note("declare", names=[name], pure=True)
     receipt, puts = _put_and_return.options(scheduling_strategy="SPREAD").remote(name, depth)
     return _open([Named(name, receipt)], [puts])
 
 
 @treadle.remote(num_returns=2)
 def _put_and_return(name: str, depth: int) -> Any:
-    journal.note("started", names=[name])
-    mine = f"{name}/{journal.unique()}"
+    recorder.note("started", names=[name])
+    mine = f"{name}/{recorder.unique()}"
     if depth:
         puts = puts_of_a_task(mine, depth - 1)
     else:
-        journal.note("lending")
+        recorder.note("lending")
         puts = client.put(f"{mine}/small", SMALL) + client.put(f"{mine}/stored", STORED)
         puts = puts and client.wait(puts, len(puts))
     return client.make([name], SMALL, "")[0], puts
@@ -103,7 +103,7 @@ class Handle:
     @classmethod
     def create(cls, name: str, *, restarts: bool, retries: bool, host: str | None = None, delay: float = 0) -> "Handle":
         """`delay` is how long its constructor takes."""
-        journal.note("actor", actor=name, restarts=restarts, retries=retries)
+        recorder.note("actor", actor=name, restarts=restarts, retries=retries)
         options = {"max_restarts": -restarts, "max_task_retries": -retries, "scheduling_strategy": "SPREAD"}
         actor: Any = treadle.remote(_Counter)
         return cls(name, actor.options(**options, **client.pinned(host)).remote(name, delay), name)
@@ -111,23 +111,23 @@ class Handle:
     def count(self, size: int, inputs: Sequence[Named] = ()) -> Named:
         self._calls += 1
         name, given = f"{self._caller}/call{self._calls}", [each.name for each in inputs]
-        journal.note("declare", names=[name], actor=self.name, inputs=given)
+        recorder.note("declare", names=[name], actor=self.name, inputs=given)
         refs = (each.ref for each in inputs)
         return Named(name, self.actor.count.remote(name, self._caller, self._calls, size, given, *refs))
 
     def keep(self, name: str, given: str, value: Any) -> Named:
         """`value` is the object called `given`, or a ref to it."""
-        journal.note("declare", names=[name], actor=self.name, inputs=[given])
+        recorder.note("declare", names=[name], actor=self.name, inputs=[given])
         return Named(name, self.actor.keep.remote(name, given, value))
 
     def run(self, body: Any, name: str, *arguments: Any) -> Named:
         """Has the actor run `body(*arguments)`."""
-        journal.note("declare", names=[name], actor=self.name)
+        recorder.note("declare", names=[name], actor=self.name)
         return Named(name, self.actor.run.remote(name, body, arguments))
 
     def lend(self, name: str) -> list[Named]:
         """Objects that the actor owns, one of them still pending. Empty if the call failed."""
-        journal.note("declare", names=[name], actor=self.name)
+        recorder.note("declare", names=[name], actor=self.name)
         receipt, loan = self.actor.lend.options(num_returns=2).remote(name)
         return _open([Named(name, receipt)], [loan])
 
@@ -137,7 +137,7 @@ def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
     names = [f"{name}/{index}" for index in range(len(lenders))]
     receipts, loans = [], []
     for each, lender in zip(names, lenders, strict=True):
-        journal.note("declare", names=[each], actor=lender.name)
+        recorder.note("declare", names=[each], actor=lender.name)
         receipt, loan = lender.actor.offer.options(num_returns=2).remote(each, size, exposed=lender is lenders[0])
         receipts.append(Named(each, receipt))
         loans.append(loan)
@@ -150,7 +150,7 @@ def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
         return []
     with contextlib.suppress(treadle.exceptions.RayError):
         objects = [each for loan in treadle.get(loans, timeout=30) for each in loan]
-        journal.note("received", names=[each.name for each in objects])
+        recorder.note("received", names=[each.name for each in objects])
         return objects
     return []
 
@@ -164,22 +164,22 @@ def call(name: str, actor_name: str, actor: Any) -> None:
 
 class _Counter:
     def __init__(self, name: str, delay: float) -> None:
-        self._identity = {"actor": name, "instance": journal.unique()}
+        self._identity = {"actor": name, "instance": recorder.unique()}
         self._count = 0
         self._kept: dict[str, Any] = {}
-        journal.note("born", **self._identity)
+        recorder.note("born", **self._identity)
         time.sleep(delay)
 
     def count(self, name: str, caller: str, number: int, size: int, given: list[str], *inputs: Any) -> Any:
         """The reply depends on the instance and on its count, so no two runs of a call give the same one."""
         self._count += 1
-        journal.note("called", name=name, caller=caller, number=number, **self._identity)
-        journal.note("started", names=[name], digests=dict(zip(given, map(client.digest, inputs), strict=True)))
+        recorder.note("called", name=name, caller=caller, number=number, **self._identity)
+        recorder.note("started", names=[name], digests=dict(zip(given, map(client.digest, inputs), strict=True)))
         return client.make([name], size, f"{self._identity}{self._count}")[0]
 
     def keep(self, name: str, given: str, value: Any) -> Any:
         """Holds on to an argument, and looks again at all that it holds."""
-        journal.note("started", names=[name], digests={given: client.digest(value)})
+        recorder.note("started", names=[name], digests={given: client.digest(value)})
         self._kept[given] = value
         client.look(self._kept)
         return client.make([name], SMALL, "")[0]
@@ -189,8 +189,8 @@ class _Counter:
         return client.make([name], SMALL, "")[0]
 
     def lend(self, name: str) -> tuple[Any, list[Named]]:
-        journal.note("lending")
-        mine = f"{name}/{journal.unique()}"
+        recorder.note("lending")
+        mine = f"{name}/{recorder.unique()}"
         loan = client.put(f"{mine}/small", SMALL) + client.put(f"{mine}/stored", STORED)
         loan += client.submit([f"{mine}/slow"], STORED, delay=1.0)
         return client.make([name], SMALL, mine)[0], loan
@@ -198,7 +198,7 @@ class _Counter:
     def offer(self, name: str, size: int, *, exposed: bool) -> tuple[Any, list[Named]]:
         """Only one of a crowd is `exposed` to the faults that single out an owner, or they would find no other."""
         if exposed:
-            journal.note("lending")
-        mine = f"{name}/{journal.unique()}"
+            recorder.note("lending")
+        mine = f"{name}/{recorder.unique()}"
         loan = client.put(mine, size)
         return client.make([name], SMALL, mine)[0], loan

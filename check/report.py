@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from check import cut_rules
-from check.excuses import EXCUSES, excuse
+from check import partition_rules
+from check.allowed_errors import ALLOWED_ERRORS, justify_error
 from check.history import BOUND_S, History, process_of
-from check.reach import went_round
+from check.reachability import was_relayed
 from check.rules import RULES, is_planned
 from check.work_rules import WORK_RULES
 
@@ -32,7 +32,7 @@ def report(folders: Sequence[Path]) -> bool:
 
 def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
     history = History.load(folder)
-    rules = RULES + WORK_RULES + cut_rules.CUT_RULES
+    rules = RULES + WORK_RULES + partition_rules.PARTITION_RULES
     findings = {rule.__name__: [_with_context(history, each) for each in rule(history)] for rule in rules}
     lines = [f"{rule}: {finding}\n" for rule, found in findings.items() for finding in found]
     (folder / "violations.txt").write_text("".join(lines))
@@ -58,7 +58,7 @@ def _coverage(history: History) -> Counter[str]:
     counts = Counter(
         f"faults: {fault.label}{', over 30 s' if fault.end - fault.start > BOUND_S else ''}" for fault in history.faults
     )
-    counts.update(cut_rules.coverage(history))
+    counts.update(partition_rules.coverage(history))
     counts["faults"] = len(history.faults)
     destructive = [fault for fault in history.faults if fault.destroys_copies]
     counts["faults that destroyed copies"] = len(destructive)
@@ -78,17 +78,17 @@ def _coverage(history: History) -> Counter[str]:
     counts["tasks run on several CPUs"] = sum(each["cpus"] > 1 for each in history.events["ran"])
     made = Counter(name for event in history.events["made"] for name in event["digests"])
     counts["objects made twice"] = sum(times > 1 for times in made.values())
-    counts.update({f"errors: {reason}": 0 for reason in EXCUSES})
-    node_failures = [fault for fault in history.harms if fault.nodes]
+    counts.update({f"errors: {reason}": 0 for reason in ALLOWED_ERRORS})
+    node_failures = [fault for fault in history.harmful_faults if fault.nodes]
     for request in history.requests:
         counts[f"requests: {request.ask['verb']}"] += 1
         if "interrupted" in request.answer:
             counts[f"requests of tasks, interrupted by {request.answer['interrupted']}"] += 1
         if request.error and not request.ask.get("again") and not is_planned(history, request):
-            counts[f"errors: {excuse(history, request) or 'NO EXCUSE'}"] += 1
+            counts[f"errors: {justify_error(history, request) or 'NO EXCUSE'}"] += 1
         if request.ask.get("again") and request.confirmed:
             counts["objects that were reported lost, and read later"] += 1
-        counts["gets that went round a cut"] += went_round(history, request)
+        counts["gets that went round a cut"] += was_relayed(history, request)
         owners = {process_of(history.objects[name]) for name in request.ask["names"]}
         counts["gets from 16 owners or more"] += len(owners) >= 16
         for name in request.answer.get("digests", []):

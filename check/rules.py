@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
+from check.allowed_errors import justify_error, ways_to_fail
 from check.deadlines import deadline
-from check.excuses import excuse, ways_to_fail
 from check.history import (
     BACKLOG_BYTES,
     BLOCKED_S,
@@ -104,7 +104,7 @@ def no_needless_error(history: History) -> Findings:
     """Leaves to `nothing_stays_lost` the later reads of an object that never came back."""
     for request in history.requests:
         is_left = request.ask.get("again") and request.tells_of_loss and not _comes_back(history, request)
-        if request.error and not is_left and not is_planned(history, request) and not excuse(history, request):
+        if request.error and not is_left and not is_planned(history, request) and not justify_error(history, request):
             yield str(request)
 
 
@@ -112,7 +112,7 @@ def nothing_stays_lost(history: History) -> Findings:
     """A driver reads again what it was told is lost, for the last time when that fault has long healed."""
     rereads = {(process_of(each.ask), each.ask["names"][0]): each for each in history.requests if each.ask.get("again")}
     for request in rereads.values():
-        if request.tells_of_loss and not _comes_back(history, request) and not excuse(history, request):
+        if request.tells_of_loss and not _comes_back(history, request) and not justify_error(history, request):
             yield str(request)
 
 
@@ -128,7 +128,9 @@ def _comes_back(history: History, request: Request) -> bool:
 
 def healthy_nodes_stay(history: History) -> Findings:
     for event in history.events["given_up"]:
-        recent = (each for each in history.harms if each.overlaps(event["time"], event["time"], lingering=BOUND_S))
+        recent = (
+            each for each in history.harmful_faults if each.overlaps(event["time"], event["time"], lingering=BOUND_S)
+        )
         if not any(_silences(history, fault, event) for fault in recent if not fault.of_disks):
             yield f"{process_of(event)} was told at {event['time']:.2f} that {event['node']} is dead"
 
@@ -183,11 +185,13 @@ def one_instance(history: History) -> Findings:
         for old, new in pairwise(births):
             if not history.actors[actor]["restarts"] and calls[old["instance"]]:
                 yield f"{actor} was started again at {new['time']:.2f}, with no restarts allowed"
-            harms = [each for each in history.harms if each.overlaps(old["time"], new["time"], lingering=HEAL_S)]
-            if all(fault.of_disks for fault in harms):
+            harmful_faults = [
+                each for each in history.harmful_faults if each.overlaps(old["time"], new["time"], lingering=HEAL_S)
+            ]
+            if all(fault.of_disks for fault in harmful_faults):
                 yield f"{actor} was started again at {new['time']:.2f}, though nothing had failed"
             # A frozen process cannot help going on with the call that it had begun.
-            thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harms)
+            thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harmful_faults)
             taken_over = min((call["time"] for call in calls[new["instance"]]), default=None)
             late = [call for call in calls[old["instance"]] if taken_over and call["time"] > taken_over + SKEW_S]
             if len(late) > thawed:
@@ -200,7 +204,7 @@ def everything_recovers(history: History) -> Findings:
         if bye := byes.get(driver):
             if (idle := set(history.node_counts - Counter(bye["working"]))) or bye["stuck"]:
                 yield f"{job} ended with {bye['stuck']} threads stuck, and no work from {idle}"
-        elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harms):
+        elif not any(fault.destroys and history.hits(fault, driver) for fault in history.harmful_faults):
             yield f"{job} never finished, though it was not killed"
     if not byes:
         yield "No driver finished"

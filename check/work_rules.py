@@ -4,11 +4,11 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from check.actors import may_have_died
-from check.excuses import excuse
+from check.allowed_errors import justify_error
 from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Event, Findings, History, Process, Request, process_of
 
 # The probe tries twice a second, and needs two failures in a row.
-_VISIBLE_CUT_S = 2.9
+_VISIBLE_PARTITION_S = 2.9
 # A worker that is silent for so long gives up its slot.
 _SUSPECT_S = 2
 _PING_EVERY_S = 0.5
@@ -42,12 +42,12 @@ def failures_have_a_cause(history: History) -> Findings:
         is_outcome = request.tells_of_failure or "RayTaskError" in request.error
         if request.ask["verb"] != "get" or not is_outcome or "PlannedError" in request.error:
             continue
-        reason = excuse(history, request)
+        reason = justify_error(history, request)
         if not reason or reason.startswith("not final"):
             yield str(request)
 
 
-def actors_outlast_cuts(history: History) -> Findings:
+def actors_outlast_partitions(history: History) -> Findings:
     """A death is for good, so it is not excused by a cut or a freeze of anyone: the reader, the owner or the actor."""
     for request in history.requests:
         if "ActorDiedError" in request.error:
@@ -97,22 +97,26 @@ def submissions_return(history: History) -> Findings:
             yield f"{process} was blocked in a submission at {start:.2f}, after {end - start:.1f} s"
 
 
-def cuts_were_real(history: History) -> Findings:
+def partitions_were_real(history: History) -> Findings:
     """A check of the check: a cut that parted nobody would excuse errors, and test nothing."""
-    for cut in history.faults if history.events["probing"] else []:
-        seen = (each for each in history.outages if cut.overlaps(each["start"], each["end"]))
-        parted = {host for outage in seen for host in (outage["host"], outage["peer"])}
-        if cut.kind == "cut" and cut.end - cut.start > _VISIBLE_CUT_S and not cut.nodes <= parted:
-            yield f"The probe did not see the cut of {sorted(cut.nodes)} at {cut.start:.2f}"
+    for partition in history.faults if history.events["probing"] else []:
+        seen = (each for each in history.outages if partition.overlaps(each["start"], each["end"]))
+        partitioned = {host for outage in seen for host in (outage["host"], outage["peer"])}
+        if (
+            partition.kind == "cut"
+            and partition.end - partition.start > _VISIBLE_PARTITION_S
+            and not partition.nodes <= partitioned
+        ):
+            yield f"The probe did not see the cut of {sorted(partition.nodes)} at {partition.start:.2f}"
 
 
 WORK_RULES: list[Callable[[History], Findings]] = [
     held_values_stay,
     outcomes_never_change,
     failures_have_a_cause,
-    actors_outlast_cuts,
+    actors_outlast_partitions,
     tasks_run_once,
     cpus_are_a_limit,
     submissions_return,
-    cuts_were_real,
+    partitions_were_real,
 ]

@@ -38,5 +38,5 @@ was over. Drivers' tombstones are now kept for good, as nodes' are.
 
 ```sh
 make soak
-cargo test --profile checked -p treadle-sim --test old_age
+cargo test --profile checked -p treadle-sim --test tombstone_expiry
 ```

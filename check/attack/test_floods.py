@@ -36,12 +36,12 @@ def arrivals(node: Member) -> int:
     return int(counts["Tcp:PassiveOpens"]) + int(counts["Udp:InDatagrams"])
 
 
-@pytest.mark.parametrize(("door", "kind"), FLOODS)
-def test_the_job_finishes(fleet: Fleet, door: str, kind: str) -> None:
+@pytest.mark.parametrize(("endpoint", "kind"), FLOODS)
+def test_the_job_finishes(fleet: Fleet, endpoint: str, kind: str) -> None:
     """The flood comes first, so the other nodes and the driver must get in through it."""
     [victim] = fleet.start(cpus=2)
     resource.prlimit(victim.pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
-    target = victim.address if door == "port" else urlsplit(victim.membership()[0]["metrics_url"]).netloc
+    target = victim.address if endpoint == "port" else urlsplit(victim.membership()[0]["metrics_url"]).netloc
     with contextlib.ExitStack() as attack:
         with fleet.network.add_host().entered():
             flood = attack.enter_context(subprocess.Popen([sys.executable, "-m", "check.attack.flood", kind, target]))

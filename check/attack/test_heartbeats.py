@@ -13,8 +13,8 @@ from faultkit.fleet import await_membership
 from support import eventually
 
 # A node is given up on after 15 s of silence, or after 18 s or more if nothing but its heartbeats arrive.
-BEYOND_PATIENCE_S = 16.5
-WELL_WITHIN_PATIENCE_S = 5
+AFTER_GIVING_UP_S = 16.5
+BEFORE_GIVING_UP_S = 5
 
 
 def during(seconds: float) -> Iterator[None]:
@@ -24,7 +24,7 @@ def during(seconds: float) -> Iterator[None]:
         yield
 
 
-def written_off(observer: Member, node: Member) -> bool:
+def given_up_on(observer: Member, node: Member) -> bool:
     alive = {listed["node_id"] for listed in observer.membership() if listed["alive"]}
     return observer.metrics()["peers_given_up_total"] > 0 or node.node_id not in alive
 
@@ -38,14 +38,14 @@ def sent(tap: Tap, sender: Member, receiver: Member) -> list[bytes]:
     return [packet.payload for packet in tap.heard(IPPROTO_UDP) if (packet.source, packet.target) == ends]
 
 
-def forgeries(beat: bytes) -> Iterator[bytes]:
+def forgeries(heartbeat: bytes) -> Iterator[bytes]:
     """A heartbeat is four words (its kind, sender, receiver and time) and then their signature."""
-    yield beat
-    yield bytes([beat[0] ^ 1]) + beat[1:8] + beat[16:24] + beat[8:16] + beat[24:]
-    for at in range(len(beat)):
-        yield beat[:at]
+    yield heartbeat
+    yield bytes([heartbeat[0] ^ 1]) + heartbeat[1:8] + heartbeat[16:24] + heartbeat[8:16] + heartbeat[24:]
+    for at in range(len(heartbeat)):
+        yield heartbeat[:at]
         for bits in (1, 2, 255):
-            yield beat[:at] + bytes([beat[at] ^ bits]) + beat[at + 1 :]
+            yield heartbeat[:at] + bytes([heartbeat[at] ^ bits]) + heartbeat[at + 1 :]
 
 
 @pytest.mark.parametrize("genuine", [False, True], ids=["attack", "control"])
@@ -57,34 +57,34 @@ def test_only_its_own_fresh_heartbeats_keep_a_node_alive(fleet: Fleet, genuine: 
     assert recorded
     fleet.cut_off(victim)
     before = answers_believed(observer)
-    for _ in during(BEYOND_PATIENCE_S):
+    for _ in during(AFTER_GIVING_UP_S):
         asked = sent(near, observer, victim)
-        beats = recorded + [forged for beat in asked for forged in forgeries(beat)]
+        heartbeats = recorded + [forged for heartbeat in asked for forged in forgeries(heartbeat)]
         if genuine:
-            for beat in asked:
-                far.deliver(Packet(address_of(observer), address_of(victim), beat))
-            beats += sent(far, victim, observer)
-        for beat in beats:
-            near.deliver(Packet(address_of(victim), address_of(observer), beat))
+            for heartbeat in asked:
+                far.deliver(Packet(address_of(observer), address_of(victim), heartbeat))
+            heartbeats += sent(far, victim, observer)
+        for heartbeat in heartbeats:
+            near.deliver(Packet(address_of(victim), address_of(observer), heartbeat))
     # One answer may have been on its way as the cut came.
     assert (answers_believed(observer) > before + 1) == genuine
-    assert written_off(observer, victim) != genuine
+    assert given_up_on(observer, victim) != genuine
 
 
-def test_forged_and_misdelivered_heartbeats_get_nobody_written_off(fleet: Fleet) -> None:
+def test_forged_and_misdelivered_heartbeats_get_no_node_given_up_on(fleet: Fleet) -> None:
     """Among them the signed answers of a third node, which is handed what was meant for the victim."""
     observer, victim, third = fleet.start(3)
     near, far, aside = (Tap(host_of(node)) for node in (observer, victim, third))
-    for _ in during(WELL_WITHIN_PATIENCE_S):
-        for beat in sent(near, observer, victim):
-            aside.deliver(Packet(address_of(observer), address_of(third), beat))
-        for beat in sent(far, victim, observer) + sent(aside, third, observer):
-            for forged in forgeries(beat):
+    for _ in during(BEFORE_GIVING_UP_S):
+        for heartbeat in sent(near, observer, victim):
+            aside.deliver(Packet(address_of(observer), address_of(third), heartbeat))
+        for heartbeat in sent(far, victim, observer) + sent(aside, third, observer):
+            for forged in forgeries(heartbeat):
                 near.deliver(Packet(address_of(victim), address_of(observer), forged))
-    assert not written_off(observer, victim)
+    assert not given_up_on(observer, victim)
 
     fleet.restart(victim)  # The control: real news of a death is believed this soon.
-    eventually(lambda: written_off(observer, victim), WELL_WITHIN_PATIENCE_S)
+    eventually(lambda: given_up_on(observer, victim), BEFORE_GIVING_UP_S)
 
 
 @pytest.mark.parametrize("lie", ["refuse", "divert"])
@@ -102,8 +102,8 @@ def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str
     here.run("nft -f -", rules)
     here.run(f"ss --kill --tcp dst {ip}")
     fleet.start()  # News for the observer to pass on.
-    time.sleep(WELL_WITHIN_PATIENCE_S)
-    assert written_off(observer, victim)  # The control: the lie was heard, and taken as a cut would be.
+    time.sleep(BEFORE_GIVING_UP_S)
+    assert given_up_on(observer, victim)  # The control: the lie was heard, and taken as a cut would be.
 
     here.run("nft delete table ip lies")
     await_membership(fleet.members)

@@ -86,13 +86,13 @@ def test_objects_code_logs_and_the_key_are_out_of_reach(fleet: Fleet, scratch: P
         eventually(lambda: kind in str(holding(wanted, places(node, scratch / "home"))))  # noqa: B023
     paths = places(node, scratch / "home")
     ours = [path for path in paths if path.is_relative_to(scratch)]
-    [door] = {path for path in ours if path.is_socket()}
-    assert reachable(door)
+    [endpoint] = {path for path in ours if path.is_socket()}
+    assert reachable(endpoint)
 
     with as_nobody():
         assert holding(wanted, paths) == set()
         assert [path for path in ours if os.access(path, os.W_OK, effective_ids=True)] == []
-        assert not reachable(door)
+        assert not reachable(endpoint)
 
 
 @pytest.mark.parametrize("trap", ["folder", "link"])

@@ -37,17 +37,17 @@ class Tap:
 
     def __init__(self, host: Host) -> None:
         with host.entered():
-            self._ear = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(_ALL_PROTOCOLS))
-            self._mouth = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
-            self._ear.bind(("eth0", _ALL_PROTOCOLS))
-        self._ear.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 64 << 20)
-        self._ear.setblocking(False)
+            self._capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(_ALL_PROTOCOLS))
+            self._sender = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+            self._capture.bind(("eth0", _ALL_PROTOCOLS))
+        self._capture.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 64 << 20)
+        self._capture.setblocking(False)
 
     def heard(self, protocol: int) -> Iterator[Packet]:
         """What has passed, either way, since the last call."""
         with contextlib.suppress(BlockingIOError):
             while True:
-                packet, (_, kind, *_) = self._ear.recvfrom(1 << 17)
+                packet, (_, kind, *_) = self._capture.recvfrom(1 << 17)
                 if kind == _IPV4 and packet[9] == protocol:
                     yield _parse(packet)
 
@@ -56,7 +56,7 @@ class Tap:
         (source, source_port), (target, target_port), payload = datagram
         ip = _IP_HEADER.pack(0x45, socket.IPPROTO_UDP, socket.inet_aton(source), socket.inet_aton(target))
         udp = _UDP_HEADER.pack(source_port, target_port, _UDP_HEADER.size + len(payload))
-        self._mouth.sendto(ip + udp + payload, (target, 0))
+        self._sender.sendto(ip + udp + payload, (target, 0))
 
 
 def _parse(packet: bytes) -> Packet:

@@ -8,15 +8,15 @@ from pathlib import Path
 from check.cluster import Cluster
 from check.history import History
 from check.soak import drivers
-from check.soak.conductor import NODES, Conductor
 from check.soak.growth import report
+from check.soak.runner import NODES, SoakRunner
 
 
 def run(folder: Path, minutes: float, seed: int) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     print(f"Recording in {folder} for {minutes:g} minutes", flush=True)
     with Cluster(folder, NODES, networked=False) as cluster:
-        Conductor(cluster, seed).run(minutes * 60)
+        SoakRunner(cluster, seed).run(minutes * 60)
 
 
 def main() -> None:

@@ -14,26 +14,26 @@ from typing import Any
 import numpy as np
 
 import treadle
-from check import journal
-from check.soak.jobs import JOBS, Tally, expect, litter, pattern
+from check import recorder
+from check.soak.jobs import JOBS, CallCounter, expect, leave_work_behind, pattern
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # A job that takes longer ends its driver, which says where it hung.
-PATIENCE_S = 90
+TIMEOUT_S = 90
 _KEPT_BYTES, _CALLS = 2 << 20, 200
 
 
 def stay(address: str) -> None:
-    curtain = threading.Event()
-    signal.signal(signal.SIGTERM, lambda *_: curtain.set())
+    stopping = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopping.set())
     treadle.init(address=address)
-    keepsakes = _Keepsakes()
+    state = _LongLivedState()
     for turn in itertools.count():
         job, began = JOBS[turn % len(JOBS)], time.monotonic()
         with _timed(f"{job.__name__}, long-lived driver"):
             job(turn)
-            keepsakes.check(turn)
-        if curtain.wait(min(time.monotonic() - began, 1)):
+            state.check(turn)
+        if stopping.wait(min(time.monotonic() - began, 1)):
             return
 
 
@@ -44,21 +44,21 @@ def visit(address: str, turn: int) -> None:
         treadle.init(address=address)
         job(turn)
     if turn % 3 == 0:
-        _left = litter(turn)
+        _left = leave_work_behind(turn)
         os._exit(0)
 
 
-class _Keepsakes:
+class _LongLivedState:
     """An actor, an object that cannot be made again, and an array read in place, all as old as the driver."""
 
     def __init__(self) -> None:
         here = NodeAffinitySchedulingStrategy(treadle.get_runtime_context().get_node_id(), soft=False)
-        tally: Any = treadle.remote(Tally)
-        self._actor = tally.options(scheduling_strategy=here).remote()
+        counter: Any = treadle.remote(CallCounter)
+        self._actor = counter.options(scheduling_strategy=here).remote()
         self._ref = treadle.put(pattern(1, _KEPT_BYTES))
         self._view = treadle.get(treadle.put(pattern(2, _KEPT_BYTES)))
         self._calls = 0
-        journal.note("resident", actor=treadle.get(self._actor.pid.remote()))
+        recorder.note("resident", actor=treadle.get(self._actor.pid.remote()))
 
     def check(self, turn: int) -> None:
         given: list[Any] = [self._ref, pattern(turn, 80 << 10), *range(_CALLS - 2)]
@@ -71,11 +71,11 @@ class _Keepsakes:
 
 @contextlib.contextmanager
 def _timed(kind: str) -> Iterator[None]:
-    faulthandler.dump_traceback_later(PATIENCE_S, exit=True)
+    faulthandler.dump_traceback_later(TIMEOUT_S, exit=True)
     began, spent = time.monotonic(), time.process_time()
     try:
         yield
     except Exception:
-        journal.note("surprise", message=f"{kind}: {traceback.format_exc()[-1200:]}")
+        recorder.note("surprise", message=f"{kind}: {traceback.format_exc()[-1200:]}")
     else:
-        journal.note("job", kind=kind, seconds=time.monotonic() - began, cpu=time.process_time() - spent)
+        recorder.note("job", kind=kind, seconds=time.monotonic() - began, cpu=time.process_time() - spent)

@@ -15,7 +15,7 @@ from check.history import History
 
 _MIB = 1 << 20
 # By how much a gauge may rise: a share of what it was, and an amount. Times are loose, for a machine that is shared.
-_LEEWAY = {
+_TOLERANCE = {
     "private bytes": (0.1, 2 * _MIB),
     "shared bytes, mapped": (0.1, 8 * _MIB),
     "shared bytes, held": (0.1, 8 * _MIB),
@@ -44,7 +44,7 @@ class Trend:
 
     @property
     def verdict(self) -> str:
-        share, amount = _LEEWAY[self.gauge]
+        share, amount = _TOLERANCE[self.gauge]
         if len(self.levels) < 3:
             return "too few samples"
         return "grew" if self.levels[-1] > self.levels[0] * (1 + share) + amount else ""
@@ -93,7 +93,7 @@ def _series(history: History) -> dict[tuple[str, str], _Points]:
     ended = [job["time"] for job in history.events["job"]]
     for subject, samples in history.grouped("sample", "subject").items():
         for sample in samples:
-            for gauge in sample["gauges"].keys() & _LEEWAY:
+            for gauge in sample["gauges"].keys() & _TOLERANCE:
                 series[subject, gauge].append((sample["time"], sample["gauges"][gauge]))
         # A node works for all jobs at once, so its time is shared among those that ended meanwhile.
         for old, new in pairwise([each for each in samples if "cpu" in each][::_SAMPLES_A_RATE]):

@@ -34,7 +34,7 @@ def _piece(seed: int, row: int, column: int) -> bytes:
     return f"{seed}.{row}.{column};".encode().ljust(20) * (_PIECE // 20)
 
 
-def _deal(seed: int, row: int) -> list[bytes]:
+def _split(seed: int, row: int) -> list[bytes]:
     return [_piece(seed, row, column) for column in range(_WIDTH)]
 
 
@@ -43,8 +43,8 @@ def _gather(seed: int, column: int, *pieces: bytes) -> bool:
 
 
 def shuffle(seed: int) -> None:
-    deal, gather = _remote(_deal, num_returns=_WIDTH), _remote(_gather)
-    columns = zip(*(deal.remote(seed, row) for row in range(_WIDTH)), strict=True)
+    split, gather = _remote(_split, num_returns=_WIDTH), _remote(_gather)
+    columns = zip(*(split.remote(seed, row) for row in range(_WIDTH)), strict=True)
     expect(all(treadle.get([gather.remote(seed, index, *each) for index, each in enumerate(columns)])), "a piece")
 
 
@@ -86,7 +86,7 @@ def nested(seed: int) -> None:
     expect(treadle.get(_remote(_branch).remote(3, [treadle.put(pattern(seed, 200_000))])) == 8 * seed, "a tree")
 
 
-class Tally:
+class CallCounter:
     def __init__(self) -> None:
         self._instance, self._calls = uuid.uuid4().hex, 0
 
@@ -106,12 +106,15 @@ class _Sleeper:
 
 def actors(seed: int) -> None:
     sturdy = {"max_restarts": -1, "max_task_retries": -1}
-    tally, sleeper = _remote(Tally, name=f"tally{seed}", **sturdy).remote(), _remote(_Sleeper, **sturdy).remote()
+    counter, sleeper = (
+        _remote(CallCounter, name=f"tally{seed}", **sturdy).remote(),
+        _remote(_Sleeper, **sturdy).remote(),
+    )
     named: Any = treadle.get_actor(f"tally{seed}")
     replies = treadle.get([named.count.remote(sleeper.nap.remote(number)) for number in range(300)])
     expect([value for *_, value in replies] == list(range(300)), "a reply")
     expect(len({reply[:2] for reply in replies}) == len(replies), "a count was given twice")
-    treadle.kill(tally)  # The other ends with its handle.
+    treadle.kill(counter)  # The other ends with its handle.
 
 
 def _items(seed: int) -> Iterator[Any]:
@@ -148,13 +151,13 @@ def wide(seed: int) -> None:
     expect(sums == list(range(seed, seed + 150)), "a sum")
 
 
-def litter(seed: int) -> list[Any]:
+def leave_work_behind(seed: int) -> list[Any]:
     """What a driver leaves behind when it goes: objects, an actor, and tasks that run and that wait."""
     asleep = _remote(time.sleep).remote(600)
     saved = [treadle.put(pattern(seed, 1 << 20)), _remote(pattern).remote(seed, 1 << 20)]
-    tally = _remote(Tally).remote()
+    counter = _remote(CallCounter).remote()
     treadle.wait(saved, num_returns=len(saved))
-    return [tally, *saved, *(_remote(_echo).remote(asleep) for _ in range(50))]
+    return [counter, *saved, *(_remote(_echo).remote(asleep) for _ in range(50))]
 
 
 JOBS: list[Callable[[int], None]] = [shuffle, tiny, large, nested, actors, stream, failures, wide]

@@ -245,7 +245,7 @@ LATE_HEALS: Cases = {
 }
 # The object must have been saved. A partition, however short, may cause the loss of an object that never was.
 SAVED = get(3, 4, digests={X: ""})
-LATE_HEALS = {name: (SAVED + excused, SAVED + broken) for name, (excused, broken) in LATE_HEALS.items()}
+LATE_HEALS = {name: (SAVED + allowed, SAVED + broken) for name, (allowed, broken) in LATE_HEALS.items()}
 
 GROUPS, PAIR = partial_partition(["n3", "n4"], ["n1", "n2"]), partial_partition(["n4"], ["n1"])
 BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
@@ -639,7 +639,7 @@ CASES = {
         (rules.nothing_stays_lost, REREADS),
         (rules.ready_means_saved, READY),
         (work_rules.failures_have_a_cause, RETRIES),
-        (work_rules.actors_outlast_cuts, DEATHS),
+        (work_rules.actors_outlast_partitions, DEATHS),
         (rules.healthy_nodes_stay, RUMOURS),
     ]
     for name, histories in cases.items()
@@ -648,7 +648,7 @@ CASES = {
 
 @pytest.mark.parametrize("case", CASES)
 def test_the_first_history_is_allowed_and_the_second_is_not(case: str) -> None:
-    rule, excused, broken = CASES[case]
+    rule, allowed, broken = CASES[case]
     base = [event("cluster", 0, nodes=NODES), event("hello", 0, job="job")]
-    assert not list(rule(History(base + excused)))
+    assert not list(rule(History(base + allowed)))
     assert list(rule(History(base + broken)))

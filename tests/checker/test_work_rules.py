@@ -143,7 +143,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [event("refused", 34, start=19.1)],
     ),
     "a cut partitions nobody": (
-        work_rules.cuts_were_real,
+        work_rules.partitions_were_real,
         [event("probing", 0), fault("cut", 5, 10, "n1"), *outage(5, 10, "n0", "n1")],
         [fault("cut", 20, 30, "n1")],
     ),
@@ -189,7 +189,11 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         MOVED + request(22, "job/call", error=LOST),
         request(30, "job/call", error=LOST),
     ),
-    "an actor dies of a cut": (work_rules.actors_outlast_cuts, MOVED, request(8, "job/call", error=["ActorDiedError"])),
+    "an actor dies of a cut": (
+        work_rules.actors_outlast_partitions,
+        MOVED,
+        request(8, "job/call", error=["ActorDiedError"]),
+    ),
     "an owner stays out of reach after its cut": (
         rules.no_needless_error,
         LOAN + request(33, "job/loan", error=LOST),

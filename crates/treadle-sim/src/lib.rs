@@ -4,27 +4,27 @@
 //!
 //! - `world` is everything around the two machines: the clock, links, daemons, processes, disks and faults.
 //! - `python` is what users' programs do, chosen at random.
-//! - `ledger` is the truth, which no party sees. It holds what programs are told against the promises.
-//! - `crowd` stands apart: it counts what thousands of nodes cost, idle and in the main job.
+//! - `oracle` is the truth, which no party sees. It holds what programs are told against the promises.
+//! - `lockstep` stands apart: it counts what thousands of nodes cost, idle and in the main job.
 //!
 //! A broken promise is a panic, just as a broken invariant in the core is, and [`run`] reports either.
 
 #![forbid(unsafe_code)]
 
-mod agenda;
-mod chance;
-mod crowd;
-mod ledger;
+mod event_queue;
+mod lockstep;
+mod oracle;
 mod plan;
 mod python;
+mod rng;
 mod trace;
 mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
-pub use crowd::{Growth, Shuffled, grow, shuffle};
-pub use ledger::{Exception, ExceptionCounts, Tally};
-pub use plan::{Fault, Weather};
+pub use lockstep::{Growth, Shuffled, grow, shuffle};
+pub use oracle::{AllowedError, AllowedErrorCounts, RunStats};
+pub use plan::{Fault, FaultProfile};
 use trace::Trace;
 use world::World;
 
@@ -32,11 +32,11 @@ use world::World;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Run {
     pub seed: u64,
-    pub weather: Weather,
+    pub fault_profile: FaultProfile,
     /// The kinds of fault that had struck by the end.
     pub faults: Vec<Fault>,
     /// What was checked, or the first thing that went wrong.
-    pub verdict: Result<Tally, String>,
+    pub verdict: Result<RunStats, String>,
     /// Everything that happened, a line each. Empty unless it was asked for.
     pub trace: String,
 }
@@ -50,5 +50,11 @@ pub fn run(seed: u64, traced: bool) -> Run {
     if verdict.is_err() {
         world.note_every_state();
     }
-    Run { seed, weather: Weather::of(seed), faults: world.faults_so_far(), verdict, trace: world.into_trace() }
+    Run {
+        seed,
+        fault_profile: FaultProfile::of(seed),
+        faults: world.faults_so_far(),
+        verdict,
+        trace: world.into_trace(),
+    }
 }

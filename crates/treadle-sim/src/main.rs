@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use treadle_sim::{Fault, Run, Tally, Weather};
+use treadle_sim::{Fault, FaultProfile, Run, RunStats};
 
 /// Runs Treadle's state machines under a seeded, faulty network and clock, and checks every promise.
 #[derive(Parser)]
@@ -22,7 +22,7 @@ enum Command {
         from: u64,
         /// Skips the seeds that have any other weather.
         #[arg(long)]
-        weather: Option<Weather>,
+        fault_profile: Option<FaultProfile>,
         /// Stops at the lowest seed that fails, and prints its trace.
         #[arg(long)]
         first: bool,
@@ -50,25 +50,26 @@ fn main() -> ExitCode {
             println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
             true
         }
-        Command::Search { count, from, weather, first } => {
+        Command::Search { count, from, fault_profile, first } => {
             // A failing seed's panic is its verdict, and is printed as that.
             std::panic::set_hook(Box::new(|_| {}));
-            let runs = runs(from..from + count, weather);
+            let runs = runs(from..from + count, fault_profile);
             if first { replay_first_failure(runs) } else { summarise(runs) }
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn runs(seeds: Range<u64>, weather: Option<Weather>) -> impl IndexedParallelIterator<Item = Run> {
-    let seeds: Vec<u64> = seeds.filter(|&seed| weather.is_none_or(|only| Weather::of(seed) == only)).collect();
+fn runs(seeds: Range<u64>, fault_profile: Option<FaultProfile>) -> impl IndexedParallelIterator<Item = Run> {
+    let seeds: Vec<u64> =
+        seeds.filter(|&seed| fault_profile.is_none_or(|only| FaultProfile::of(seed) == only)).collect();
     seeds.into_par_iter().with_max_len(1).map(|seed| treadle_sim::run(seed, false))
 }
 
 fn replay(seed: u64) -> bool {
     let run = treadle_sim::run(seed, true);
     // A pager may stop reading early.
-    let verdict = run.verdict.as_ref().map_or_else(String::clone, |tally| format!("passed, {tally:?}"));
+    let verdict = run.verdict.as_ref().map_or_else(String::clone, |stats| format!("passed, {stats:?}"));
     let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", run.trace);
     run.verdict.is_ok()
 }
@@ -79,7 +80,7 @@ fn replay_first_failure(runs: impl IndexedParallelIterator<Item = Run>) -> bool 
 
 fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let (began, count) = (Instant::now(), runs.len());
-    let mut total = Tally::default();
+    let mut total = RunStats::default();
     let mut failures: BTreeMap<String, Vec<(u64, Vec<Fault>, String)>> = BTreeMap::new();
     // For the runs that met only one kind of fault: how many failed, and how many there were.
     let mut by_fault: BTreeMap<Fault, (usize, usize)> = BTreeMap::new();
@@ -89,7 +90,7 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
             (*failed, *all) = (*failed + usize::from(run.verdict.is_err()), *all + 1);
         }
         match run.verdict {
-            Ok(tally) => total += tally,
+            Ok(stats) => total += stats,
             Err(why) => failures.entry(headline(&why).to_owned()).or_default().push((run.seed, run.faults, why)),
         }
     }
@@ -99,7 +100,7 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
         for (seed, faults, why) in alike.iter().take(8) {
             println!(
                 "    seed {seed} ({:?}, {faults:?}){:.240}",
-                Weather::of(*seed),
+                FaultProfile::of(*seed),
                 why[headline.len()..].lines().next().unwrap_or_default()
             );
         }
@@ -107,12 +108,12 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let failed: usize = failures.values().map(Vec::len).sum();
     let by_fault = by_fault.iter().map(|(fault, (failed, all))| format!("{fault:?} {failed}/{all}"));
     println!("Failed, of the seeds that met one kind of fault: {}", by_fault.collect::<Vec<_>>().join(", "));
-    let Tally { steps, tasks_started, values_read, failures_read, faults, exceptions } = total;
+    let RunStats { steps, tasks_started, values_read, failures_read, faults, allowed_errors } = total;
     println!("{failed} of {count} seeds failed in {:.1?}", began.elapsed());
     println!(
         "The rest: {steps} steps, {tasks_started} tasks, {values_read} values, {failures_read} errors, {faults} faults"
     );
-    exceptions.iter().for_each(|(exception, uses)| println!("{uses:>9} errors excused by {exception:?}"));
+    allowed_errors.iter().for_each(|(allowed_error, uses)| println!("{uses:>9} errors allowed by {allowed_error:?}"));
     failures.is_empty()
 }
 

@@ -3,16 +3,16 @@
 
 use treadle_core::protocol::replica_locations::ONE_ROW_UP_TO;
 
-use crate::chance::Chance;
+use crate::rng::Rng;
 
 /// From here on, every seed passes refs from hand to hand, and kills their holders while others are out of touch.
 /// Ordinary seeds meet that too seldom.
-const DYING_LENDERS_FROM: u64 = 1_000_000_000;
+const DYING_BORROWERS_FROM: u64 = 1_000_000_000;
 /// From here on, every seed has enough nodes for a small grid, and sends through its crossings as a large cluster does.
-const CROSSINGS_FROM: u64 = 2_000_000_000;
+const RELAYS_FROM: u64 = 2_000_000_000;
 /// From here on, every seed has the faults of real networks and operations: packet loss, partial partitions, remote
 /// drivers whose links drop, machines of several nodes, frozen workers, I/O errors and rolling restarts.
-const FIELD_FAULTS_FROM: u64 = 3_000_000_000;
+const OPERATIONAL_FAULTS_FROM: u64 = 3_000_000_000;
 /// From here on, every seed has one silence of over an hour, in a small cluster so that it is cheap to run.
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
 /// From here on, every seed has slow machines or slow links, alone or among other faults.
@@ -20,32 +20,32 @@ const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
 
 /// How much goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Weather {
+pub enum FaultProfile {
     /// Nothing.
-    Calm,
+    NoFaults,
     /// Only what must cause no error: short pauses, broken links, joins and drains.
-    Gentle,
+    Harmless,
     /// One failure.
-    Single,
+    OneFailure,
     /// Failures far enough apart for copies to be repaired in between.
-    Spaced,
+    SpacedFailures,
     /// Anything, at any time.
-    Storm,
+    Overlapping,
 }
 
-impl Weather {
+impl FaultProfile {
     pub fn of(seed: u64) -> Self {
-        use Weather::*;
-        if (DYING_LENDERS_FROM..CROSSINGS_FROM).contains(&seed) {
-            return Storm;
+        use FaultProfile::*;
+        if (DYING_BORROWERS_FROM..RELAYS_FROM).contains(&seed) {
+            return Overlapping;
         } else if seed >= SLOW_MACHINES_FROM {
-            return [Gentle, Gentle, Single, Spaced][(seed % 4) as usize];
+            return [Harmless, Harmless, OneFailure, SpacedFailures][(seed % 4) as usize];
         } else if seed >= LONG_SILENCES_FROM {
-            return Single;
-        } else if seed >= FIELD_FAULTS_FROM {
-            return [Single, Single, Single, Spaced, Storm][(seed % 5) as usize];
+            return OneFailure;
+        } else if seed >= OPERATIONAL_FAULTS_FROM {
+            return [OneFailure, OneFailure, OneFailure, SpacedFailures, Overlapping][(seed % 5) as usize];
         }
-        [Calm, Gentle, Single, Single, Spaced, Storm, Storm][(seed % 7) as usize]
+        [NoFaults, Harmless, OneFailure, OneFailure, SpacedFailures, Overlapping, Overlapping][(seed % 7) as usize]
     }
 }
 
@@ -62,15 +62,15 @@ pub enum Fault {
     KillNode,
     PowerOff,
     LongPause,
-    CutOff,
+    IsolateSite,
     Partition,
     FlipByte,
     FillDisk,
     StallDisk,
     /// One site from one other, so that the rest still reach both.
-    CutPair,
+    PartitionPair,
     /// Every worker that is keeping a borrowed ref alive for somebody else.
-    KillLenders,
+    KillForwardingBorrowers,
     /// One site drops every packet over 1,500 bytes, so heartbeats pass and a link stalls at its first large frame.
     DropLargePackets,
     /// One site drops 30% of its packets, so its links crawl and some heartbeats are lost.
@@ -80,7 +80,7 @@ pub enum Fault {
     /// A remote driver's link is closed although the driver lives, and it may be unable to call for a while.
     DropDriverLink,
     /// Every node of one machine is cut off from the other machines.
-    CutOffMachine,
+    IsolateMachine,
     /// One worker is stopped, while its node runs on.
     FreezeWorker,
     /// One disk gives errors for a while, and then has all its files as before.
@@ -92,8 +92,8 @@ pub enum Fault {
     RollingRestart,
     /// Several nodes are drained one after another, and others join in their place.
     RollingDrain,
-    CutOffNodeForAnHour,
-    CutOffMinorityForAnHour,
+    IsolateNodeForAnHour,
+    IsolateMinorityForAnHour,
     PauseDriverForAnHour,
     /// A machine is powered off and never comes back.
     PowerOffForGood,
@@ -115,18 +115,18 @@ impl Fault {
         Self::KillNode,
         Self::PowerOff,
         Self::LongPause,
-        Self::CutOff,
-        Self::CutOff,
+        Self::IsolateSite,
+        Self::IsolateSite,
         Self::FlipByte,
         Self::FillDisk,
         Self::StallDisk,
     ];
-    const FIELD: [Fault; 15] = [
+    const OPERATIONAL: [Fault; 15] = [
         Self::DropLargePackets,
         Self::DropRandomPackets,
         Self::DropTcp,
         Self::DropDriverLink,
-        Self::CutOffMachine,
+        Self::IsolateMachine,
         Self::FreezeWorker,
         Self::IoErrors,
         Self::PauseDriver,
@@ -134,12 +134,12 @@ impl Fault {
         Self::RollingRestart,
         Self::RollingDrain,
         Self::PowerOff,
-        Self::CutOff,
-        Self::CutPair,
+        Self::IsolateSite,
+        Self::PartitionPair,
         Self::Partition,
     ];
     const LONG_SILENCES: [Fault; 4] =
-        [Self::CutOffNodeForAnHour, Self::CutOffMinorityForAnHour, Self::PauseDriverForAnHour, Self::PowerOffForGood];
+        [Self::IsolateNodeForAnHour, Self::IsolateMinorityForAnHour, Self::PauseDriverForAnHour, Self::PowerOffForGood];
 }
 
 /// Which parts of the programming model the programs use.
@@ -149,7 +149,7 @@ pub struct Features {
     pub nested_tasks: bool,
     pub nested_refs: bool,
     /// Tasks do little but pass refs to another task, and return refs that are still pending.
-    pub relays: bool,
+    pub forwards_refs: bool,
     pub actors: bool,
     pub fan_outs: bool,
     /// Many values are large enough to be shared, and passed from reader to reader.
@@ -164,7 +164,7 @@ pub struct Features {
 
 #[derive(Debug)]
 pub struct Plan {
-    pub weather: Weather,
+    pub fault_profile: FaultProfile,
     pub nodes: u32,
     pub machines: u32,
     /// A cluster of more nodes than this has several rows, and so crossings.
@@ -175,7 +175,7 @@ pub struct Plan {
     pub loopback: bool,
     pub slowest_hop_micros: u64,
     /// Whether some wires are far slower than the rest throughout, so that others routinely overtake them.
-    pub laggards: bool,
+    pub has_slow_wires: bool,
     pub drivers: u32,
     /// One driver in this many is on a site that has no node.
     pub remote_one_in: u32,
@@ -189,118 +189,118 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(seed: u64, chance: &mut Chance) -> Self {
-        let plan = Self::ordinary(Weather::of(seed), chance);
+    pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let plan = Self::ordinary(FaultProfile::of(seed), rng);
         match seed {
-            ..DYING_LENDERS_FROM => plan,
-            DYING_LENDERS_FROM..CROSSINGS_FROM => plan.with_dying_lenders(chance),
-            CROSSINGS_FROM..FIELD_FAULTS_FROM => plan.with_crossings(chance),
-            FIELD_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_field_faults(chance),
-            LONG_SILENCES_FROM..SLOW_MACHINES_FROM => plan.with_a_long_silence(chance),
-            SLOW_MACHINES_FROM.. => plan.with_slow_nodes(chance),
+            ..DYING_BORROWERS_FROM => plan,
+            DYING_BORROWERS_FROM..RELAYS_FROM => plan.with_dying_borrowers(rng),
+            RELAYS_FROM..OPERATIONAL_FAULTS_FROM => plan.with_relays(rng),
+            OPERATIONAL_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_operational_faults(rng),
+            LONG_SILENCES_FROM..SLOW_MACHINES_FROM => plan.with_a_long_silence(rng),
+            SLOW_MACHINES_FROM.. => plan.with_slow_nodes(rng),
         }
     }
 
-    fn with_slow_nodes(mut self, chance: &mut Chance) -> Self {
+    fn with_slow_nodes(mut self, rng: &mut Rng) -> Self {
         use Fault::*;
-        if chance.one_in(3) {
+        if rng.one_in(3) {
             self.faults.clear();
         }
-        self.faults.extend((0..chance.of([1, 1, 2])).map(|_| chance.of([SlowNode, SlowNode, SlowLink, SlowEveryNode])));
-        let nodes = chance.of([2, 3, 4, 5, 9]);
+        self.faults.extend((0..rng.of([1, 1, 2])).map(|_| rng.of([SlowNode, SlowNode, SlowLink, SlowEveryNode])));
+        let nodes = rng.of([2, 3, 4, 5, 9]);
         let features = Features { long_tasks: true, stored_values: true, ..self.features };
-        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, steps: 32, features, ..self }
+        Self { nodes, machines: rng.of([nodes.div_ceil(2), nodes]), loopback: false, steps: 32, features, ..self }
     }
 
-    fn with_field_faults(mut self, chance: &mut Chance) -> Self {
-        if self.weather == Weather::Single {
-            self.faults = vec![chance.of(Fault::FIELD)];
+    fn with_operational_faults(mut self, rng: &mut Rng) -> Self {
+        if self.fault_profile == FaultProfile::OneFailure {
+            self.faults = vec![rng.of(Fault::OPERATIONAL)];
         } else {
             // About half of the ordinary faults stay, so that the two kinds meet.
-            let kinds = [chance.of(Fault::FIELD), chance.of(Fault::FIELD)];
-            self.faults.iter_mut().step_by(2).for_each(|fault| *fault = chance.of(kinds));
+            let kinds = [rng.of(Fault::OPERATIONAL), rng.of(Fault::OPERATIONAL)];
+            self.faults.iter_mut().step_by(2).for_each(|fault| *fault = rng.of(kinds));
         }
-        let (nodes, machines) = chance.of([(2, 2), (3, 3), (3, 3), (4, 4), (5, 5), (5, 5), (4, 2), (6, 3), (15, 3)]);
+        let (nodes, machines) = rng.of([(2, 2), (3, 3), (3, 3), (4, 4), (5, 5), (5, 5), (4, 2), (6, 3), (15, 3)]);
         let remote_one_in = if self.faults.contains(&Fault::DropDriverLink) { 1 } else { 2 };
         // A disk matters only to a store that spills.
         let store_bytes = if self.faults.contains(&Fault::IoErrors) { 200 << 10 } else { self.store_bytes };
-        Self { nodes, machines, loopback: false, remote_one_in, forwarded: chance.one_in(4), store_bytes, ..self }
+        Self { nodes, machines, loopback: false, remote_one_in, forwarded: rng.one_in(4), store_bytes, ..self }
     }
 
-    fn with_a_long_silence(self, chance: &mut Chance) -> Self {
-        let (nodes, faults) = (chance.of([3, 3, 5]), vec![chance.of(Fault::LONG_SILENCES)]);
+    fn with_a_long_silence(self, rng: &mut Rng) -> Self {
+        let (nodes, faults) = (rng.of([3, 3, 5]), vec![rng.of(Fault::LONG_SILENCES)]);
         Self { nodes, machines: nodes, most_cpus: 1, loopback: false, remote_one_in: 2, steps: 8, faults, ..self }
     }
 
-    fn with_crossings(mut self, chance: &mut Chance) -> Self {
-        if self.weather == Weather::Storm {
-            self.faults.extend(vec![Fault::CutPair; chance.of([0, 1, 2])]);
+    fn with_relays(mut self, rng: &mut Rng) -> Self {
+        if self.fault_profile == FaultProfile::Overlapping {
+            self.faults.extend(vec![Fault::PartitionPair; rng.of([0, 1, 2])]);
         }
-        let nodes = chance.of([4, 5, 6, 9, 9, 11, 16]);
-        Self { nodes, machines: chance.of([nodes.div_ceil(2), nodes]), loopback: false, one_row_up_to: 3, ..self }
+        let nodes = rng.of([4, 5, 6, 9, 9, 11, 16]);
+        Self { nodes, machines: rng.of([nodes.div_ceil(2), nodes]), loopback: false, one_row_up_to: 3, ..self }
     }
 
-    fn with_dying_lenders(self, chance: &mut Chance) -> Self {
+    fn with_dying_borrowers(self, rng: &mut Rng) -> Self {
         use Fault::*;
-        let mut faults = vec![KillLenders; chance.of([2, 4, 8])];
-        faults.push(chance.of([CutPair, CutPair, CutPair, CutOff, LongPause]));
-        let features = Features { relays: true, nested_tasks: true, nested_refs: true, ..self.features };
-        let nodes = chance.within(3..6);
-        Self { nodes, machines: nodes, loopback: false, steps: chance.of([16, 32]), features, faults, ..self }
+        let mut faults = vec![KillForwardingBorrowers; rng.of([2, 4, 8])];
+        faults.push(rng.of([PartitionPair, PartitionPair, PartitionPair, IsolateSite, LongPause]));
+        let features = Features { forwards_refs: true, nested_tasks: true, nested_refs: true, ..self.features };
+        let nodes = rng.within(3..6);
+        Self { nodes, machines: nodes, loopback: false, steps: rng.of([16, 32]), features, faults, ..self }
     }
 
-    fn ordinary(weather: Weather, chance: &mut Chance) -> Self {
+    fn ordinary(fault_profile: FaultProfile, rng: &mut Rng) -> Self {
         // A cluster of more than 64 nodes lays its stripes out in a grid.
-        let nodes: u32 = if chance.one_in(300) { 70 } else { chance.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]) };
-        let machines = chance.of([1, nodes.div_ceil(2), nodes, nodes]);
+        let nodes: u32 = if rng.one_in(300) { 70 } else { rng.of([1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 9]) };
+        let machines = rng.of([1, nodes.div_ceil(2), nodes, nodes]);
         Self {
-            weather,
+            fault_profile,
             nodes,
             machines,
             one_row_up_to: ONE_ROW_UP_TO,
-            most_cpus: chance.within(1..4),
-            store_bytes: chance.of([200 << 10, 1 << 20, 1 << 30]),
-            loopback: machines == 1 && chance.one_in(2),
-            slowest_hop_micros: chance.of([100, 2_000, 30_000]),
-            laggards: chance.one_in(2),
-            drivers: chance.of([1, 1, 2]),
+            most_cpus: rng.within(1..4),
+            store_bytes: rng.of([200 << 10, 1 << 20, 1 << 30]),
+            loopback: machines == 1 && rng.one_in(2),
+            slowest_hop_micros: rng.of([100, 2_000, 30_000]),
+            has_slow_wires: rng.one_in(2),
+            drivers: rng.of([1, 1, 2]),
             remote_one_in: 4,
             forwarded: false,
-            steps: chance.of([4, 8, 16, 32]),
-            features: Features::draw(chance),
-            faults: draw_faults(weather, chance),
+            steps: rng.of([4, 8, 16, 32]),
+            features: Features::draw(rng),
+            faults: draw_faults(fault_profile, rng),
         }
     }
 }
 
 impl Features {
-    fn draw(chance: &mut Chance) -> Self {
-        let relays = chance.one_in(4);
+    fn draw(rng: &mut Rng) -> Self {
+        let forwards_refs = rng.one_in(4);
         Self {
-            relays,
-            stored_values: !chance.one_in(4),
-            nested_tasks: relays || chance.one_in(2),
-            nested_refs: relays || chance.one_in(2),
-            actors: chance.one_in(2),
-            fan_outs: chance.one_in(3),
-            huge_values: chance.one_in(20),
-            streams: chance.one_in(3),
-            cancels: chance.one_in(3),
-            exceptions: chance.one_in(3),
-            long_tasks: chance.one_in(2),
-            options: chance.one_in(3),
+            forwards_refs,
+            stored_values: !rng.one_in(4),
+            nested_tasks: forwards_refs || rng.one_in(2),
+            nested_refs: forwards_refs || rng.one_in(2),
+            actors: rng.one_in(2),
+            fan_outs: rng.one_in(3),
+            huge_values: rng.one_in(20),
+            streams: rng.one_in(3),
+            cancels: rng.one_in(3),
+            exceptions: rng.one_in(3),
+            long_tasks: rng.one_in(2),
+            options: rng.one_in(3),
         }
     }
 }
 
-fn draw_faults(weather: Weather, chance: &mut Chance) -> Vec<Fault> {
-    let (kinds, count) = match weather {
-        Weather::Calm => return Vec::new(),
-        Weather::Gentle => (Fault::HARMLESS.to_vec(), 1..6),
-        Weather::Single => (Fault::FAILURES.to_vec(), 1..2),
-        Weather::Spaced => (Fault::FAILURES.to_vec(), 2..5),
-        Weather::Storm => ([&Fault::HARMLESS[..], &Fault::FAILURES, &[Fault::Partition; 2]].concat(), 2..9),
+fn draw_faults(fault_profile: FaultProfile, rng: &mut Rng) -> Vec<Fault> {
+    let (kinds, count) = match fault_profile {
+        FaultProfile::NoFaults => return Vec::new(),
+        FaultProfile::Harmless => (Fault::HARMLESS.to_vec(), 1..6),
+        FaultProfile::OneFailure => (Fault::FAILURES.to_vec(), 1..2),
+        FaultProfile::SpacedFailures => (Fault::FAILURES.to_vec(), 2..5),
+        FaultProfile::Overlapping => ([&Fault::HARMLESS[..], &Fault::FAILURES, &[Fault::Partition; 2]].concat(), 2..9),
     };
-    let kinds: Vec<Fault> = (0..chance.within(1..7)).filter_map(|_| chance.pick(&kinds)).collect();
-    (0..chance.within(count)).filter_map(|_| chance.pick(&kinds)).collect()
+    let kinds: Vec<Fault> = (0..rng.within(1..7)).filter_map(|_| rng.pick(&kinds)).collect();
+    (0..rng.within(count)).filter_map(|_| rng.pick(&kinds)).collect()
 }

@@ -1,6 +1,6 @@
 //! Partitions and disappearances that last for hours, staged on a few nodes with one driver.
 
-mod stage;
+mod support;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,10 +17,10 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{FORGET_AFTER, TICK};
 
 const NODES: usize = 5;
-const MOMENTS: Duration = Duration::from_secs(20);
+const SETTLING_TIME: Duration = Duration::from_secs(20);
 const HOURS: Duration = FORGET_AFTER.saturating_mul(3);
 /// How many times frames are exchanged within one tick.
-const HOPS_A_TICK: usize = 4;
+const HOPS_PER_TICK: usize = 4;
 
 /// The driver is attached to the first node, and cannot move.
 struct Cluster {
@@ -29,7 +29,7 @@ struct Cluster {
     driver: Owner,
     driver_is_paused: bool,
     /// These nodes reach each other, and none of the rest.
-    cut_off: Vec<usize>,
+    isolated: Vec<usize>,
     /// Who has heard from whom since the partition last changed.
     links: BTreeSet<(usize, usize)>,
     warnings: Vec<String>,
@@ -39,7 +39,7 @@ struct Cluster {
 impl Cluster {
     fn start() -> Self {
         let on_its_own_machine =
-            |nth: usize| Member { id: NodeId::new(nth as u32, 0), ..Member::clone(&stage::member(0)) };
+            |nth: usize| Member { id: NodeId::new(nth as u32, 0), ..Member::clone(&support::member(0)) };
         let members: Vec<_> = (0..NODES).map(on_its_own_machine).map(Arc::new).collect();
         let mut nodes: Vec<_> = members.iter().map(|member| Node::new(Member::clone(member), 0, Time(0))).collect();
         nodes[1..].iter_mut().for_each(|node| node.handle(Time(0), Event::JoinThrough(members[0].clone())));
@@ -47,21 +47,21 @@ impl Cluster {
         nodes[0].handle(Time(0), Event::Attached { owner: id.driver, moves: 0 });
         let job = Job { id, origin: Default::default(), setup: Default::default() };
         let driver = Owner::driver(job, members[0].clone(), 0, Time(0));
-        let (cut_off, links, warnings, now) = Default::default();
-        let mut cluster = Self { members, nodes, driver, driver_is_paused: false, cut_off, links, warnings, now };
-        cluster.run_for(MOMENTS);
+        let (isolated, links, warnings, now) = Default::default();
+        let mut cluster = Self { members, nodes, driver, driver_is_paused: false, isolated, links, warnings, now };
+        cluster.run_for(SETTLING_TIME);
         cluster
     }
 
-    fn cut_off(&mut self, nodes: &[usize]) {
-        self.cut_off = nodes.to_vec();
+    fn isolate(&mut self, nodes: &[usize]) {
+        self.isolated = nodes.to_vec();
         self.links.clear();
     }
 
     fn run_for(&mut self, duration: Duration) {
-        for _ in stage::ticks(duration) {
+        for _ in support::ticks(duration) {
             self.now = self.now + TICK;
-            (0..HOPS_A_TICK).for_each(|_| self.exchange_frames());
+            (0..HOPS_PER_TICK).for_each(|_| self.exchange_frames());
         }
     }
 
@@ -87,7 +87,7 @@ impl Cluster {
                     node::Effect::Send { link: Endpoint::Owner(_), frame } => self.driver.handle(now, frame),
                     node::Effect::Send { link: Endpoint::Node(to), frame } => {
                         let to = to.machine() as usize;
-                        if self.cut_off.contains(&from) == self.cut_off.contains(&to) {
+                        if self.isolated.contains(&from) == self.isolated.contains(&to) {
                             if self.links.insert((from, to)) {
                                 self.nodes[to].handle(now, Event::HandshakeCompleted(self.members[from].clone()));
                             }
@@ -107,7 +107,7 @@ impl Cluster {
         let object = self.driver.next_put_id(value.len(), false);
         piece::bind(&mut value, piece::IdHash::of(object));
         self.driver.put(value.clone().into(), Vec::new(), true);
-        self.run_for(MOMENTS);
+        self.run_for(SETTLING_TIME);
         (object, value.into())
     }
 
@@ -115,7 +115,7 @@ impl Cluster {
         let answer = match self.driver.get(&[object.span()], Default::default()) {
             Step::Done(answer) => answer,
             Step::Pending(operation) => {
-                self.run_for(MOMENTS);
+                self.run_for(SETTLING_TIME);
                 self.driver.take_answer(operation)?
             }
         };
@@ -132,41 +132,41 @@ impl Cluster {
 }
 
 #[test]
-fn a_node_that_was_cut_off_for_hours_does_not_end_an_idle_drivers_job() {
+fn a_node_that_was_isolated_for_hours_does_not_end_an_idle_drivers_job() {
     let mut cluster = Cluster::start();
     let (object, value) = cluster.put();
     let holder = cluster.holders_besides_the_first_node()[0];
-    cluster.cut_off(&[holder]);
+    cluster.isolate(&[holder]);
     cluster.run_for(HOURS);
     assert!(cluster.nodes[holder].report().stored_parts > 0, "the smaller side deleted a copy");
-    cluster.cut_off(&[]);
-    cluster.run_for(10 * MOMENTS);
+    cluster.isolate(&[]);
+    cluster.run_for(10 * SETTLING_TIME);
     assert_eq!(cluster.warnings, [""; 0]);
     assert!(cluster.get(object) == Some(value));
 }
 
 #[test]
 fn a_node_leaves_the_membership_after_an_hour_and_rejoins_whenever_it_returns() {
-    for absence in [FORGET_AFTER + 3 * MOMENTS, HOURS] {
+    for absence in [FORGET_AFTER + 3 * SETTLING_TIME, HOURS] {
         let mut cluster = Cluster::start();
-        cluster.cut_off(&[4]);
+        cluster.isolate(&[4]);
         cluster.run_for(absence);
         (0..4).for_each(|nth| assert_eq!(cluster.statuses_listed_by(nth), [MemberStatus::Alive; 4]));
-        cluster.cut_off(&[]);
-        cluster.run_for(MOMENTS);
+        cluster.isolate(&[]);
+        cluster.run_for(SETTLING_TIME);
         (0..NODES).for_each(|nth| assert_eq!(cluster.statuses_listed_by(nth), [MemberStatus::Alive; NODES]));
     }
 }
 
 #[test]
-fn a_driver_that_was_cut_off_for_hours_together_with_its_node_loses_nothing() {
+fn a_driver_that_was_isolated_for_hours_together_with_its_node_loses_nothing() {
     let mut cluster = Cluster::start();
     let (object, value) = cluster.put();
-    cluster.cut_off(&[0]);
+    cluster.isolate(&[0]);
     cluster.run_for(HOURS);
     assert_ne!(cluster.holders_besides_the_first_node(), []);
-    cluster.cut_off(&[]);
-    cluster.run_for(10 * MOMENTS);
+    cluster.isolate(&[]);
+    cluster.run_for(10 * SETTLING_TIME);
     assert_eq!(cluster.warnings, [""; 0]);
     assert!(cluster.get(object) == Some(value));
 }
@@ -177,8 +177,8 @@ fn a_job_ends_an_hour_after_its_drivers_link_has_closed_and_no_sooner() {
     cluster.put();
     cluster.nodes[0].handle(cluster.now, Event::Detached(cluster.driver.id()));
     cluster.driver_is_paused = true;
-    cluster.run_for(FORGET_AFTER - MOMENTS);
+    cluster.run_for(FORGET_AFTER - SETTLING_TIME);
     assert_ne!(cluster.holders_besides_the_first_node(), []);
-    cluster.run_for(5 * MOMENTS);
+    cluster.run_for(5 * SETTLING_TIME);
     assert_eq!(cluster.holders_besides_the_first_node(), []);
 }

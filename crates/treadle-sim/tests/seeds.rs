@@ -14,7 +14,7 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_with_crossings_keep_every_promise() {
+fn the_first_seeds_with_relays_keep_every_promise() {
     assert_all_pass(2_000_000_000..2_000_000_200_u64);
 }
 

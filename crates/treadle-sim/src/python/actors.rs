@@ -10,19 +10,19 @@ use treadle_core::protocol::task::{Kind, Returns, Strategy};
 
 use super::Context;
 use super::calls::{draw_template, function_for};
-use super::reads::Question;
+use super::reads::Request;
 use super::script::Script;
 use super::value::Ref;
 
 /// A resource that each actor holds one of, and each node has plenty of: it shows whether actors give back what they
 /// held, without starving tasks of CPUs.
-pub const STAGE: &str = "stage";
+pub const ACTOR_RESOURCE: &str = "actor";
 
 impl Script {
     pub(super) fn create_actor(&mut self, cx: &mut Context) {
         let actor = cx.owner.reserve_actor();
-        if cx.chance.one_in(3) {
-            self.ask(cx, Question::Name { claim: Some(actor) }, Vec::new(), None);
+        if cx.rng.one_in(3) {
+            self.ask(cx, Request::Name { claim: Some(actor) }, Vec::new(), None);
         } else {
             self.construct(cx, actor, false);
         }
@@ -45,43 +45,43 @@ impl Script {
 
     fn construct(&mut self, cx: &mut Context, actor: RecordId, named: bool) {
         let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Actor, Returns::Fixed(1)));
-        template.demand = Resources::from_amounts([(STAGE, 1.0)]);
-        template.strategy = cx.chance.of([Strategy::Default, Strategy::Spread]);
+        template.demand = Resources::from_amounts([(ACTOR_RESOURCE, 1.0)]);
+        template.strategy = cx.rng.of([Strategy::Default, Strategy::Spread]);
         let template = Arc::new(template);
         // Any task can find an actor by name, even one whose result the constructor would be waiting for or holding.
-        let mut inputs = cx.chance.some(self.objects(cx), 1);
-        inputs.retain(|&input| !named || cx.ledger.is_settled(input));
+        let mut inputs = cx.rng.some(self.objects(cx), 1);
+        inputs.retain(|&input| !named || cx.oracle.is_settled(input));
         let mut refs = self.draw_refs(cx);
-        refs.retain(|held| !named || cx.ledger.is_settled(held.object()));
+        refs.retain(|held| !named || cx.oracle.is_settled(held.object()));
         let submission = self.draw_submission(cx, &template, function_for(&template), inputs.clone(), refs);
         cx.note(format_args!("creates actor {actor:?} on {inputs:?}, named {named}: {template:?}"));
         cx.owner.create_actor(actor, submission, named);
-        cx.ledger.submitted(actor, template, inputs, None, self.task());
+        cx.oracle.submitted(actor, template, inputs, None, self.task());
         if named { self.refs.adopt_named(actor) } else { self.refs.adopt(Ref::Actor(actor)) }
     }
 
     pub(super) fn call_methods(&mut self, cx: &mut Context) {
-        let Some(actor) = cx.chance.pick(&self.actors()) else { return };
-        for _ in 0..cx.chance.of([1, 1, 2, 4]) {
-            let streams = cx.features.streams && cx.chance.one_in(6);
-            let returns = if streams { Returns::Stream } else { Returns::Fixed(cx.chance.of([1, 1, 2])) };
+        let Some(actor) = cx.rng.pick(&self.actors()) else { return };
+        for _ in 0..cx.rng.of([1, 1, 2, 4]) {
+            let streams = cx.features.streams && cx.rng.one_in(6);
+            let returns = if streams { Returns::Stream } else { Returns::Fixed(cx.rng.of([1, 1, 2])) };
             let template = draw_template(cx, Kind::Method, returns);
             // A worker's next task queues its calls behind these, and may be what their inputs are waiting for.
-            let mut inputs = cx.chance.some(self.objects(cx), 1);
-            inputs.retain(|&input| cx.owner.id().is_driver() || cx.ledger.is_settled(input));
+            let mut inputs = cx.rng.some(self.objects(cx), 1);
+            inputs.retain(|&input| cx.owner.id().is_driver() || cx.oracle.is_settled(input));
             self.call(cx, &template, Target::Actor(actor), inputs);
         }
     }
 
-    pub(super) fn meddle_with_actors(&mut self, cx: &mut Context) {
-        match cx.chance.pick(&self.actors()) {
-            Some(actor) if cx.features.cancels && cx.chance.one_in(2) => {
-                let restart = cx.chance.one_in(2);
+    pub(super) fn kill_or_look_up_actor(&mut self, cx: &mut Context) {
+        match cx.rng.pick(&self.actors()) {
+            Some(actor) if cx.features.cancels && cx.rng.one_in(2) => {
+                let restart = cx.rng.one_in(2);
                 cx.note(format_args!("kills {actor:?}, restart {restart}"));
-                cx.ledger.dismissed(actor);
+                cx.oracle.killed_by_program(actor);
                 cx.owner.kill_actor(actor, restart);
             }
-            _ => self.ask(cx, Question::Name { claim: None }, Vec::new(), None),
+            _ => self.ask(cx, Request::Name { claim: None }, Vec::new(), None),
         }
     }
 }

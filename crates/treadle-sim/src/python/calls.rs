@@ -17,15 +17,15 @@ const BRIEF: FunctionId = FunctionId([0xff; 16]);
 
 impl Script {
     pub(super) fn call_function(&mut self, cx: &mut Context) {
-        let returns = cx.chance.of([1, 1, 1, 2, 5]);
+        let returns = cx.rng.of([1, 1, 1, 2, 5]);
         let template = draw_template(cx, Kind::Function, Returns::Fixed(returns));
-        let mut inputs = cx.chance.some(self.objects(cx), 3);
+        let mut inputs = cx.rng.some(self.objects(cx), 3);
         // Sometimes a chain, whose middle nobody holds.
-        for _ in 0..cx.chance.of([1, 1, 1, 3]) {
+        for _ in 0..cx.rng.of([1, 1, 1, 3]) {
             let previous = std::mem::take(&mut inputs);
             let is_link = |held: Ref| previous.contains(&held.object());
             let task = self.call(cx, &template, function_for(&template), previous.clone());
-            if cx.chance.one_in(3) {
+            if cx.rng.one_in(3) {
                 self.refs.release_if(cx, |_, held| is_link(held));
             }
             inputs.push(task.object(0));
@@ -33,7 +33,7 @@ impl Script {
     }
 
     pub(super) fn shuffle(&mut self, cx: &mut Context) {
-        let (maps, reduces) = (cx.chance.within(1..5), cx.chance.of([2, 3, 4, 9]));
+        let (maps, reduces) = (cx.rng.within(1..5), cx.rng.of([2, 3, 4, 9]));
         let mapper = draw_template(cx, Kind::Function, Returns::Fixed(reduces));
         let reducer = draw_template(cx, Kind::Function, Returns::Fixed(1));
         let (map, reduce) = (function_for(&mapper), function_for(&reducer));
@@ -41,7 +41,7 @@ impl Script {
         for index in 0..reduces {
             self.call(cx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
         }
-        self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.chance.one_in(8));
+        self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.rng.one_in(8));
     }
 
     /// Enough brief tasks to travel in handfuls, often all on one object.
@@ -49,15 +49,15 @@ impl Script {
         let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Function, Returns::Fixed(1)));
         template.function = BRIEF;
         let (function, template) = (function_for(&template), Arc::new(template));
-        let inputs = cx.chance.some(self.objects(cx), 1);
+        let inputs = cx.rng.some(self.objects(cx), 1);
         let tasks: Vec<RecordId> =
-            (0..cx.chance.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
-        self.refs.release_if(cx, |cx, held| tasks.contains(&held.object().record) && !cx.chance.one_in(4));
+            (0..cx.rng.within(8..40)).map(|_| self.call(cx, &template, function.clone(), inputs.clone())).collect();
+        self.refs.release_if(cx, |cx, held| tasks.contains(&held.object().record) && !cx.rng.one_in(4));
     }
 
     pub(super) fn start_stream(&mut self, cx: &mut Context) {
         let template = draw_template(cx, Kind::Function, Returns::Stream);
-        let inputs = cx.chance.some(self.objects(cx), 1);
+        let inputs = cx.rng.some(self.objects(cx), 1);
         self.call(cx, &template, function_for(&template), inputs);
     }
 
@@ -76,7 +76,7 @@ impl Script {
         let task = cx.permit.admit(&submission).expect("it was just renewed");
         cx.owner.submit(task, submission);
         cx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
-        cx.ledger.submitted(task, template.clone(), inputs, actor, self.task());
+        cx.oracle.submitted(task, template.clone(), inputs, actor, self.task());
         self.record_creation(task);
         self.passed_on.extend(refs);
         match template.returns {
@@ -96,9 +96,9 @@ impl Script {
     ) -> Submission {
         let features = cx.features;
         let nested = spans_of(&refs);
-        let brief = template.function == BRIEF && !cx.chance.one_in(20);
+        let brief = template.function == BRIEF && !cx.rng.one_in(20);
         let busy = !brief && (features.nested_tasks || features.nested_refs);
-        let longest_micros = match cx.chance.one_in(4) {
+        let longest_micros = match cx.rng.one_in(4) {
             _ if brief => 50,
             true if features.long_tasks => 20_000_000,
             _ => 100_000,
@@ -108,23 +108,23 @@ impl Script {
             refs,
             depth: self.depth() + 1,
             under_actor: self.is_in_actor() || template.kind != Kind::Function,
-            steps: if busy && (features.relays || cx.chance.one_in(2)) {
-                cx.chance.within(1..if features.relays { 3 } else { 7 - self.depth() })
+            steps: if busy && (features.forwards_refs || cx.rng.one_in(2)) {
+                cx.rng.within(1..if features.forwards_refs { 3 } else { 7 - self.depth() })
             } else {
                 0
             },
-            sleep: cx.chance.micros(10..longest_micros),
+            sleep: cx.rng.micros(10..longest_micros),
             result_bytes: if brief { 0 } else { cx.draw_size() },
-            items: cx.chance.within(0..5),
-            deterministic: !features.relays && !cx.chance.one_in(3),
-            end: match cx.chance.within(0..20) {
+            items: cx.rng.within(0..5),
+            deterministic: !features.forwards_refs && !cx.rng.one_in(3),
+            end: match cx.rng.within(0..20) {
                 0 if features.exceptions => CallEnd::Raise,
                 1 | 2 if features.exceptions && template.kind != Kind::Actor => CallEnd::Flake,
                 3 if features.cancels && template.kind == Kind::Method => CallEnd::ExitActor,
                 _ => CallEnd::Return,
             },
         };
-        let padding = if cx.chance.one_in(20) { cx.draw_size() } else { 0 };
+        let padding = if cx.rng.one_in(20) { cx.draw_size() } else { 0 };
         let arguments = padded(&call, padding).into();
         Submission { template: template.clone(), target, arguments, inputs, put_bytes: 0, nested, parent: self.task() }
     }
@@ -132,13 +132,13 @@ impl Script {
     pub(super) fn put(&mut self, cx: &mut Context) {
         let refs = self.draw_refs(cx);
         let nested = spans_of(&refs);
-        let value = Value { stamp: cx.chance.bits(), index: 0, hints: cx.owner.hints(&nested), refs };
+        let value = Value { stamp: cx.rng.bits(), index: 0, hints: cx.owner.hints(&nested), refs };
         let piece = value.to_piece(cx.draw_size(), |bytes| cx.owner.next_put_id(bytes, !nested.is_empty()));
-        let second_copy = !(cx.features.options && cx.chance.one_in(4));
+        let second_copy = !(cx.features.options && cx.rng.one_in(4));
         let bytes = piece.len();
         let object = cx.owner.put(piece, nested, second_copy);
         cx.note(format_args!("puts {object:?}, {bytes} bytes, second copy {second_copy}, with {:?}", value.refs));
-        cx.ledger.put(object, &value, second_copy);
+        cx.oracle.put(object, &value, second_copy);
         self.record_creation(object.record);
         self.passed_on.extend(value.refs);
         self.refs.adopt(Ref::Object(object));
@@ -146,13 +146,13 @@ impl Script {
 
     /// Refs to pickle inside something else.
     pub(super) fn draw_refs(&self, cx: &mut Context) -> Vec<Ref> {
-        if cx.features.nested_refs { cx.chance.some(self.usable(cx), 3) } else { Vec::new() }
+        if cx.features.nested_refs { cx.rng.some(self.usable(cx), 3) } else { Vec::new() }
     }
 
     /// Often drops refs as soon as they have been passed on, so that the receiver's is the only one left.
     pub(super) fn hand_over(&mut self, cx: &mut Context) {
         let passed_on = std::mem::take(&mut self.passed_on);
-        if cx.chance.one_in(2) {
+        if cx.rng.one_in(2) {
             self.refs.release_if(cx, |_, held| passed_on.contains(&held));
         }
     }
@@ -165,7 +165,7 @@ impl Script {
 }
 
 pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Template> {
-    let function = u128::from(cx.chance.within(0..4));
+    let function = u128::from(cx.rng.within(0..4));
     let mut template = Template {
         kind,
         function: FunctionId(function.to_le_bytes()),
@@ -173,17 +173,17 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         returns,
         demand: Resources::default(),
         strategy: Strategy::Default,
-        retries: cx.chance.of([0, 1, 3]),
+        retries: cx.rng.of([0, 1, 3]),
         max_calls: 0,
         timeout: None,
-        second_copy: !(cx.features.options && cx.chance.one_in(4)),
+        second_copy: !(cx.features.options && cx.rng.one_in(4)),
         may_be_passed: kind == Kind::Method && function == 0,
         details: Default::default(),
         preload: Default::default(),
     };
     if kind == Kind::Function {
-        template.demand = Resources::from_amounts([(CPU, cx.chance.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);
-        template.strategy = cx.chance.of([Strategy::Default, Strategy::Default, Strategy::Spread]);
+        template.demand = Resources::from_amounts([(CPU, cx.rng.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);
+        template.strategy = cx.rng.of([Strategy::Default, Strategy::Default, Strategy::Spread]);
         template.retries = 3;
         if cx.features.options {
             draw_options(cx, &mut template);
@@ -193,11 +193,11 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
 }
 
 fn draw_options(cx: &mut Context, template: &mut Template) {
-    match cx.chance.within(0..8) {
+    match cx.rng.within(0..8) {
         0 | 1 => template.retries = 0,
-        2 => template.max_calls = cx.chance.within(1..3),
-        3 => template.timeout = Some(Duration::from_millis(cx.chance.of([20, 3_000]))),
-        4 => template.strategy = Strategy::OnNode { node: cx.owner.node().id, soft: cx.chance.one_in(2) },
+        2 => template.max_calls = cx.rng.within(1..3),
+        3 => template.timeout = Some(Duration::from_millis(cx.rng.of([20, 3_000]))),
+        4 => template.strategy = Strategy::OnNode { node: cx.owner.node().id, soft: cx.rng.one_in(2) },
         _ => {}
     }
 }

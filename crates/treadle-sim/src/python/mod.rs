@@ -16,21 +16,21 @@ use treadle_core::owner::{Owner, Permit};
 use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
 use treadle_core::protocol::time::Time;
 
-pub use self::actors::STAGE;
+pub use self::actors::ACTOR_RESOURCE;
 use self::script::{Role, Script};
 use self::task::Instance;
 pub use self::value::{Call, CallEnd, Value};
-use crate::chance::Chance;
-use crate::ledger::{Ledger, Waiter};
+use crate::oracle::{Oracle, Waiter};
 use crate::plan::Features;
+use crate::rng::Rng;
 use crate::trace::Trace;
 
 /// All that a program can touch.
 pub struct Context<'a> {
     pub owner: &'a mut Owner,
     pub permit: &'a mut Permit,
-    pub ledger: &'a mut Ledger,
-    pub chance: &'a mut Chance,
+    pub oracle: &'a mut Oracle,
+    pub rng: &'a mut Rng,
     pub trace: &'a mut Trace,
     pub features: Features,
     pub now: Time,
@@ -75,11 +75,11 @@ impl Interpreter {
                     thread.finish_task(cx, &mut self.instance);
                     self.may_have_task = true;
                 }
-                Role::Driver if cx.ledger.letting_go => thread.let_go(cx),
+                Role::Driver if cx.oracle.is_releasing_refs => thread.release_everything(cx),
                 _ => self.threads.push(thread),
             }
         }
-        if let Some(instance) = self.instance.as_mut().filter(|_| cx.ledger.letting_go) {
+        if let Some(instance) = self.instance.as_mut().filter(|_| cx.oracle.is_releasing_refs) {
             instance.kept.release_all(cx);
         }
     }

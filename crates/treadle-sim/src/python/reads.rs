@@ -12,10 +12,10 @@ use treadle_core::protocol::time::Time;
 use super::Context;
 use super::script::Script;
 use super::value::{Ref, Value, spans};
-use crate::ledger::Waiter;
+use crate::oracle::Waiter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Question {
+pub enum Request {
     Get {
         retry: Option<Outage>,
     },
@@ -39,7 +39,7 @@ pub enum Question {
 
 #[derive(Debug)]
 pub struct Blocked {
-    pub question: Question,
+    pub request: Request,
     operation: OperationId,
     pub waiter: Waiter,
     pub timeout: Option<Time>,
@@ -47,68 +47,68 @@ pub struct Blocked {
 
 impl Script {
     pub(super) fn get_some(&mut self, cx: &mut Context) {
-        let most = cx.chance.of([2, 2, 12]);
-        let objects = cx.chance.some(self.objects(cx), most);
+        let most = cx.rng.of([2, 2, 12]);
+        let objects = cx.rng.some(self.objects(cx), most);
         let timeout = draw_timeout(cx);
-        self.ask(cx, Question::Get { retry: None }, objects, timeout);
+        self.ask(cx, Request::Get { retry: None }, objects, timeout);
     }
 
     pub(super) fn follow_a_borrowed_ref(&mut self, cx: &mut Context) {
         let objects = self.objects(cx);
         let borrowed = objects.iter().rfind(|object| object.record.owner != cx.owner.id());
-        self.ask(cx, Question::Get { retry: None }, borrowed.or(objects.last()).into_iter().copied().collect(), None);
+        self.ask(cx, Request::Get { retry: None }, borrowed.or(objects.last()).into_iter().copied().collect(), None);
     }
 
     pub(super) fn wait_for_some(&mut self, cx: &mut Context) {
-        let mut objects = cx.chance.some(self.objects(cx), 6);
+        let mut objects = cx.rng.some(self.objects(cx), 6);
         objects.sort_unstable();
         objects.dedup();
-        let Some(index) = cx.chance.index(objects.len()) else { return };
-        let question = if cx.chance.one_in(3) { Question::Feed } else { Question::Wait { needed: index + 1 } };
+        let Some(index) = cx.rng.index(objects.len()) else { return };
+        let request = if cx.rng.one_in(3) { Request::Feed } else { Request::Wait { needed: index + 1 } };
         let timeout = draw_timeout(cx);
-        self.ask(cx, question, objects, timeout);
+        self.ask(cx, request, objects, timeout);
     }
 
     pub(super) fn read_stream(&mut self, cx: &mut Context) {
-        let Some(stream) = cx.chance.pick(&self.streams) else { return };
+        let Some(stream) = cx.rng.pick(&self.streams) else { return };
         let again = self.upcoming.iter().position(|item| item.record.task() == stream);
         let item = again.map_or_else(|| cx.owner.next_item(stream), |place| self.upcoming.remove(place));
         self.refs.adopt(Ref::Object(item));
-        self.ask(cx, Question::Item { stream }, vec![item], None);
+        self.ask(cx, Request::Item { stream }, vec![item], None);
     }
 
-    pub(super) fn ask(&mut self, cx: &mut Context, question: Question, objects: Vec<ObjectId>, timeout: Option<Time>) {
+    pub(super) fn ask(&mut self, cx: &mut Context, request: Request, objects: Vec<ObjectId>, timeout: Option<Time>) {
         // A wait that cannot return enough objects raises the loss of any one, however few it needs.
-        let needs_all = question != Question::Inputs;
-        self.ask_since(cx, question, Waiter { since: cx.now, objects, needs_all }, timeout);
+        let needs_all = request != Request::Inputs;
+        self.ask_since(cx, request, Waiter { since: cx.now, objects, needs_all }, timeout);
     }
 
-    fn ask_since(&mut self, cx: &mut Context, question: Question, waiter: Waiter, timeout: Option<Time>) {
-        cx.note(format_args!("asks {question:?} of {:?}", waiter.objects));
+    fn ask_since(&mut self, cx: &mut Context, request: Request, waiter: Waiter, timeout: Option<Time>) {
+        cx.note(format_args!("asks {request:?} of {:?}", waiter.objects));
         let spans = spans(waiter.objects.iter().copied());
-        let step = match question {
-            Question::Get { retry } => cx.owner.get(&spans, retry),
-            Question::Inputs => cx.owner.reread_inputs(self.task().expect("only a task has inputs")),
-            Question::Name { claim } => {
-                cx.owner.resolve_name(cx.chance.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
+        let step = match request {
+            Request::Get { retry } => cx.owner.get(&spans, retry),
+            Request::Inputs => cx.owner.reread_inputs(self.task().expect("only a task has inputs")),
+            Request::Name { claim } => {
+                cx.owner.resolve_name(cx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
-            Question::Membership => cx.owner.membership(),
-            Question::Reports => cx.owner.reports(),
-            Question::Feed => {
+            Request::Membership => cx.owner.membership(),
+            Request::Reports => cx.owner.reports(),
+            Request::Feed => {
                 let feed = cx.owner.open_feed();
                 waiter.objects.iter().for_each(|object| cx.owner.follow(feed, object.record, token(*object)));
                 Step::Pending(feed)
             }
-            Question::Wait { .. } | Question::Item { .. } => match self.wait(cx, question, &waiter) {
+            Request::Wait { .. } | Request::Item { .. } => match self.wait(cx, request, &waiter) {
                 Some(operation) => Step::Pending(operation),
                 None => return,
             },
         };
         match step {
-            Step::Done(answer) => self.take(cx, question, waiter, answer),
+            Step::Done(answer) => self.take(cx, request, waiter, answer),
             Step::Pending(operation) => {
-                self.blocked = Some(Blocked { question, operation, waiter, timeout });
-                self.set_blocked(cx, question, true);
+                self.blocked = Some(Blocked { request, operation, waiter, timeout });
+                self.set_blocked(cx, request, true);
             }
         }
     }
@@ -121,54 +121,55 @@ impl Script {
             }
             return;
         }
-        let answer = match blocked.question {
-            Question::Feed => return self.read_feed(cx),
-            Question::Wait { .. } | Question::Item { .. } => None,
+        let answer = match blocked.request {
+            Request::Feed => return self.read_feed(cx),
+            Request::Wait { .. } | Request::Item { .. } => None,
             _ => Some(cx.owner.take_answer(blocked.operation).expect("a ticket is woken when it has its answer")),
         };
-        let Blocked { question, waiter, timeout, .. } = self.stop_waiting(cx).expect("it was blocked");
-        cx.ledger.active_until(cx.now);
+        let Blocked { request, waiter, timeout, .. } = self.stop_waiting(cx).expect("it was blocked");
+        cx.oracle.active_until(cx.now);
         match answer {
-            Some(answer) => self.take(cx, question, waiter, answer),
-            None => self.ask_since(cx, question, waiter, timeout),
+            Some(answer) => self.take(cx, request, waiter, answer),
+            None => self.ask_since(cx, request, waiter, timeout),
         }
     }
 
     pub(super) fn stop_waiting(&mut self, cx: &mut Context) -> Option<Blocked> {
         let blocked = self.blocked.take()?;
         cx.owner.forget(blocked.operation);
-        self.set_blocked(cx, blocked.question, false);
+        self.set_blocked(cx, blocked.request, false);
         Some(blocked)
     }
 
-    fn set_blocked(&self, cx: &mut Context, question: Question, blocked: bool) {
-        if question != Question::Inputs && self.running().is_some_and(|running| running.template.kind == Kind::Function)
-        {
+    fn set_blocked(&self, cx: &mut Context, request: Request, blocked: bool) {
+        if request != Request::Inputs && self.running().is_some_and(|running| running.template.kind == Kind::Function) {
             cx.owner.set_blocked(blocked);
         }
     }
 
-    fn take(&mut self, cx: &mut Context, question: Question, waiter: Waiter, answer: Answer) {
+    fn take(&mut self, cx: &mut Context, request: Request, waiter: Waiter, answer: Answer) {
         match &answer {
             Answer::Pieces(pieces, _) => cx.note(format_args!("is given {} pieces", pieces.len())),
             other => cx.note(format_args!("is answered {other:?}")),
         }
-        match (question, answer) {
-            (Question::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(cx, &pieces),
-            (Question::Inputs, Answer::Failed(..)) => self.abandon(cx),
-            (Question::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
-            (Question::Name { claim }, Answer::Failed(..)) => claim.into_iter().for_each(|it| cx.ledger.abandoned(it)),
-            (Question::Membership, Answer::Membership(_)) | (Question::Reports, Answer::Reports(_)) => {}
-            (Question::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(cx, &waiter.objects, &pieces) {
+        match (request, answer) {
+            (Request::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(cx, &pieces),
+            (Request::Inputs, Answer::Failed(..)) => self.unwind(cx),
+            (Request::Name { claim }, Answer::Name(holder)) => self.name_resolved(cx, claim, holder),
+            (Request::Name { claim }, Answer::Failed(..)) => {
+                claim.into_iter().for_each(|it| cx.oracle.named_handle_dropped(it))
+            }
+            (Request::Membership, Answer::Membership(_)) | (Request::Reports, Answer::Reports(_)) => {}
+            (Request::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(cx, &waiter.objects, &pieces) {
                 Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
-                None => self.ask_since(cx, Question::Get { retry: Some(outage) }, waiter, None),
+                None => self.ask_since(cx, Request::Get { retry: Some(outage) }, waiter, None),
             },
-            (Question::Get { .. }, Answer::Failed(object, failure)) => {
+            (Request::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
                 cx.saw_failure(&waiter, object, &failure);
                 self.may_raise(cx, waiter.since, object, &failure);
             }
-            (question, answer) => panic!("an answer does not fit its question: {question:?} {answer:?}"),
+            (request, answer) => panic!("an answer does not fit its question: {request:?} {answer:?}"),
         }
     }
 
@@ -181,9 +182,9 @@ impl Script {
             .map(|(piece, &object)| Value::from_piece(piece, object))
             .collect::<Option<_>>()?;
         let unpickle = |(&object, value): (&ObjectId, Value)| {
-            cx.ledger.saw_value(object, &value);
-            if cx.ledger.may_hold_dangling_refs(object) {
-                cx.ledger.revived(value.refs.iter().map(|held| held.object()));
+            cx.oracle.saw_value(object, &value);
+            if cx.oracle.may_hold_dangling_refs(object) {
+                cx.oracle.possibly_dangling(value.refs.iter().map(|held| held.object()));
             }
             self.refs.unpickle(cx, &value.refs, value.hints);
             value.stamp
@@ -192,8 +193,8 @@ impl Script {
     }
 
     /// A ticket, unless the wait is over.
-    fn wait(&mut self, cx: &mut Context, question: Question, waiter: &Waiter) -> Option<OperationId> {
-        let needed = if let Question::Wait { needed } = question { needed } else { 1 };
+    fn wait(&mut self, cx: &mut Context, request: Request, waiter: &Waiter) -> Option<OperationId> {
+        let needed = if let Request::Wait { needed } = request { needed } else { 1 };
         match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
             Waited::Pending(operation) => return Some(operation),
             Waited::Enough => {
@@ -208,7 +209,7 @@ impl Script {
                 }
             }
         }
-        if let Question::Item { stream } = question {
+        if let Request::Item { stream } = request {
             self.close_if_ended(cx, stream, waiter.objects[0]);
         }
         None
@@ -253,7 +254,7 @@ impl Script {
         cx.note(format_args!("sees {object:?} {status:?}"));
         match &status {
             Status::Pending => return false,
-            Status::Saved => cx.ledger.saw_saved(object),
+            Status::Saved => cx.oracle.saw_saved(object),
             Status::Failed(failure) => cx.saw_failure(waiter, object, failure),
         }
         let ready = !matches!(status, Status::Failed(failure) if failure.is_loss());
@@ -269,14 +270,14 @@ impl Context<'_> {
         // The program may free the object before the world next looks at this owner.
         let is_ours = object.record.owner == self.owner.id();
         if let Some(outcome) = self.owner.recorded_outcome(object.record).filter(|_| is_ours) {
-            self.ledger.owner_has_recorded(object.record, &outcome);
+            self.oracle.owner_has_recorded(object.record, &outcome);
         }
-        self.ledger.saw_failure(self.owner.id(), waiter, object, failure);
+        self.oracle.saw_failure(self.owner.id(), waiter, object, failure);
     }
 }
 
 fn draw_timeout(cx: &mut Context) -> Option<Time> {
-    cx.chance.one_in(5).then(|| cx.now + cx.chance.micros(10..3_000_000))
+    cx.rng.one_in(5).then(|| cx.now + cx.rng.micros(10..3_000_000))
 }
 
 fn token(object: ObjectId) -> u64 {

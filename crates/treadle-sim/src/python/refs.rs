@@ -32,7 +32,7 @@ impl Refs {
             cx.note(format_args!("acquires {refs:?}"));
             cx.owner.acquire(&spans_of(refs), hints);
             for &held in refs {
-                cx.ledger.borrowed(cx.owner.id(), held.object());
+                cx.oracle.borrowed(cx.owner.id(), held.object());
                 self.adopt(held);
             }
         }
@@ -56,9 +56,9 @@ impl Refs {
             let object = variable.held.object();
             cx.note(format_args!("releases {object:?}"));
             if variable.sustains_name {
-                cx.ledger.abandoned(object.record);
+                cx.oracle.named_handle_dropped(object.record);
             }
-            cx.ledger.just_released.push(object);
+            cx.oracle.just_released.push(object);
             cx.owner.release(object.span());
             false
         });

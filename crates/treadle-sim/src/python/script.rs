@@ -5,11 +5,11 @@ use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
 use treadle_core::protocol::time::Time;
 
 use super::Context;
-use super::reads::{Blocked, Question};
+use super::reads::{Blocked, Request};
 use super::refs::Refs;
 use super::task::Running;
 use super::value::Ref;
-use crate::ledger::{Cancel, Waiter};
+use crate::oracle::{Cancel, Waiter};
 
 #[derive(Debug)]
 pub enum Role {
@@ -52,16 +52,16 @@ impl Script {
     pub fn resume(&mut self, cx: &mut Context, woken: &mut Set<OperationId>) {
         self.refs.check_still_ready(cx);
         if self.running().is_some_and(|running| running.interrupted) {
-            return self.abandon(cx);
+            return self.unwind(cx);
         }
         self.asleep_until.take_if(|until| *until <= cx.now);
         self.look_again(cx, woken);
-        for _ in 0..cx.chance.of([1, 1, 3, 20]) {
+        for _ in 0..cx.rng.of([1, 1, 3, 20]) {
             if self.blocked.is_some() || self.asleep_until.is_some() || !self.advance(cx) {
                 break;
             }
-            cx.ledger.active_until(self.asleep_until.unwrap_or(cx.now));
-            cx.ledger.tally.steps += 1;
+            cx.oracle.active_until(self.asleep_until.unwrap_or(cx.now));
+            cx.oracle.stats.steps += 1;
         }
     }
 
@@ -72,7 +72,7 @@ impl Script {
             self.step(cx);
             self.hand_over(cx);
         } else if let Some(object) = self.to_reread.pop() {
-            self.ask(cx, Question::Get { retry: None }, vec![object], None);
+            self.ask(cx, Request::Get { retry: None }, vec![object], None);
         } else {
             return self.yield_next_item(cx);
         }
@@ -82,28 +82,28 @@ impl Script {
     fn step(&mut self, cx: &mut Context) {
         let (features, driver) = (cx.features, matches!(self.role, Role::Driver));
         let may_submit = driver || features.nested_tasks && self.depth() < 3;
-        let relays = features.relays && may_submit && !driver && self.steps_left == 0;
-        match cx.chance.within(0..24) {
-            _ if relays => self.call_function(cx),
-            5..=11 if features.relays && driver && cx.chance.one_in(2) => self.follow_a_borrowed_ref(cx),
+        let forwards_refs = features.forwards_refs && may_submit && !driver && self.steps_left == 0;
+        match cx.rng.within(0..24) {
+            _ if forwards_refs => self.call_function(cx),
+            5..=11 if features.forwards_refs && driver && cx.rng.one_in(2) => self.follow_a_borrowed_ref(cx),
             0..=3 if may_submit => self.call_function(cx),
             4 if may_submit && self.depth() < 2 => self.shuffle(cx),
             5 if may_submit && features.streams => self.start_stream(cx),
             6 if may_submit && features.actors && !self.is_in_actor() => self.create_actor(cx),
             7..=9 if !self.actors().is_empty() => self.call_methods(cx),
-            10 if features.actors && !self.is_in_actor() => self.meddle_with_actors(cx),
+            10 if features.actors && !self.is_in_actor() => self.kill_or_look_up_actor(cx),
             11 if features.cancels => self.cancel(cx),
             12 | 13 => self.put(cx),
             14 | 15 if !self.streams.is_empty() => self.read_stream(cx),
-            16 => self.refs.release_if(cx, |cx, _| cx.chance.one_in(3)),
+            16 => self.refs.release_if(cx, |cx, _| cx.rng.one_in(3)),
             17 if driver => {
-                let nap = cx.chance.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
+                let nap = cx.rng.millis(1..if features.long_tasks { 40_000 } else { 3_000 });
                 self.asleep_until = Some(cx.now + nap);
             }
             20 if may_submit && features.fan_outs && self.depth() < 2 => self.fan_out(cx),
-            21 if cx.chance.one_in(4) => {
-                let question = cx.chance.of([Question::Membership, Question::Reports]);
-                self.ask(cx, question, Vec::new(), None);
+            21 if cx.rng.one_in(4) => {
+                let request = cx.rng.of([Request::Membership, Request::Reports]);
+                self.ask(cx, request, Vec::new(), None);
             }
             18 | 19 => self.wait_for_some(cx),
             _ if self.objects(cx).is_empty() && may_submit => self.call_function(cx),
@@ -112,11 +112,11 @@ impl Script {
     }
 
     fn cancel(&mut self, cx: &mut Context) {
-        let Some(object) = cx.chance.pick(&self.objects(cx)) else { return };
-        let how = Cancel { force: cx.chance.one_in(3), recursive: cx.chance.one_in(2) };
-        if cx.ledger.is_task(object.record) && cx.owner.cancel(object.record, how.force, how.recursive).is_ok() {
+        let Some(object) = cx.rng.pick(&self.objects(cx)) else { return };
+        let how = Cancel { force: cx.rng.one_in(3), recursive: cx.rng.one_in(2) };
+        if cx.oracle.is_task(object.record) && cx.owner.cancel(object.record, how.force, how.recursive).is_ok() {
             cx.note(format_args!("cancels {:?} {how:?}", object.record));
-            cx.ledger.cancelled(object.record, how);
+            cx.oracle.cancelled(object.record, how);
         }
     }
 
@@ -126,7 +126,7 @@ impl Script {
         let mut refs = self.refs.all();
         if self.is_in_actor() {
             let own = |object: ObjectId| self.running().is_some_and(|running| running.created.contains(&object.record));
-            refs.retain(|held| matches!(*held, Ref::Object(object) if own(object) || cx.ledger.is_settled(object)));
+            refs.retain(|held| matches!(*held, Ref::Object(object) if own(object) || cx.oracle.is_settled(object)));
         }
         refs
     }
@@ -141,14 +141,14 @@ impl Script {
     }
 
     /// Stops where it is, as when an exception unwinds it.
-    pub(super) fn abandon(&mut self, cx: &mut Context) {
-        if let Some(Blocked { question: Question::Name { claim: Some(actor) }, .. }) = self.stop_waiting(cx) {
-            cx.ledger.abandoned(actor);
+    pub(super) fn unwind(&mut self, cx: &mut Context) {
+        if let Some(Blocked { request: Request::Name { claim: Some(actor) }, .. }) = self.stop_waiting(cx) {
+            cx.oracle.named_handle_dropped(actor);
         }
         (self.steps_left, self.asleep_until) = (0, None);
     }
 
-    pub fn let_go(&mut self, cx: &mut Context) {
+    pub fn release_everything(&mut self, cx: &mut Context) {
         self.refs.release_all(cx);
         self.upcoming.drain(..).for_each(|item| cx.owner.release(item.span()));
         for stream in self.streams.drain(..) {

@@ -12,7 +12,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::{piece, wire};
 
 use super::Context;
-use super::reads::Question;
+use super::reads::Request;
 use super::refs::Refs;
 use super::script::{Role, Script};
 use super::value::{Call, CallEnd, Ref, Value, spans_of};
@@ -66,8 +66,8 @@ impl Script {
             }
         };
         let job = cx.owner.job().expect("a worker knows its job before its first task").id;
-        cx.ledger.works_for(cx.owner.id(), job.driver);
-        let inputs = cx.ledger.taken_up(id, attempt, cx.owner.id(), &call);
+        cx.oracle.works_for(cx.owner.id(), job.driver);
+        let inputs = cx.oracle.attempt_received(id, attempt, cx.owner.id(), &call);
         let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs.iter().copied()));
         assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
@@ -86,8 +86,8 @@ impl Script {
             yielded: 0,
         };
         let mut script = Self::new(Role::Task(Box::new(running)), steps, None);
-        if cx.ledger.is_rerun(id) {
-            cx.ledger.revived(refs.iter().map(|held| held.object()).chain(script.inputs()));
+        if cx.oracle.is_rerun(id) {
+            cx.oracle.possibly_dangling(refs.iter().map(|held| held.object()).chain(script.inputs()));
         }
         script.refs.unpickle(cx, &refs, hints);
         script.open_inputs(cx, &pieces);
@@ -101,14 +101,14 @@ impl Script {
     pub(super) fn open_inputs(&mut self, cx: &mut Context, pieces: &[Bytes]) {
         let inputs = self.inputs();
         let Some(stamps) = self.open(cx, &inputs, pieces) else {
-            return self.ask(cx, Question::Inputs, inputs, None);
+            return self.ask(cx, Request::Inputs, inputs, None);
         };
         let running = self.running_mut().expect("only a task has inputs");
-        cx.ledger.started(running.id);
-        let noise = if running.call.deterministic { 0 } else { cx.chance.bits() };
+        cx.oracle.started(running.id);
+        let noise = if running.call.deterministic { 0 } else { cx.rng.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         let until = cx.now + running.call.sleep;
-        cx.ledger.active_until(until);
+        cx.oracle.active_until(until);
         self.asleep_until = Some(until);
     }
 
@@ -116,9 +116,9 @@ impl Script {
     pub(super) fn may_raise(&mut self, cx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
         if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
-            cx.ledger.interrupted(running.id, cx.owner.id(), asked, asked_for);
-            running.uncaught = Some(Interruption { object, cause, occurrence: cx.chance.bits() });
-            self.abandon(cx);
+            cx.oracle.interrupted(running.id, cx.owner.id(), asked, asked_for);
+            running.uncaught = Some(Interruption { object, cause, occurrence: cx.rng.bits() });
+            self.unwind(cx);
         }
     }
 
@@ -143,7 +143,7 @@ impl Script {
         let running = self.running().expect("only a task finishes");
         let (id, took) = (running.id, cx.now - running.began);
         if running.template.kind == Kind::Actor && matches!(ending, Ending::Returned(_)) {
-            *instance = Some(Instance { concurrency: cx.chance.of([1, 1, 3]), kept: Refs::default() });
+            *instance = Some(Instance { concurrency: cx.rng.of([1, 1, 3]), kept: Refs::default() });
         }
         let returned: Vec<RecordId> = match &ending {
             Ending::Returned(output) => {
@@ -151,17 +151,17 @@ impl Script {
             }
             _ => Vec::new(),
         };
-        if let Some(instance) = instance.as_mut().filter(|_| !cx.ledger.letting_go) {
-            instance.kept.release_if(cx, |cx, _| cx.chance.one_in(6));
-            let kept = cx.chance.some(self.refs.all(), 2);
+        if let Some(instance) = instance.as_mut().filter(|_| !cx.oracle.is_releasing_refs) {
+            instance.kept.release_if(cx, |cx, _| cx.rng.one_in(6));
+            let kept = cx.rng.some(self.refs.all(), 2);
             instance.kept.unpickle(cx, &kept, Default::default());
         }
         self.refs.release_if(cx, |_, held| !returned.contains(&held.object().record));
         cx.note(format_args!("finishes {id:?}: {ending:?}"));
-        cx.ledger.active_until(cx.now);
-        cx.ledger.finished(id, cx.owner.id());
+        cx.oracle.active_until(cx.now);
+        cx.oracle.finished(id, cx.owner.id());
         cx.owner.finish(cx.local, id, ending, took);
-        self.let_go(cx);
+        self.release_everything(cx);
     }
 
     fn draw_ending(&mut self, cx: &mut Context, instance: &Option<Instance>) -> Ending {
@@ -172,17 +172,17 @@ impl Script {
         } else if running.stamp.is_none() {
             return Ending::Unreadable;
         }
-        cx.ledger.stream_ended(id, running.yielded);
+        cx.oracle.stream_ended(id, running.yielded);
         if let Some(by) = running.uncaught {
             return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by };
         }
         match (running.call.end, running.actor) {
             (CallEnd::ExitActor, Some(actor)) => {
-                cx.ledger.dismissed(actor);
+                cx.oracle.killed_by_program(actor);
                 Ending::ActorExited
             }
-            (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && cx.chance.one_in(2) => {
-                cx.ledger.raised(id);
+            (end, _) if end == CallEnd::Raise || end == CallEnd::Flake && cx.rng.one_in(2) => {
+                cx.oracle.raised(id);
                 Ending::Raised { error: wire::to_bytes(&id).into(), retryable: end == CallEnd::Flake }
             }
             _ => {
@@ -209,10 +209,10 @@ impl Script {
                 nested.push((index, spans_of(&refs)));
             }
             let value = Value { stamp, index, refs, hints: Default::default() };
-            cx.ledger.made(record.object(index), &value);
+            cx.oracle.made(record.object(index), &value);
             for object in value.refs.iter().filter_map(|held| held.unless_actor()) {
                 let was_saved = cx.owner.status(object.record) == Status::Saved;
-                cx.ledger.returned(cx.owner.id(), record.object(index), stamp, object, was_saved);
+                cx.oracle.returned(cx.owner.id(), record.object(index), stamp, object, was_saved);
             }
             let padding = if marker { 0 } else { running.call.result_bytes / count as usize };
             data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
@@ -224,10 +224,10 @@ impl Script {
 
 /// Some of what an actor keeps, leaving out whatever could be waiting for the caller.
 fn safe_to_return(cx: &mut Context, call: RecordId, instance: &Instance) -> Vec<Ref> {
-    let mut kept = cx.chance.some(instance.kept.all(), 2);
+    let mut kept = cx.rng.some(instance.kept.all(), 2);
     kept.retain(|held| {
-        let older = call.owner.is_driver() && cx.ledger.came_before(held.object().record, call);
-        older || matches!(*held, Ref::Object(object) if cx.ledger.is_settled(object))
+        let older = call.owner.is_driver() && cx.oracle.came_before(held.object().record, call);
+        older || matches!(*held, Ref::Object(object) if cx.oracle.is_settled(object))
     });
     kept
 }

@@ -100,9 +100,9 @@ impl Context<'_> {
     /// Either side of each size at which the runtime treats values differently.
     pub(super) fn draw_size(&mut self) -> usize {
         match self.features.stored_values {
-            true if self.features.huge_values && self.chance.one_in(4) => wire::SHARE_FROM_BYTES,
-            true => self.chance.of([0, 0, 3_000, 34_000, 34_000, 66_000, 66_000]),
-            false => self.chance.of([0, 0, 3_000]),
+            true if self.features.huge_values && self.rng.one_in(4) => wire::SHARE_FROM_BYTES,
+            true => self.rng.of([0, 0, 3_000, 34_000, 34_000, 66_000, 66_000]),
+            false => self.rng.of([0, 0, 3_000]),
         }
     }
 }

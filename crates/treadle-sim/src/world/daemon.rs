@@ -14,14 +14,14 @@ use treadle_core::protocol::speed::Speed;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS};
 
-use super::disk::{Disk, spoil_a_copy};
-use super::{Happening, Site, World};
-use crate::agenda::Alarm;
-use crate::ledger::End;
-use crate::python::STAGE;
+use super::disk::{Disk, corrupt_pushed_replica};
+use super::{SimEvent, Site, World};
+use crate::event_queue::WakeTimer;
+use crate::oracle::End;
+use crate::python::ACTOR_RESOURCE;
 
 /// How long a drain promises to wait for workers that are still needed.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(30);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A slow node runs only in the first tenth of each such period.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
@@ -32,11 +32,11 @@ pub struct Daemon {
     pub member: Arc<Member>,
     pub site: Site,
     pub disk: Disk,
-    pub alarm: Alarm,
+    pub wake_timer: WakeTimer,
     pub joined: bool,
     pub told_to_leave: bool,
     /// How many of the next copies that it is sent will have a byte flipped in its memory.
-    pub copies_to_spoil: u32,
+    pub replicas_to_corrupt: u32,
     pub draining_since: Option<Time>,
     /// Until these times it runs at a tenth of its speed, and its links to other nodes lag.
     pub slow_until: Time,
@@ -68,23 +68,23 @@ impl World {
     pub(super) fn start_node(&mut self, site: Site) {
         let now = self.now();
         let through = self.pick_node_to_join(site);
-        let address_in_use = self.geography.tenant(site).is_some_and(|tenant| self.daemons.contains_key(&tenant));
+        let address_in_use = self.topology.listener(site).is_some_and(|listener| self.daemons.contains_key(&listener));
         if address_in_use || through.is_none() && !self.daemons.is_empty() {
-            return self.agenda.after(HEARTBEAT_INTERVAL, Happening::StartNode(site));
+            return self.event_queue.after(HEARTBEAT_INTERVAL, SimEvent::StartNode(site));
         }
         let member = self.describe_node(site);
         let id = member.id;
         self.note(format_args!("{id:?} starts at {site:?} with {}", member.resources));
         let daemon = Daemon {
-            node: Node::new(member.clone(), self.chance.bits(), now + self.geography.uptime(site))
+            node: Node::new(member.clone(), self.rng.bits(), now + self.topology.uptime(site))
                 .with_one_row_up_to(self.plan.one_row_up_to),
             member: Arc::new(member),
             site,
             disk: Disk::default(),
-            alarm: Alarm::default(),
+            wake_timer: WakeTimer::default(),
             joined: through.is_none(),
             told_to_leave: false,
-            copies_to_spoil: 0,
+            replicas_to_corrupt: 0,
             draining_since: None,
             slow_until: Time(0),
             slow_link_until: Time(0),
@@ -94,13 +94,13 @@ impl World {
             forgotten: Set::default(),
         };
         self.daemons.insert(id, daemon);
-        self.geography.move_in(site, id);
-        self.ledger.born(id.into(), site);
+        self.topology.set_listener(site, id);
+        self.oracle.born(id.into(), site);
         self.wake_node(id, now);
-        self.agenda.after(self.chance.millis(1..500), Happening::Heartbeat(id));
+        self.event_queue.after(self.rng.millis(1..500), SimEvent::Heartbeat(id));
         if let Some(through) = through {
             self.tell(id, Event::JoinThrough(through));
-            self.agenda.after(JOIN_AGAIN_AFTER, Happening::JoinAgain(id));
+            self.event_queue.after(JOIN_AGAIN_AFTER, SimEvent::JoinAgain(id));
         }
     }
 
@@ -108,28 +108,29 @@ impl World {
     pub(super) fn join_again(&mut self, id: NodeId) {
         if let Some(site) = self.daemons.get(&id).filter(|daemon| !daemon.joined).map(|daemon| daemon.site) {
             self.pick_node_to_join(site).into_iter().for_each(|through| self.tell(id, Event::JoinThrough(through)));
-            self.agenda.after(JOIN_AGAIN_AFTER, Happening::JoinAgain(id));
+            self.event_queue.after(JOIN_AGAIN_AFTER, SimEvent::JoinAgain(id));
         }
     }
 
     fn pick_node_to_join(&mut self, site: Site) -> Option<Arc<Member>> {
         let now = self.now();
-        let answers = |daemon: &Daemon| self.geography.connects(now, site, daemon.site) && !daemon.alarm.is_paused(now);
+        let answers =
+            |daemon: &Daemon| self.topology.connects(now, site, daemon.site) && !daemon.wake_timer.is_paused(now);
         let members = self.daemons.values().filter(|daemon| daemon.joined && !daemon.is_draining() && answers(daemon));
-        self.chance.pick(&members.map(|daemon| daemon.member.clone()).collect::<Vec<_>>())
+        self.rng.pick(&members.map(|daemon| daemon.member.clone()).collect::<Vec<_>>())
     }
 
     fn describe_node(&mut self, site: Site) -> Member {
         // Short enough to read in a trace, different each time, and in no particular order.
-        let random = u64::from(self.chance.within(0..16)) << 8 | self.ledger.nodes().count() as u64;
-        let cpus = self.chance.within(0..self.plan.most_cpus) + 1;
+        let random = u64::from(self.rng.within(0..16)) << 8 | self.oracle.nodes().count() as u64;
+        let cpus = self.rng.within(0..self.plan.most_cpus) + 1;
         Member {
-            id: NodeId::new(self.geography.machine(site), random),
-            host: format!("machine{}", self.geography.machine(site)),
+            id: NodeId::new(self.topology.machine(site), random),
+            host: format!("machine{}", self.topology.machine(site)),
             port: site.0,
             http_port: 0,
             pid: 0,
-            resources: Resources::from_amounts([(CPU, cpus.into()), (STAGE, 1000.0)]),
+            resources: Resources::from_amounts([(CPU, cpus.into()), (ACTOR_RESOURCE, 1000.0)]),
             store_bytes: self.plan.store_bytes,
             memory_limit_bytes: 0,
             python: None,
@@ -148,33 +149,33 @@ impl World {
     pub(super) fn tell_at_once(&mut self, node: NodeId, event: Event) {
         self.note(format_args!("{node:?} <- {event:?}"));
         let daemon = self.daemons.get_mut(&node).expect("it has just answered");
-        daemon.node.handle(self.agenda.now() + self.geography.uptime(daemon.site), event);
+        daemon.node.handle(self.event_queue.now() + self.topology.uptime(daemon.site), event);
     }
 
     pub(super) fn wake_node(&mut self, node: NodeId, time: Time) {
         if let Some(time) =
-            self.daemons.get_mut(&node).and_then(|daemon| daemon.alarm.set(daemon.next_chance_to_run(time)))
+            self.daemons.get_mut(&node).and_then(|daemon| daemon.wake_timer.set(daemon.next_chance_to_run(time)))
         {
-            self.agenda.at(time, Happening::NodeTurn(node));
+            self.event_queue.at(time, SimEvent::NodeTurn(node));
         }
     }
 
     pub(super) fn is_paused(&self, node: NodeId) -> bool {
-        self.daemons[&node].alarm.is_paused(self.now())
+        self.daemons[&node].wake_timer.is_paused(self.now())
     }
 
     pub(super) fn node_turn(&mut self, id: NodeId) {
         let now = self.now();
         let Some(daemon) = self.daemons.get_mut(&id) else { return };
-        if !daemon.alarm.rings(now) {
+        if !daemon.wake_timer.fires(now) {
             return;
         }
-        let local = now + self.geography.uptime(daemon.site);
-        let batch = Self::draw_batch(&mut self.chance, daemon.inbox.len());
-        let unspoiled = daemon.copies_to_spoil;
+        let local = now + self.topology.uptime(daemon.site);
+        let batch = Self::draw_batch(&mut self.rng, daemon.inbox.len());
+        let to_corrupt_before = daemon.replicas_to_corrupt;
         for mut event in daemon.inbox.drain(..batch) {
-            if daemon.copies_to_spoil > 0 && spoil_a_copy(&mut event, &mut self.chance) {
-                daemon.copies_to_spoil -= 1;
+            if daemon.replicas_to_corrupt > 0 && corrupt_pushed_replica(&mut event, &mut self.rng) {
+                daemon.replicas_to_corrupt -= 1;
             }
             self.trace.note(now, format_args!("{id:?} <- {event:?}"));
             daemon.node.handle(local, event);
@@ -182,14 +183,14 @@ impl World {
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
         let rest = if daemon.inbox.is_empty() { rest } else { Duration::ZERO } + self.reaction_time();
-        if self.daemons[&id].copies_to_spoil < unspoiled {
+        if self.daemons[&id].replicas_to_corrupt < to_corrupt_before {
             self.observe();
         }
         self.wake_node(id, now + rest);
-        effects.into_iter().for_each(|effect| self.obey_node(id, effect));
+        effects.into_iter().for_each(|effect| self.apply_node_effect(id, effect));
     }
 
-    fn obey_node(&mut self, id: NodeId, effect: Effect) {
+    fn apply_node_effect(&mut self, id: NodeId, effect: Effect) {
         if !matches!(effect, Effect::Send { .. }) {
             self.note(format_args!("{id:?} -> {effect:?}"));
         }
@@ -199,7 +200,7 @@ impl World {
             Effect::Forget(peer) | Effect::Disconnect(peer) => {
                 if matches!(effect, Effect::Forget(_)) {
                     daemon.forgotten.insert(peer);
-                    self.ledger.check_dead(peer.into());
+                    self.oracle.check_dead(peer.into());
                 }
                 for wire in self.links.wires_from(id.into()).into_iter().filter(|wire| wire.to == peer.into()) {
                     self.links.disconnect(wire);
@@ -207,29 +208,29 @@ impl World {
             }
             Effect::Watch(members) => daemon.watched = members.iter().map(|member| member.id).collect(),
             Effect::StallNotices(notices) => daemon.stall_notices = notices,
-            Effect::TestSpeed { .. } if self.agenda.now() < daemon.slow_until => {
+            Effect::TestSpeed { .. } if self.event_queue.now() < daemon.slow_until => {
                 let result = Event::SpeedMeasured { speed: Speed::percent(10), burned: SPEED_TEST_LASTS / 10 };
-                self.agenda.after(SPEED_TEST_LASTS, Happening::Tell(id, result));
+                self.event_queue.after(SPEED_TEST_LASTS, SimEvent::Tell(id, result));
             }
             Effect::TestSpeed { enough } => {
                 self.tell_at_once(id, Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
             }
             Effect::StartWorker { worker, .. } => self.start_worker(worker),
-            Effect::KillWorker(worker) => self.agenda.after(self.chance.micros(50..5_000), Happening::Kill(worker)),
+            Effect::KillWorker(worker) => self.event_queue.after(self.rng.micros(50..5_000), SimEvent::Kill(worker)),
             Effect::Io { id: job_id, job } => {
-                self.agenda.after(self.chance.micros(20..20_000), Happening::DoIo(id, job_id, job));
+                self.event_queue.after(self.rng.micros(20..20_000), SimEvent::DoIo(id, job_id, job));
             }
             Effect::Delete(file) => daemon.disk.delete(file),
             Effect::Joined => {
                 daemon.joined = true;
-                self.ledger.joined(id);
+                self.oracle.joined(id);
             }
             Effect::Left => {
-                let drained = daemon.draining_since.is_some_and(|since| self.agenda.now() - since < DRAIN_PATIENCE);
+                let drained = daemon.draining_since.is_some_and(|since| self.event_queue.now() - since < DRAIN_TIMEOUT);
                 let end = match drained {
                     _ if daemon.told_to_leave => End::Fault,
                     true => End::Requested,
-                    _ => End::Sacrificed,
+                    _ => End::Forced,
                 };
                 self.end_node(id, end);
             }
@@ -239,20 +240,20 @@ impl World {
     pub(super) fn heartbeat(&mut self, id: NodeId) {
         let now = self.now();
         let Some(daemon) = self.daemons.get(&id) else { return };
-        self.agenda.after(HEARTBEAT_INTERVAL, Happening::Heartbeat(id));
-        if daemon.alarm.is_paused(now) {
+        self.event_queue.after(HEARTBEAT_INTERVAL, SimEvent::Heartbeat(id));
+        if daemon.wake_timer.is_paused(now) {
             return;
         }
         let (here, mut answered) = (daemon.site, daemon.watched.clone());
         answered.retain(|peer| {
-            let running = self.daemons.get(peer).filter(|peer| !peer.alarm.is_paused(now)).map(|peer| peer.site);
+            let running = self.daemons.get(peer).filter(|peer| !peer.wake_timer.is_paused(now)).map(|peer| peer.site);
             running.is_some_and(|there| self.passes_datagram(here, there) && self.passes_datagram(there, here))
         });
         self.send_stall_notices(id);
         if !answered.is_empty() {
-            let round_trip = self.chance.micros(20..2 * self.plan.slowest_hop_micros);
+            let round_trip = self.rng.micros(20..2 * self.plan.slowest_hop_micros);
             let answered = answered.into_iter().map(|node| (node, round_trip)).collect();
-            self.agenda.after(round_trip, Happening::Tell(id, Event::Heartbeats(answered)));
+            self.event_queue.after(round_trip, SimEvent::Tell(id, Event::Heartbeats(answered)));
         }
     }
 
@@ -260,7 +261,7 @@ impl World {
         let now = self.now();
         let Some(Daemon { disk, .. }) = self.daemons.get_mut(&node) else { return };
         if now < disk.stalled_until && Disk::is_touched_by(&job) {
-            return self.agenda.at(disk.stalled_until, Happening::DoIo(node, id, job));
+            return self.event_queue.at(disk.stalled_until, SimEvent::DoIo(node, id, job));
         }
         let results = disk.perform(now, job);
         self.tell(node, Event::IoDone { id, results });
@@ -277,7 +278,7 @@ impl World {
     pub(super) fn remove_node(&mut self, id: NodeId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
         self.daemons.remove(&id);
-        self.ledger.ended(id.into(), end);
+        self.oracle.ended(id.into(), end);
         let at_home = |owner: &OwnerId| owner.home == id && !owner.is_driver();
         for worker in self.processes.keys().copied().filter(at_home).collect::<Vec<_>>() {
             self.remove_process(worker, end);

@@ -9,7 +9,7 @@ use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::message::{Message, NodeToNode};
 use treadle_core::protocol::time::Time;
 
-use crate::chance::Chance;
+use crate::rng::Rng;
 
 #[derive(Debug, Default)]
 pub struct Disk {
@@ -71,13 +71,13 @@ impl Disk {
     }
 
     /// Damages every file, since most are never read again.
-    pub fn flip_bytes(&mut self, chance: &mut Chance) {
-        self.files.values_mut().for_each(|data| flip_a_byte(data, chance));
+    pub fn flip_bytes(&mut self, rng: &mut Rng) {
+        self.files.values_mut().for_each(|data| flip_a_byte(data, rng));
     }
 }
 
 /// A node's memory is out of our reach, so a copy is damaged on its way in. Returns whether the event brought one.
-pub fn spoil_a_copy(event: &mut Event, chance: &mut Chance) -> bool {
+pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> bool {
     let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else {
         return false;
     };
@@ -85,12 +85,12 @@ pub fn spoil_a_copy(event: &mut Event, chance: &mut Chance) -> bool {
         Message::NodeToNode(NodeToNode::Push { segment, .. }) => Some(&mut segment.data.0),
         _ => None,
     });
-    copy.map(|data| flip_a_byte(data, chance)).is_some()
+    copy.map(|data| flip_a_byte(data, rng)).is_some()
 }
 
-fn flip_a_byte(data: &mut Bytes, chance: &mut Chance) {
+fn flip_a_byte(data: &mut Bytes, rng: &mut Rng) {
     let mut damaged = data.to_vec();
-    if let Some(index) = chance.index(damaged.len()) {
+    if let Some(index) = rng.index(damaged.len()) {
         damaged[index] = damaged[index].wrapping_add(1);
     }
     *data = damaged.into();

@@ -7,46 +7,46 @@ use treadle_core::owner::Census;
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
 use treadle_core::protocol::time::Time;
 
-use super::geography::Drops;
-use super::operations::Operation;
-use super::{Happening, Site, Sites, World};
-use crate::ledger::{End, Outage};
-use crate::plan::{Fault, Weather};
+use super::multi_step_faults::MultiStepFault;
+use super::topology::Drops;
+use super::{SimEvent, Site, Sites, World};
+use crate::oracle::{End, Outage};
+use crate::plan::{Fault, FaultProfile};
 
 const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
 /// Two pauses with less than this between them may be heard as one.
-pub const BREATHER: Duration = Duration::from_secs(3);
+pub const SETTLING_GAP: Duration = Duration::from_secs(3);
 /// Failures this far apart, and a breather more, leave time for a repair in between.
 pub const REPAIR_TIME: Duration = Duration::from_secs(30);
 const OVER_AN_HOUR: Duration = Duration::from_secs(3700);
 
 impl World {
     /// Called when a program takes a step, so that faults land in the middle of exchanges.
-    pub(super) fn tempt_fate(&mut self) {
+    pub(super) fn maybe_schedule_fault(&mut self) {
         let allowed = self.next_fault_from.is_some_and(|from| from <= self.now());
-        if allowed && !self.plan.faults.is_empty() && self.chance.one_in(self.plan.steps) {
+        if allowed && !self.plan.faults.is_empty() && self.rng.one_in(self.plan.steps) {
             self.schedule_fault();
         }
     }
 
     pub(super) fn schedule_fault(&mut self) {
         if let Some(from) = self.next_fault_from.take() {
-            let delay = self.chance.micros(10..200_000);
-            self.agenda.at(from.max(self.now()) + delay, Happening::Strike);
+            let delay = self.rng.micros(10..200_000);
+            self.event_queue.at(from.max(self.now()) + delay, SimEvent::InjectFault);
         }
     }
 
-    pub(super) fn strike(&mut self) {
+    pub(super) fn inject_next_fault(&mut self) {
         let fault = self.plan.faults.pop().expect("a strike is scheduled only while faults remain");
         // A node that a driver is attached to is the more interesting to lose, so it is listed twice.
         let hosts = self.processes.values().filter(|it| it.owner.id().is_driver()).map(|it| it.owner.node().id);
         let nodes: Vec<NodeId> =
             self.daemons.keys().copied().chain(hosts.filter(|it| self.daemons.contains_key(it))).collect();
-        let node = self.chance.pick(&nodes).expect("the last node is never ended");
+        let node = self.rng.pick(&nodes).expect("the last node is never ended");
         self.note(format_args!("FAULT {fault:?} near {node:?}"));
-        self.struck.push(fault);
+        self.injected_faults.push(fault);
         self.observe();
-        let lasts = self.inflict(fault, node);
+        let lasts = self.apply_fault(fault, node);
         self.observe();
         if lasts >= OVER_AN_HOUR {
             self.budget.allow_for_silence(lasts.as_secs(), self.daemons.len() + self.processes.len());
@@ -56,84 +56,84 @@ impl World {
 
     /// Lets the next fault strike when the weather allows.
     pub(super) fn fault_ends_after(&mut self, lasts: Duration) {
-        self.ledger.disturbed(self.now() + lasts);
-        let gap = match self.plan.weather {
-            Weather::Storm => Duration::ZERO,
-            Weather::Spaced => lasts + REPAIR_TIME + BREATHER,
-            _ => lasts + BREATHER,
+        self.oracle.fault_injected(self.now() + lasts);
+        let gap = match self.plan.fault_profile {
+            FaultProfile::Overlapping => Duration::ZERO,
+            FaultProfile::SpacedFailures => lasts + REPAIR_TIME + SETTLING_GAP,
+            _ => lasts + SETTLING_GAP,
         };
-        self.next_fault_from = (self.operations == 0).then_some(self.now() + gap);
+        self.next_fault_from = (self.multi_step_faults == 0).then_some(self.now() + gap);
     }
 
     /// Returns how long the fault lasts.
-    fn inflict(&mut self, fault: Fault, node: NodeId) -> Duration {
+    fn apply_fault(&mut self, fault: Fault, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
         let others_remain = self.daemons.iter().any(|(&id, other)| id != node && other.joined && !other.is_draining());
         match fault {
             Fault::ShortPause => {
-                let lasts = self.chance.millis(500..20_000).min(HARMLESS_PAUSE);
+                let lasts = self.rng.millis(500..20_000).min(HARMLESS_PAUSE);
                 return self.pause_something(node, lasts);
             }
             Fault::LongPause => {
-                let lasts = HARMLESS_PAUSE + self.chance.millis(1_000..110_000);
+                let lasts = HARMLESS_PAUSE + self.rng.millis(1_000..110_000);
                 return self.pause_something(node, lasts);
             }
             Fault::PauseEveryone => return self.pause_everyone(),
-            Fault::CutOff => {
-                let sites: Vec<Site> = self.geography.sites().collect();
-                let site = self.chance.pick(&sites).unwrap_or(site);
-                return self.cut(site.into(), !Sites::from(site));
+            Fault::IsolateSite => {
+                let sites: Vec<Site> = self.topology.sites().collect();
+                let site = self.rng.pick(&sites).unwrap_or(site);
+                return self.partition(site.into(), !Sites::from(site));
             }
             Fault::Partition => {
-                let one: Sites = self.geography.sites().filter(|_| self.chance.one_in(2)).collect();
-                let rest = self.geography.sites().filter(|&site| !one.contains(site) && !self.chance.one_in(3));
+                let one: Sites = self.topology.sites().filter(|_| self.rng.one_in(2)).collect();
+                let rest = self.topology.sites().filter(|&site| !one.contains(site) && !self.rng.one_in(3));
                 let other = rest.collect();
-                return self.cut(one, other);
+                return self.partition(one, other);
             }
-            Fault::CutPair => {
-                let others: Vec<Site> = self.geography.sites().filter(|&other| other != site).collect();
-                let other = self.chance.pick(&others).expect("such a plan has several nodes");
-                return self.cut(site.into(), other.into());
+            Fault::PartitionPair => {
+                let others: Vec<Site> = self.topology.sites().filter(|&other| other != site).collect();
+                let other = self.rng.pick(&others).expect("such a plan has several nodes");
+                return self.partition(site.into(), other.into());
             }
-            Fault::KillLenders => self.kill_lenders(),
+            Fault::KillForwardingBorrowers => self.kill_forwarding_borrowers(),
             Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors => {
                 return self.damage_disk(fault, node);
             }
             Fault::KillNode if others_remain => return self.kill_node(node),
-            Fault::PowerOff => return self.power_off(self.geography.machine(site), true),
-            Fault::PowerOffForGood => return self.power_off(self.geography.machine(site), false),
+            Fault::PowerOff => return self.power_off(self.topology.machine(site), true),
+            Fault::PowerOffForGood => return self.power_off(self.topology.machine(site), false),
             Fault::DropLargePackets => return self.drop_packets(Drops::LargePackets, site),
             Fault::DropRandomPackets => return self.drop_packets(Drops::RandomPackets, site),
             Fault::DropTcp => return self.drop_packets(Drops::Tcp, site),
             Fault::DropDriverLink => return self.drop_driver_link(),
-            Fault::CutOffMachine => {
-                let sites = self.sites_on(self.geography.machine(site));
-                return self.cut(sites, !sites);
+            Fault::IsolateMachine => {
+                let sites = self.sites_on(self.topology.machine(site));
+                return self.partition(sites, !sites);
             }
             Fault::FreezeWorker | Fault::PauseDriver => {
-                let lasts = HARMLESS_PAUSE + self.chance.millis(5_000..110_000);
+                let lasts = HARMLESS_PAUSE + self.rng.millis(5_000..110_000);
                 return self.pause_process(fault == Fault::PauseDriver, lasts);
             }
             Fault::PauseDriverForAnHour => return self.pause_process(true, OVER_AN_HOUR),
-            Fault::CutOffNodeForAnHour => return self.cut_for(OVER_AN_HOUR, site.into(), !Sites::from(site)),
-            Fault::CutOffMinorityForAnHour => {
+            Fault::IsolateNodeForAnHour => return self.partition_for(OVER_AN_HOUR, site.into(), !Sites::from(site)),
+            Fault::IsolateMinorityForAnHour => {
                 let others = self.daemons.values().map(|daemon| daemon.site).filter(|&other| other != site);
                 let minority: Sites = others.take((self.daemons.len() - 1) / 2 - 1).chain([site]).collect();
-                return self.cut_for(OVER_AN_HOUR, minority, !minority);
+                return self.partition_for(OVER_AN_HOUR, minority, !minority);
             }
             Fault::KillTwoWhileDriverIsPaused => {
                 self.pause_process(true, REPAIR_TIME * 3);
-                self.begin_operation(Operation::KillSpaced { left: 2 });
+                self.begin_multi_step_fault(MultiStepFault::KillSpaced { left: 2 });
                 return REPAIR_TIME * 3;
             }
             Fault::RollingRestart => {
                 let left = self.daemons.keys().copied().take(5).collect();
-                self.begin_operation(Operation::Restart { left, awaited: None, ready_since: None });
+                self.begin_multi_step_fault(MultiStepFault::Restart { left, awaited: None, ready_since: None });
             }
-            Fault::RollingDrain => self.begin_operation(Operation::Drain { left: 4, awaited: None }),
+            Fault::RollingDrain => self.begin_multi_step_fault(MultiStepFault::Drain { left: 4, awaited: None }),
             Fault::Drain if others_remain => self.drain(node),
             Fault::KillNode | Fault::Drain | Fault::Join => {
-                let site = self.geography.add_site();
+                let site = self.topology.add_site();
                 self.start_node(site);
             }
             Fault::SlowNode | Fault::SlowEveryNode | Fault::SlowLink => self.slow_down(fault, node),
@@ -145,7 +145,7 @@ impl World {
     }
 
     fn slow_down(&mut self, fault: Fault, node: NodeId) {
-        let until = self.now() + self.chance.millis(2_000..60_000);
+        let until = self.now() + self.rng.millis(2_000..60_000);
         for (_, daemon) in self.daemons.iter_mut().filter(|(id, _)| **id == node || fault == Fault::SlowEveryNode) {
             if fault == Fault::SlowLink { daemon.slow_link_until = until } else { daemon.slow_until = until }
         }
@@ -153,42 +153,42 @@ impl World {
 
     pub(super) fn drain(&mut self, node: NodeId) {
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
-        daemon.draining_since.get_or_insert(self.agenda.now());
-        self.ledger.draining(node);
+        daemon.draining_since.get_or_insert(self.event_queue.now());
+        self.oracle.draining(node);
         self.tell(node, Event::Drain);
     }
 
     fn kill_process(&mut self, driver: bool) {
         let candidates: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver() == driver).collect();
-        if !driver && self.chance.one_in(8) {
+        if !driver && self.rng.one_in(8) {
             self.next_fork_fails = true;
-        } else if let Some(victim) = self.chance.pick(&candidates) {
+        } else if let Some(victim) = self.rng.pick(&candidates) {
             self.end_process(victim, End::Fault);
         }
     }
 
-    fn kill_lenders(&mut self) {
-        let lends = |census: Census| census.loans > 0 && census.borrowed_records > 0;
-        let lenders = self.processes.iter().filter(|(id, it)| !id.is_driver() && lends(it.owner.census()));
-        for victim in lenders.map(|(&id, _)| id).collect::<Vec<_>>() {
+    fn kill_forwarding_borrowers(&mut self) {
+        let forwards_refs = |census: Census| census.loans > 0 && census.borrowed_records > 0;
+        let borrowers = self.processes.iter().filter(|(id, it)| !id.is_driver() && forwards_refs(it.owner.census()));
+        for victim in borrowers.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.end_process(victim, End::Fault);
         }
     }
 
     pub(super) fn kill_node(&mut self, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
-        if self.chance.one_in(5) {
+        if self.rng.one_in(5) {
             self.daemons.get_mut(&node).expect("it was just picked").told_to_leave = true;
             self.tell(node, Event::Leave);
         } else {
             self.end_node(node, End::Fault);
         }
         // A death that is never proved takes a simulated hour to clear up after, so most are.
-        if self.chance.one_in(if self.plan.loopback { 2 } else { 20 }) {
+        if self.rng.one_in(if self.plan.loopback { 2 } else { 20 }) {
             return Duration::ZERO;
         }
-        let down_for = self.chance.millis(10..60_000);
-        self.agenda.after(down_for, Happening::StartNode(site));
+        let down_for = self.rng.millis(10..60_000);
+        self.event_queue.after(down_for, SimEvent::StartNode(site));
         down_for
     }
 
@@ -198,14 +198,14 @@ impl World {
         if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.is_draining() || !daemon.joined) {
             return Duration::ZERO;
         }
-        let down_for = self.chance.millis(5_000..120_000);
+        let down_for = self.rng.millis(5_000..120_000);
         let back_at = if comes_back { self.now() + down_for } else { Time(u64::MAX) };
-        self.geography.cut(Drops::Everything, sites, !sites, back_at);
-        self.geography.cut(Drops::Everything, !sites, sites, back_at);
+        self.topology.add_drop_rule(Drops::Everything, sites, !sites, back_at);
+        self.topology.add_drop_rule(Drops::Everything, !sites, sites, back_at);
         for endpoint in self.endpoints_at(sites) {
             match endpoint {
                 Endpoint::Node(node) => {
-                    self.agenda.at(back_at, Happening::StartNode(self.site_of(endpoint)));
+                    self.event_queue.at(back_at, SimEvent::StartNode(self.site_of(endpoint)));
                     self.remove_node(node, End::Fault);
                 }
                 Endpoint::Owner(owner) if owner.is_driver() => self.remove_process(owner, End::Fault),
@@ -218,14 +218,14 @@ impl World {
     /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
     fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
         let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
-        let endpoints = match (self.chance.within(0..3), self.chance.pick(&drivers)) {
+        let endpoints = match (self.rng.within(0..3), self.rng.pick(&drivers)) {
             (0, Some(driver)) => vec![driver.into()],
             (1, _) => vec![node.into()],
             _ => self.endpoints_at(self.daemons[&node].site.into()),
         };
         // One short pause must cause no error, so the ledger is not told of it. In a storm several may add up.
-        if lasts > HARMLESS_PAUSE || self.plan.weather == Weather::Storm {
-            self.ledger.outage(Outage::Pause(endpoints.clone()), lasts);
+        if lasts > HARMLESS_PAUSE || self.plan.fault_profile == FaultProfile::Overlapping {
+            self.oracle.outage(Outage::Pause(endpoints.clone()), lasts);
         }
         self.pause(endpoints, self.now() + lasts);
         lasts
@@ -236,20 +236,20 @@ impl World {
         let all = || self.processes.iter().filter(|(id, _)| id.is_driver() == driver);
         let busy: Vec<OwnerId> = all().filter(|(_, it)| driver || !it.python.is_idle()).map(|(&id, _)| id).collect();
         let victims = if busy.is_empty() { all().map(|(&id, _)| id).collect() } else { busy };
-        let Some(victim) = self.chance.pick(&victims) else { return Duration::ZERO };
-        self.ledger.outage(Outage::Pause(vec![victim.into()]), lasts);
+        let Some(victim) = self.rng.pick(&victims) else { return Duration::ZERO };
+        self.oracle.outage(Outage::Pause(vec![victim.into()]), lasts);
         self.pause(vec![victim.into()], self.now() + lasts);
         lasts
     }
 
     fn sites_on(&self, machine: u32) -> Sites {
-        self.geography.sites().filter(|&site| self.geography.machine(site) == machine).collect()
+        self.topology.sites().filter(|&site| self.topology.machine(site) == machine).collect()
     }
 
     fn pause_everyone(&mut self) -> Duration {
-        let (everywhere, lasts) = (!Sites::default(), self.chance.millis(500..20_000).min(HARMLESS_PAUSE));
-        if self.plan.weather == Weather::Storm {
-            self.ledger.outage(Outage::Pause(self.endpoints_at(everywhere)), lasts);
+        let (everywhere, lasts) = (!Sites::default(), self.rng.millis(500..20_000).min(HARMLESS_PAUSE));
+        if self.plan.fault_profile == FaultProfile::Overlapping {
+            self.oracle.outage(Outage::Pause(self.endpoints_at(everywhere)), lasts);
         }
         self.pause(self.endpoints_at(everywhere), self.now() + lasts);
         lasts
@@ -260,37 +260,37 @@ impl World {
         for endpoint in endpoints {
             match endpoint {
                 Endpoint::Node(node) => {
-                    self.daemons.get_mut(&node).expect("it was just listed").alarm.pause(until);
+                    self.daemons.get_mut(&node).expect("it was just listed").wake_timer.pause(until);
                     self.wake_node(node, until);
                 }
                 Endpoint::Owner(owner) => {
-                    self.processes.get_mut(&owner).expect("it was just listed").alarm.pause(until);
-                    self.nudge_owner(owner);
+                    self.processes.get_mut(&owner).expect("it was just listed").wake_timer.pause(until);
+                    self.wake_owner_soon(owner);
                 }
             }
         }
     }
 
     fn damage_disk(&mut self, fault: Fault, node: NodeId) -> Duration {
-        let (now, lasts) = (self.now(), self.chance.millis(1_000..60_000));
+        let (now, lasts) = (self.now(), self.rng.millis(1_000..60_000));
         let daemon = self.daemons.get_mut(&node).expect("it was just picked");
         let disk = &mut daemon.disk;
         match fault {
             Fault::FillDisk => {
                 disk.full_until = now + lasts;
-                self.ledger.outage(Outage::DiskFull(node), lasts);
+                self.oracle.outage(Outage::DiskFull(node), lasts);
             }
             Fault::StallDisk => {
                 disk.stalled_until = now + lasts;
-                self.ledger.outage(Outage::DiskFailing(node), lasts);
+                self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             Fault::IoErrors => {
                 disk.failing_until = now + lasts;
-                self.ledger.outage(Outage::DiskFailing(node), lasts);
+                self.oracle.outage(Outage::DiskFailing(node), lasts);
             }
             _ => {
-                disk.flip_bytes(&mut self.chance);
-                daemon.copies_to_spoil = self.chance.within(0..8);
+                disk.flip_bytes(&mut self.rng);
+                daemon.replicas_to_corrupt = self.rng.within(0..8);
             }
         };
         lasts

@@ -11,26 +11,26 @@ use treadle_core::protocol::piece;
 use treadle_core::{Map, Set};
 
 use super::World;
-use crate::ledger::{Inventory, Replica};
+use crate::oracle::{Inventory, Replica};
 use crate::plan::Fault;
 
 impl World {
     /// Tells the ledger what every owner has recorded, and which replicas every node has.
     pub(super) fn observe(&mut self) {
-        let mut seals = Map::default();
-        for record in self.ledger.records() {
+        let mut recorded_locations = Map::default();
+        for record in self.oracle.records() {
             // The job's driver inherits what a dead worker had saved.
             let recorded_by = |owner| self.processes.get(&owner).map(|it| it.owner.recorded_outcome(record));
             let inherited =
-                || recorded_by(self.ledger.driver_of(record.owner)?)?.filter(|it| !matches!(it, Outcome::Failed(_)));
+                || recorded_by(self.oracle.driver_of(record.owner)?)?.filter(|it| !matches!(it, Outcome::Failed(_)));
             if let Some(outcome) = recorded_by(record.owner).unwrap_or_else(inherited) {
-                self.ledger.owner_has_recorded(record, &outcome);
+                self.oracle.owner_has_recorded(record, &outcome);
                 if let Outcome::Stored(locations) = outcome {
-                    seals.insert(locations.attempt_id(record), locations);
+                    recorded_locations.insert(locations.attempt_id(record), locations);
                 }
             }
         }
-        let may_be_damaged = self.struck.contains(&Fault::FlipByte);
+        let may_be_damaged = self.injected_faults.contains(&Fault::FlipByte);
         let mut inventory = Inventory::default();
         for (&node, daemon) in &self.daemons {
             // The pieces of one result that a node holds are one replica, which is damaged if any of them is.
@@ -42,14 +42,14 @@ impl World {
             let damaged: Set<AttemptId> = suspects.filter(is_damaged).map(|(attempt_id, ..)| attempt_id).collect();
             for (attempt_id, index, extent) in daemon.node.stored_pieces() {
                 let intact = !damaged.contains(&attempt_id);
-                let listed = seals
+                let listed = recorded_locations
                     .get(&attempt_id)
                     .is_none_or(|locations| locations.holders(locations.stripe_of(index)).contains(&node));
                 let replica = Replica { node, listed, on_disk: matches!(extent, Extent::Disk { .. }), intact };
                 inventory.entry((attempt_id, index)).or_default().push(replica);
             }
         }
-        self.ledger.take_inventory(inventory);
+        self.oracle.take_inventory(inventory);
     }
 
     /// Tells the ledger of the attempts that an owner is sending to a node in this frame.
@@ -65,8 +65,8 @@ impl World {
         };
         for message in messages.iter() {
             let Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) = message else { continue };
-            for order in specs {
-                self.ledger.dispatched(RecordId { owner: *owner, serial: order.serial, item: 0 }, order.attempt, *node);
+            for spec in specs {
+                self.oracle.dispatched(RecordId { owner: *owner, serial: spec.serial, item: 0 }, spec.attempt, *node);
             }
         }
     }

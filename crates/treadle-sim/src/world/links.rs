@@ -11,8 +11,8 @@ use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire;
 
-use super::geography::Drops;
-use super::{Happening, Phase, Site, World};
+use super::topology::Drops;
+use super::{Phase, SimEvent, Site, World};
 
 /// A link that can deliver nothing for this long breaks.
 const LINK_TIMEOUT: Duration = Duration::from_secs(20);
@@ -42,7 +42,7 @@ impl Wire {
 }
 
 #[derive(Debug)]
-pub enum Cargo {
+pub enum Payload {
     Frame(Frame),
     /// The sender has gone, and this is the last that the other end hears of it.
     Hangup,
@@ -51,12 +51,12 @@ pub enum Cargo {
 #[derive(Debug, Default)]
 pub struct Links {
     /// What is under way on each open wire, and when it is due.
-    open: BTreeMap<Wire, VecDeque<(Time, Cargo)>>,
+    open: BTreeMap<Wire, VecDeque<(Time, Payload)>>,
     /// What waits for each wire that is being dialled.
     dialling: BTreeMap<Wire, Vec<Frame>>,
     lags: BTreeMap<Wire, Duration>,
     /// For each wire that is losing packets at random, when the last packet of its first frame will have got through.
-    crawling: BTreeMap<Wire, Time>,
+    retransmitting: BTreeMap<Wire, Time>,
 }
 
 impl Links {
@@ -66,8 +66,8 @@ impl Links {
     }
 
     pub fn disconnect(&mut self, wire: Wire) -> bool {
-        self.crawling.remove(&wire);
-        self.crawling.remove(&wire.reversed());
+        self.retransmitting.remove(&wire);
+        self.retransmitting.remove(&wire.reversed());
         self.open.remove(&wire.reversed());
         self.open.remove(&wire).is_some()
     }
@@ -88,8 +88,8 @@ impl World {
         assert_ne!(from, to, "a node sent a frame to itself: {frame:?}");
         self.note_sent(wire, &frame);
         if self.links.open.contains_key(&wire) {
-            let frame = if self.chance.one_in(8) { through_the_codec(&frame) } else { frame };
-            self.load(wire, Cargo::Frame(frame));
+            let frame = if self.rng.one_in(8) { through_the_codec(&frame) } else { frame };
+            self.enqueue(wire, Payload::Frame(frame));
         } else if between_nodes {
             self.start_dialling(wire).push(frame);
         }
@@ -98,28 +98,28 @@ impl World {
     /// Closes a party's links behind whatever it has sent.
     pub(super) fn hang_up(&mut self, endpoint: Endpoint) {
         for wire in self.links.wires_from(endpoint) {
-            self.load(wire, Cargo::Hangup);
+            self.enqueue(wire, Payload::Hangup);
         }
     }
 
-    fn load(&mut self, wire: Wire, cargo: Cargo) {
+    fn enqueue(&mut self, wire: Wire, payload: Payload) {
         let due = self.now() + self.travel_time(wire);
         let queue = self.links.open.get_mut(&wire).expect("the wire is open");
         if queue.is_empty() {
-            self.agenda.at(due, Happening::Arrive(wire));
+            self.event_queue.at(due, SimEvent::Arrive(wire));
         }
-        queue.push_back((due, cargo));
+        queue.push_back((due, payload));
     }
 
     fn travel_time(&mut self, wire: Wire) -> Duration {
         let local = self.site_of(wire.from) == self.site_of(wire.to);
         let slowest = if local { 100 } else { self.plan.slowest_hop_micros };
-        let hiccup = if self.chance.one_in(100) { self.chance.millis(1..100) } else { Duration::ZERO };
-        let may_lag = self.plan.laggards && self.phase != Phase::Forming;
-        let draw_lag = || if self.chance.one_in(4) { self.chance.millis(30..300) } else { Duration::ZERO };
+        let delay_spike = if self.rng.one_in(100) { self.rng.millis(1..100) } else { Duration::ZERO };
+        let may_lag = self.plan.has_slow_wires && self.phase != Phase::Forming;
+        let draw_lag = || if self.rng.one_in(4) { self.rng.millis(30..300) } else { Duration::ZERO };
         let lag = if may_lag { *self.links.lags.entry(wire).or_insert_with(draw_lag) } else { Duration::ZERO };
-        let queueing = if self.is_slow_link(wire) { self.chance.millis(400..700) } else { Duration::ZERO };
-        self.chance.micros(10..slowest) + hiccup + lag + queueing
+        let queueing = if self.is_slow_link(wire) { self.rng.millis(400..700) } else { Duration::ZERO };
+        self.rng.micros(10..slowest) + delay_spike + lag + queueing
     }
 
     fn is_slow_link(&self, wire: Wire) -> bool {
@@ -130,11 +130,11 @@ impl World {
     pub(super) fn arrive(&mut self, wire: Wire) {
         let now = self.now();
         let clear = self.lets_first_frame_through(wire);
-        let is_crawling = clear && self.is_crawling(wire);
-        if is_crawling || !clear {
+        let is_retransmitting = clear && self.is_retransmitting(wire);
+        if is_retransmitting || !clear {
             self.start_sampling(wire);
         }
-        if is_crawling {
+        if is_retransmitting {
             return;
         }
         let Some(queue) = self.links.open.get_mut(&wire) else { return };
@@ -143,19 +143,19 @@ impl World {
         if !clear && now - due > LINK_TIMEOUT {
             return self.break_link(wire);
         } else if !clear {
-            return self.agenda.after(self.chance.millis(200..1_000), Happening::Arrive(wire));
+            return self.event_queue.after(self.rng.millis(200..1_000), SimEvent::Arrive(wire));
         }
-        let (_, cargo) = queue.pop_front().expect("it was just seen");
+        let (_, payload) = queue.pop_front().expect("it was just seen");
         if let Some(&(due, _)) = queue.front() {
-            self.agenda.at(due, Happening::Arrive(wire));
+            self.event_queue.at(due, SimEvent::Arrive(wire));
         }
-        if let Cargo::Frame(frame) = &cargo {
+        if let Payload::Frame(frame) = &payload {
             self.note_delivered(wire, frame);
         }
-        match (cargo, wire.to) {
-            (Cargo::Frame(frame), Endpoint::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
-            (Cargo::Frame(frame), Endpoint::Owner(owner)) => self.deliver(owner, wire.from, frame),
-            (Cargo::Hangup, _) => self.break_link(wire),
+        match (payload, wire.to) {
+            (Payload::Frame(frame), Endpoint::Node(node)) => self.tell(node, Event::Frame { link: wire.from, frame }),
+            (Payload::Frame(frame), Endpoint::Owner(owner)) => self.deliver(owner, wire.from, frame),
+            (Payload::Hangup, _) => self.break_link(wire),
         }
     }
 
@@ -163,30 +163,30 @@ impl World {
     fn lets_first_frame_through(&self, wire: Wire) -> bool {
         let (now, from, to) = (self.now(), self.site_of(wire.from), self.site_of(wire.to));
         let too_large =
-            self.geography.drops(Drops::LargePackets, now, from, to) && self.packets_in_first_frame(wire) > 1;
-        self.geography.carries(now, from, to) && !too_large
+            self.topology.drops(Drops::LargePackets, now, from, to) && self.packets_in_first_frame(wire) > 1;
+        self.topology.carries(now, from, to) && !too_large
     }
 
     /// Whether lost packets are keeping a wire, or the dial that is to open it, from making progress.
     pub(super) fn is_held_up(&self, wire: Wire) -> bool {
         if self.links.open.contains_key(&wire) {
             self.links.has_backlog(wire)
-                && (!self.lets_first_frame_through(wire) || self.links.crawling.contains_key(&wire))
+                && (!self.lets_first_frame_through(wire) || self.links.retransmitting.contains_key(&wire))
         } else {
             let (here, there) = (self.site_of(wire.from), self.site_of(wire.to));
-            self.links.dialling.contains_key(&wire) && !self.geography.connects(self.now(), here, there)
+            self.links.dialling.contains_key(&wire) && !self.topology.connects(self.now(), here, there)
         }
     }
 
     /// Whether one heartbeat gets through.
     pub(super) fn passes_datagram(&mut self, from: Site, to: Site) -> bool {
-        let is_lossy = self.geography.drops(Drops::RandomPackets, self.now(), from, to);
-        let is_dropped = is_lossy && self.chance.within(0..100) < RANDOM_LOSS_PERCENT;
-        !is_dropped && !self.geography.drops(Drops::Everything, self.now(), from, to)
+        let is_lossy = self.topology.drops(Drops::RandomPackets, self.now(), from, to);
+        let is_dropped = is_lossy && self.rng.within(0..100) < RANDOM_LOSS_PERCENT;
+        !is_dropped && !self.topology.drops(Drops::Everything, self.now(), from, to)
     }
 
     fn packets_in_first_frame(&self, wire: Wire) -> usize {
-        let Some((_, Cargo::Frame(frame))) = self.links.open.get(&wire).and_then(VecDeque::front) else { return 0 };
+        let Some((_, Payload::Frame(frame))) = self.links.open.get(&wire).and_then(VecDeque::front) else { return 0 };
         let encoded = wire::encode(frame);
         let attached: usize = encoded.attachments.iter().flatten().map(Bytes::len).sum();
         (encoded.head.len() + attached).div_ceil(SMALL_PACKET_BYTES)
@@ -195,25 +195,25 @@ impl World {
     /// Whether random loss is holding up the first frame on a wire. If so, its arrival is on the agenda.
     ///
     /// With so much loss TCP's window stays at about two packets, and most losses cost a timeout.
-    fn is_crawling(&mut self, wire: Wire) -> bool {
+    fn is_retransmitting(&mut self, wire: Wire) -> bool {
         let now = self.now();
-        if let Some(&through_at) = self.links.crawling.get(&wire) {
-            return now < through_at || self.links.crawling.remove(&wire).is_none();
+        if let Some(&through_at) = self.links.retransmitting.get(&wire) {
+            return now < through_at || self.links.retransmitting.remove(&wire).is_none();
         }
         let (from, to) = (self.site_of(wire.from), self.site_of(wire.to));
-        let Some(heals_at) = self.geography.dropping_until(Drops::RandomPackets, now, from, to) else { return false };
+        let Some(heals_at) = self.topology.dropping_until(Drops::RandomPackets, now, from, to) else { return false };
         let mut delay = Duration::ZERO;
         for _ in 0..self.packets_in_first_frame(wire).div_ceil(2) {
             let mut timeout = RETRANSMISSION_TIMEOUT;
-            while self.chance.within(0..100) < RANDOM_LOSS_PERCENT && timeout < LINK_TIMEOUT {
+            while self.rng.within(0..100) < RANDOM_LOSS_PERCENT && timeout < LINK_TIMEOUT {
                 delay += timeout;
                 timeout *= 2;
             }
         }
         if delay > Duration::ZERO {
             let through_at = (now + delay).min(heals_at + RETRANSMISSION_TIMEOUT);
-            self.links.crawling.insert(wire, through_at);
-            self.agenda.at(through_at, Happening::Arrive(wire));
+            self.links.retransmitting.insert(wire, through_at);
+            self.event_queue.at(through_at, SimEvent::Arrive(wire));
         }
         delay > Duration::ZERO
     }
@@ -250,8 +250,8 @@ impl World {
 
     fn start_dialling(&mut self, wire: Wire) -> &mut Vec<Frame> {
         if !self.links.dialling.contains_key(&wire) {
-            let handshake = self.chance.micros(10..self.plan.slowest_hop_micros) * 4;
-            self.agenda.after(handshake, Happening::Dial(wire));
+            let handshake = self.rng.micros(10..self.plan.slowest_hop_micros) * 4;
+            self.event_queue.after(handshake, SimEvent::Dial(wire));
         }
         self.links.dialling.entry(wire).or_default()
     }
@@ -265,14 +265,14 @@ impl World {
         if !self.daemons.get(&caller).is_some_and(|daemon| daemon.may_dial(wanted)) {
             return;
         }
-        let answerer = self.geography.tenant(there).filter(|tenant| self.daemons.contains_key(tenant));
+        let answerer = self.topology.listener(there).filter(|listener| self.daemons.contains_key(listener));
         let stalled = self.is_paused(caller) || answerer.is_some_and(|answerer| self.is_paused(answerer));
         match answerer {
-            _ if stalled || !self.geography.connects(self.now(), here, there) => {
-                let kept = if self.chance.one_in(4) { Vec::new() } else { waiting };
+            _ if stalled || !self.topology.connects(self.now(), here, there) => {
+                let kept = if self.rng.one_in(4) { Vec::new() } else { waiting };
                 self.links.dialling.insert(wire, kept);
                 self.start_sampling(wire);
-                self.agenda.after(self.chance.millis(200..1_000), Happening::Dial(wire));
+                self.event_queue.after(self.rng.millis(200..1_000), SimEvent::Dial(wire));
             }
             None if !self.plan.loopback => self.tell(caller, Event::Refused(wanted)),
             Some(answerer) if answerer == wanted => {
@@ -291,7 +291,7 @@ impl World {
     }
 
     pub(super) fn site_of(&self, endpoint: Endpoint) -> Site {
-        self.ledger.site_of(endpoint)
+        self.oracle.site_of(endpoint)
     }
 }
 

@@ -3,15 +3,15 @@
 mod budget;
 mod daemon;
 mod disk;
-mod ending;
 mod faults;
-mod geography;
 mod inspection;
 mod links;
+mod multi_step_faults;
 mod network_faults;
-mod operations;
+mod phases;
 mod process;
 mod sampling;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
@@ -23,21 +23,21 @@ use treadle_core::protocol::time::Time;
 
 use self::budget::Budget;
 use self::daemon::Daemon;
-use self::ending::Phase;
-use self::geography::Geography;
-pub use self::geography::{Site, Sites};
 use self::links::{Links, Wire};
-use self::operations::Operation;
+use self::multi_step_faults::MultiStepFault;
+use self::phases::Phase;
 use self::process::Process;
 use self::sampling::Sampler;
-use crate::agenda::Agenda;
-use crate::chance::Chance;
-use crate::ledger::{Ledger, Tally};
+use self::topology::Topology;
+pub use self::topology::{Site, Sites};
+use crate::event_queue::EventQueue;
+use crate::oracle::{Oracle, RunStats};
 use crate::plan::{Fault, Plan};
+use crate::rng::Rng;
 use crate::trace::Trace;
 
 #[derive(Debug)]
-enum Happening {
+enum SimEvent {
     NodeTurn(NodeId),
     OwnerTurn(OwnerId),
     /// The first frame on this wire reaches the other end, if nothing is in its way.
@@ -51,9 +51,9 @@ enum Happening {
     Kill(OwnerId),
     StartNode(Site),
     JoinAgain(NodeId),
-    Strike,
+    InjectFault,
     /// The next step of a fault that takes several.
-    Continue(Operation),
+    Continue(MultiStepFault),
     /// Looks for waiters that are overdue, and for the end of the present phase.
     Inspect,
 }
@@ -61,13 +61,13 @@ enum Happening {
 #[derive(Debug)]
 pub struct World {
     plan: Plan,
-    chance: Chance,
-    agenda: Agenda<Happening>,
+    rng: Rng,
+    event_queue: EventQueue<SimEvent>,
     trace: Trace,
-    ledger: Ledger,
+    oracle: Oracle,
     phase: Phase,
     budget: Budget,
-    geography: Geography,
+    topology: Topology,
     links: Links,
     samplers: BTreeMap<Wire, Sampler>,
     daemons: BTreeMap<NodeId, Daemon>,
@@ -76,24 +76,24 @@ pub struct World {
     next_fault_from: Option<Time>,
     next_fork_fails: bool,
     /// The faults that have struck, in order.
-    struck: Vec<Fault>,
+    injected_faults: Vec<Fault>,
     /// How many faults of several steps are under way.
-    operations: u32,
+    multi_step_faults: u32,
 }
 
 impl World {
     pub fn new(seed: u64, trace: Trace) -> Self {
-        let mut chance = Chance::new(seed);
-        let plan = Plan::draw(seed, &mut chance);
+        let mut rng = Rng::new(seed);
+        let plan = Plan::draw(seed, &mut rng);
 
         Self {
-            geography: Geography::new(plan.machines, &mut chance),
+            topology: Topology::new(plan.machines, &mut rng),
             budget: Budget::new(plan.nodes),
             plan,
-            chance,
-            agenda: Agenda::new(),
+            rng,
+            event_queue: EventQueue::new(),
             trace,
-            ledger: Ledger::default(),
+            oracle: Oracle::default(),
             phase: Phase::Forming,
             links: Links::default(),
             samplers: BTreeMap::new(),
@@ -101,24 +101,24 @@ impl World {
             processes: BTreeMap::new(),
             next_fault_from: Some(Time(0)),
             next_fork_fails: false,
-            struck: Vec::new(),
-            operations: 0,
+            injected_faults: Vec::new(),
+            multi_step_faults: 0,
         }
     }
 
-    pub fn run(&mut self) -> Tally {
+    pub fn run(&mut self) -> RunStats {
         self.trace.note(Time(0), format_args!("{:?}", self.plan));
         for _ in 0..self.plan.nodes {
-            let site = self.geography.add_site();
+            let site = self.topology.add_site();
             self.start_node(site);
         }
-        self.agenda.after(Duration::ZERO, Happening::Inspect);
+        self.event_queue.after(Duration::ZERO, SimEvent::Inspect);
         while self.budget.spend() {
-            let happening = self.agenda.advance().expect("there is always a next inspection");
-            self.ledger.now = self.now();
-            self.dispatch(happening);
+            let sim_event = self.event_queue.advance().expect("there is always a next inspection");
+            self.oracle.now = self.now();
+            self.dispatch(sim_event);
             if self.phase == Phase::Over {
-                return self.ledger.tally;
+                return self.oracle.stats;
             }
         }
         panic!("livelock: still going at {:?}, in {:?}", self.now(), self.phase);
@@ -132,48 +132,48 @@ impl World {
 
     /// Each kind of fault that has struck, once.
     pub fn faults_so_far(&self) -> Vec<Fault> {
-        self.struck.iter().copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+        self.injected_faults.iter().copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
     }
 
     pub fn into_trace(self) -> String {
         self.trace.into_text()
     }
 
-    fn dispatch(&mut self, happening: Happening) {
-        match happening {
-            Happening::NodeTurn(node) => self.node_turn(node),
-            Happening::OwnerTurn(owner) => self.owner_turn(owner),
-            Happening::Arrive(wire) => self.arrive(wire),
-            Happening::Dial(wire) => self.dial(wire),
-            Happening::Sample(wire) => self.sample(wire),
-            Happening::Heartbeat(node) => self.heartbeat(node),
-            Happening::Tell(node, event) => self.tell(node, event),
-            Happening::DoIo(node, id, job) => self.do_io(node, id, job),
-            Happening::Fork(worker) => self.fork(worker),
-            Happening::Kill(worker) => self.kill_on_request(worker),
-            Happening::StartNode(site) => self.start_node(site),
-            Happening::JoinAgain(node) => self.join_again(node),
-            Happening::Strike => self.strike(),
-            Happening::Continue(operation) => self.continue_operation(operation),
-            Happening::Inspect => self.inspect(),
+    fn dispatch(&mut self, sim_event: SimEvent) {
+        match sim_event {
+            SimEvent::NodeTurn(node) => self.node_turn(node),
+            SimEvent::OwnerTurn(owner) => self.owner_turn(owner),
+            SimEvent::Arrive(wire) => self.arrive(wire),
+            SimEvent::Dial(wire) => self.dial(wire),
+            SimEvent::Sample(wire) => self.sample(wire),
+            SimEvent::Heartbeat(node) => self.heartbeat(node),
+            SimEvent::Tell(node, event) => self.tell(node, event),
+            SimEvent::DoIo(node, id, job) => self.do_io(node, id, job),
+            SimEvent::Fork(worker) => self.fork(worker),
+            SimEvent::Kill(worker) => self.kill_on_request(worker),
+            SimEvent::StartNode(site) => self.start_node(site),
+            SimEvent::JoinAgain(node) => self.join_again(node),
+            SimEvent::InjectFault => self.inject_next_fault(),
+            SimEvent::Continue(fault) => self.continue_multi_step_fault(fault),
+            SimEvent::Inspect => self.inspect(),
         }
     }
 
     fn now(&self) -> Time {
-        self.agenda.now()
+        self.event_queue.now()
     }
 
     fn note(&mut self, what: Arguments) {
-        self.trace.note(self.agenda.now(), what);
+        self.trace.note(self.event_queue.now(), what);
     }
 
     /// How long a process takes to notice that it has something to do.
     fn reaction_time(&mut self) -> Duration {
-        self.chance.micros(5..200)
+        self.rng.micros(5..200)
     }
 
     /// How many of the events that are waiting a process takes in before it polls.
-    fn draw_batch(chance: &mut Chance, waiting: usize) -> usize {
-        chance.of([0, 1, 2, 64, 64, 64]).min(waiting)
+    fn draw_batch(rng: &mut Rng, waiting: usize) -> usize {
+        rng.of([0, 1, 2, 64, 64, 64]).min(waiting)
     }
 }

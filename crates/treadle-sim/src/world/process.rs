@@ -14,11 +14,11 @@ use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
-use super::geography::Drops;
 use super::links::Wire;
-use super::{Happening, Site, World};
-use crate::agenda::Alarm;
-use crate::ledger::{End, Outage};
+use super::topology::Drops;
+use super::{SimEvent, Site, World};
+use crate::event_queue::WakeTimer;
+use crate::oracle::{End, Outage};
 use crate::python::{Context, Interpreter};
 
 /// `init` returns once the driver has the roster.
@@ -30,7 +30,7 @@ pub struct Process {
     permit: Permit,
     pub python: Interpreter,
     pub site: Site,
-    pub alarm: Alarm,
+    pub wake_timer: WakeTimer,
     inbox: VecDeque<Frame>,
     moves: u32,
     /// When a frame last reached it. It knows of no node that started later.
@@ -42,31 +42,31 @@ pub struct Process {
 impl World {
     pub(super) fn start_driver(&mut self, nth: u32) {
         let members: Vec<_> = self.daemons.values().map(|daemon| daemon.member.clone()).collect();
-        let member = self.chance.pick(&members).expect("the cluster has formed");
+        let member = self.rng.pick(&members).expect("the cluster has formed");
         let id = OwnerId::driver(member.id, nth);
-        let remote = !self.plan.loopback && self.chance.one_in(self.plan.remote_one_in);
-        let site = if remote { self.geography.add_site() } else { self.daemons[&member.id].site };
+        let remote = !self.plan.loopback && self.rng.one_in(self.plan.remote_one_in);
+        let site = if remote { self.topology.add_site() } else { self.daemons[&member.id].site };
         let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
-        let owner = Owner::driver(job, member, self.chance.bits(), self.now() + self.geography.uptime(site));
-        let python = Interpreter::driver(self.chance.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);
-        self.ledger.born(id.into(), site);
-        self.ledger.works_for(id, id);
+        let owner = Owner::driver(job, member, self.rng.bits(), self.now() + self.topology.uptime(site));
+        let python = Interpreter::driver(self.rng.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);
+        self.oracle.born(id.into(), site);
+        self.oracle.works_for(id, id);
         self.start_process(owner, python, site);
     }
 
     pub(super) fn start_worker(&mut self, worker: OwnerId) {
-        self.ledger.born(worker.into(), self.daemons[&worker.home].site);
-        self.agenda.after(self.chance.millis(1..200), Happening::Fork(worker));
+        self.oracle.born(worker.into(), self.daemons[&worker.home].site);
+        self.event_queue.after(self.rng.millis(1..200), SimEvent::Fork(worker));
     }
 
     pub(super) fn fork(&mut self, worker: OwnerId) {
         let Some(daemon) = self.daemons.get(&worker.home) else { return };
         if std::mem::take(&mut self.next_fork_fails) {
-            self.ledger.worker_crashed(worker.home);
+            self.oracle.worker_crashed(worker.home);
             self.kill_on_request(worker);
-        } else if self.ledger.is_alive(worker.into()) {
-            let (site, local) = (daemon.site, self.now() + self.geography.uptime(daemon.site));
-            let owner = Owner::worker(worker, daemon.member.clone(), self.chance.bits(), local);
+        } else if self.oracle.is_alive(worker.into()) {
+            let (site, local) = (daemon.site, self.now() + self.topology.uptime(daemon.site));
+            let owner = Owner::worker(worker, daemon.member.clone(), self.rng.bits(), local);
             self.start_process(owner, Interpreter::default(), site);
         }
     }
@@ -78,7 +78,7 @@ impl World {
             permit: Permit::new(id),
             python,
             site,
-            alarm: Alarm::default(),
+            wake_timer: WakeTimer::default(),
             inbox: VecDeque::new(),
             moves: 0,
             heard_at: self.now(),
@@ -87,57 +87,57 @@ impl World {
         self.processes.insert(id, process);
         self.links.connect(Wire::main(id, id.home));
         self.tell(id.home, Event::Attached { owner: id, moves: 0 });
-        self.nudge_owner(id);
+        self.wake_owner_soon(id);
     }
 
     pub(super) fn deliver(&mut self, owner: OwnerId, from: Endpoint, frame: Frame) {
         if let Some(process) = self.processes.get_mut(&owner).filter(|process| from == process.owner.node().id.into()) {
             if matches!(frame, Frame::OwnerDied { owner: gone, .. } if gone == owner) {
-                self.ledger.disowned(owner);
+                self.oracle.driver_told_job_ended(owner);
             }
-            process.heard_at = self.agenda.now();
+            process.heard_at = self.event_queue.now();
             process.inbox.push_back(frame);
-            self.nudge_owner(owner);
+            self.wake_owner_soon(owner);
         }
     }
 
-    pub(super) fn nudge_owner(&mut self, owner: OwnerId) {
+    pub(super) fn wake_owner_soon(&mut self, owner: OwnerId) {
         let soon = self.now() + self.reaction_time();
         self.wake_owner(owner, soon);
     }
 
     fn wake_owner(&mut self, owner: OwnerId, time: Time) {
-        if let Some(time) = self.processes.get_mut(&owner).and_then(|process| process.alarm.set(time)) {
-            self.agenda.at(time, Happening::OwnerTurn(owner));
+        if let Some(time) = self.processes.get_mut(&owner).and_then(|process| process.wake_timer.set(time)) {
+            self.event_queue.at(time, SimEvent::OwnerTurn(owner));
         }
     }
 
     pub(super) fn owner_turn(&mut self, id: OwnerId) {
         let now = self.now();
         let Some(process) = self.processes.get_mut(&id) else { return };
-        if !process.alarm.rings(now) {
+        if !process.wake_timer.fires(now) {
             return;
         }
         let Process { owner, permit, python, inbox, .. } = process;
-        let local = now + self.geography.uptime(process.site);
-        let batch = Self::draw_batch(&mut self.chance, inbox.len());
+        let local = now + self.topology.uptime(process.site);
+        let batch = Self::draw_batch(&mut self.rng, inbox.len());
         for frame in inbox.drain(..batch) {
             self.trace.note(now, format_args!("{id:?} <- {frame:?}"));
             owner.handle(local, frame);
         }
-        let steps_before = self.ledger.tally.steps;
-        let (ledger, chance, trace) = (&mut self.ledger, &mut self.chance, &mut self.trace);
-        python.run(&mut Context { owner, permit, ledger, chance, trace, features: self.plan.features, now, local });
+        let steps_before = self.oracle.stats.steps;
+        let (oracle, rng, trace) = (&mut self.oracle, &mut self.rng, &mut self.trace);
+        python.run(&mut Context { owner, permit, oracle, rng, trace, features: self.plan.features, now, local });
 
         let mut effects = Vec::new();
         let next_poll = owner.poll(local, &mut effects).map(|time| now + (time - local));
         let busy = !inbox.is_empty() || effects.iter().any(|effect| !matches!(effect, Effect::Send(_)));
         let next = [next_poll, python.next_due(), busy.then_some(now)].into_iter().flatten().min();
         let exits = python.has_left() && next_poll.is_none_or(|time| time > now);
-        effects.into_iter().for_each(|effect| self.obey_owner(id, effect));
-        if self.ledger.has_errors_to_judge() {
+        effects.into_iter().for_each(|effect| self.apply_owner_effect(id, effect));
+        if self.oracle.has_errors_to_judge() {
             self.observe();
-            self.ledger.judge_errors();
+            self.oracle.judge_errors();
         }
         if exits {
             self.end_process(id, End::Requested);
@@ -147,30 +147,30 @@ impl World {
         }
         self.check_owners_have_acknowledged();
         self.check_nothing_was_freed_early(id);
-        if self.ledger.tally.steps > steps_before {
-            self.tempt_fate();
+        if self.oracle.stats.steps > steps_before {
+            self.maybe_schedule_fault();
         }
     }
 
     fn check_owners_have_acknowledged(&mut self) {
-        for object in std::mem::take(&mut self.ledger.to_confirm) {
+        for object in std::mem::take(&mut self.oracle.to_confirm) {
             let status = self.processes.get(&object.record.owner).map(|it| it.owner.status(object.record));
             assert!(status != Some(Status::Pending), "an object was used before its owner had it: {object:?}");
         }
     }
 
-    fn check_nothing_was_freed_early(&mut self, holder: OwnerId) {
-        for object in std::mem::take(&mut self.ledger.just_released) {
-            let lender = self.processes.get(&object.record.owner).filter(|it| it.owner.id() != holder);
-            if let Some(Status::Failed(failure)) = lender.map(|it| it.owner.status(object.record))
+    fn check_nothing_was_freed_early(&mut self, borrower: OwnerId) {
+        for object in std::mem::take(&mut self.oracle.just_released) {
+            let owner_process = self.processes.get(&object.record.owner).filter(|it| it.owner.id() != borrower);
+            if let Some(Status::Failed(failure)) = owner_process.map(|it| it.owner.status(object.record))
                 && matches!(*failure, Failure::Lost { object: lost, cause: Loss::Freed } if lost.record == object.record)
             {
-                self.ledger.check_may_have_been_freed(holder, object);
+                self.oracle.check_may_have_been_freed(borrower, object);
             }
         }
     }
 
-    fn obey_owner(&mut self, id: OwnerId, effect: Effect) {
+    fn apply_owner_effect(&mut self, id: OwnerId, effect: Effect) {
         if !matches!(effect, Effect::Send(_)) {
             self.note(format_args!("{id:?} -> {effect:?}"));
         }
@@ -197,32 +197,32 @@ impl World {
         if owner.node_is_only_degraded() && self.site_of(owner.node().id.into()) == site {
             return;
         }
-        if self.plan.forwarded && self.geography.tenant(site).is_none() {
+        if self.plan.forwarded && self.topology.listener(site).is_none() {
             candidates = self.daemons.values().filter(|it| it.joined).map(|it| it.member.clone()).collect();
-            let first = self.chance.index(candidates.len()).unwrap_or(0);
+            let first = self.rng.index(candidates.len()).unwrap_or(0);
             candidates.rotate_left(first);
         }
         // A driver dials addresses, and takes whichever node answers.
         let answerer = |member: Arc<Member>| {
-            let daemon = self.daemons.get(&self.geography.tenant(self.site_of(member.id.into()))?)?;
+            let daemon = self.daemons.get(&self.topology.listener(self.site_of(member.id.into()))?)?;
             // The handshake of a driver takes full-size packets in both directions.
-            let loses_large_packets = |from, to| self.geography.drops(Drops::LargePackets, now, from, to);
-            let answers = !daemon.alarm.is_paused(now)
-                && self.geography.connects(now, site, daemon.site)
+            let loses_large_packets = |from, to| self.topology.drops(Drops::LargePackets, now, from, to);
+            let answers = !daemon.wake_timer.is_paused(now)
+                && self.topology.connects(now, site, daemon.site)
                 && !loses_large_packets(site, daemon.site)
                 && !loses_large_packets(daemon.site, site);
             answers.then(|| daemon.member.clone())
         };
         let is_online = now >= self.processes[&id].offline_until;
         let Some(member) = candidates.into_iter().find_map(answerer).filter(|_| is_online) else {
-            return self.help_if_stranded(id);
+            return self.start_node_at_known_address(id);
         };
-        self.ledger.attached(id, member.id);
+        self.oracle.attached(id, member.id);
         let process = self.processes.get_mut(&id).expect("it is taking its turn");
         let new = member.id;
         process.inbox.clear();
         process.moves += 1;
-        process.owner.reattached(now + self.geography.uptime(site), member);
+        process.owner.reattached(now + self.topology.uptime(site), member);
         let attached = Event::Attached { owner: id, moves: process.moves };
         // The link that it leaves is not read any more. Its node may be slow to find that out.
         self.links.disconnect(Wire::main(id, new));
@@ -232,14 +232,14 @@ impl World {
 
     /// A driver cannot dial an address that it has never heard of. If no node is left at any that it knows, it is cut off
     /// from the cluster, until an operator starts a node at the address that it was given.
-    fn help_if_stranded(&mut self, driver: OwnerId) {
+    fn start_node_at_known_address(&mut self, driver: OwnerId) {
         let heard_at = self.processes[&driver].heard_at;
         let is_known = |site| {
-            self.ledger.nodes().any(|node| self.site_of(node.into()) == site && self.ledger.started_by(node, heard_at))
+            self.oracle.nodes().any(|node| self.site_of(node.into()) == site && self.oracle.started_by(node, heard_at))
         };
         if !self.daemons.values().any(|daemon| is_known(daemon.site)) {
-            self.ledger.outage(Outage::DriverOffline(driver), HEARTBEAT_INTERVAL * 3);
-            if self.ledger.calm_for() > Duration::ZERO
+            self.oracle.outage(Outage::DriverOffline(driver), HEARTBEAT_INTERVAL * 3);
+            if self.oracle.time_since_faults_ended() > Duration::ZERO
                 && self.daemons.values().any(|daemon| daemon.joined && !daemon.is_draining())
             {
                 self.start_node(self.site_of(driver.home.into()));
@@ -250,16 +250,16 @@ impl World {
     pub(super) fn driver_lost_link(&mut self, driver: OwnerId, node: NodeId) {
         if let Some(process) = self.processes.get_mut(&driver).filter(|process| process.owner.node().id == node) {
             process.owner.link_broke();
-            self.nudge_owner(driver);
+            self.wake_owner_soon(driver);
         }
     }
 
     pub(super) fn kill_on_request(&mut self, worker: OwnerId) {
         if self.processes.contains_key(&worker) {
-            let end = if self.ledger.some_task_may_be_killed() { End::Sacrificed } else { End::Requested };
+            let end = if self.oracle.some_task_may_be_killed() { End::Forced } else { End::Requested };
             self.end_process(worker, end);
-        } else if self.ledger.is_alive(worker.into()) {
-            self.ledger.ended(worker.into(), End::Requested);
+        } else if self.oracle.is_alive(worker.into()) {
+            self.oracle.ended(worker.into(), End::Requested);
             self.tell(worker.home, Event::Exited { owner: worker, reason: "killed as it started".to_owned() });
         }
     }
@@ -274,7 +274,7 @@ impl World {
     pub(super) fn remove_process(&mut self, id: OwnerId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
         self.processes.remove(&id).expect("only what lives can end");
-        self.ledger.process_ended(id, end);
+        self.oracle.process_ended(id, end);
         self.hang_up(id.into());
     }
 }

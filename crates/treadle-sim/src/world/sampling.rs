@@ -9,7 +9,7 @@ use treadle_core::protocol::link_quality::LinkSample;
 use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 
 use super::links::Wire;
-use super::{Happening, World};
+use super::{SimEvent, World};
 
 /// A wire between two nodes whose next sample is on the agenda.
 #[derive(Debug, Default)]
@@ -23,7 +23,7 @@ impl World {
     pub(super) fn start_sampling(&mut self, wire: Wire) -> Option<&mut Sampler> {
         let (Endpoint::Node(_), Endpoint::Node(_)) = (wire.from, wire.to) else { return None };
         if !self.samplers.contains_key(&wire) {
-            self.agenda.after(LINK_SAMPLE_PERIOD, Happening::Sample(wire));
+            self.event_queue.after(LINK_SAMPLE_PERIOD, SimEvent::Sample(wire));
         }
         Some(self.samplers.entry(wire).or_default())
     }

@@ -1,0 +1,111 @@
+"""Rules of PROMISES.md for what a cut only delays: a read that has to go round it, and an actor that is starting."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from check.actors import may_have_died
+from check.history import HEAL_S, Fault, Findings, History, Request, process_of
+from check.reachability import RELAY_AFTER_S
+
+# A first read that has to go round a cut takes "about 12 s longer".
+_FIRST_READ_S = 18
+# With a holder in reach a read waits for a silent one for 2 s, or 8 at most.
+_OTHER_COPY_S = 8
+
+
+def reads_bypass_partitions(history: History) -> Findings:
+    """A read that a driver asked an actor for is timed from when the driver asked."""
+    for partition in history.faults:
+        opened: dict[tuple[str, ...], float] = {}
+        for request in sorted(_reads_across(history, partition), key=lambda each: each.end):
+            [name] = request.ask["names"]
+            route = (request.ask["host"], *sorted(history.makers(name)))
+            took = request.end - (request.ask.get("since") or request.start)
+            # The history names the two nodes only for an only copy, and only where a host has one node.
+            known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in route)
+            later = known and opened.get(route, math.inf) < request.start
+            # A quick read may have found a copy that an earlier one left on this side.
+            if known and took > _OTHER_COPY_S:
+                opened.setdefault(route, request.end)
+            if "ObjectLostError" in request.error or took > (RELAY_AFTER_S if later else _FIRST_READ_S):
+                yield f"{'A later' if later else 'A first'} read did not get round a cut in time: {request}"
+
+
+def starting_actors_answer(history: History) -> Findings:
+    """One that is called until it answers, or until after the last heal, does answer. No cut excuses it."""
+    calls = _calls(history)
+    for event in history.events["awaited"]:
+        name = event["actor"]
+        if not any(each.confirmed for each in calls[name]) and not may_have_died(history, name, event["time"]):
+            yield f"{name} had answered no call at {event['time']:.2f}"
+
+
+def coverage(history: History) -> Counter[str]:
+    """How often those rules had something to judge."""
+    reads = [each for partition in history.faults for each in _reads_across(history, partition) if each.confirmed]
+    twice = [each for each in reads if history.objects[each.ask["names"][0]]["copies"] > 1]
+    calls = _calls(history)
+    told = {
+        event["actor"]: request.end
+        for event in history.events["awaited"]
+        for request in reversed(calls[event["actor"]])
+        if "ActorUnavailableError" in request.error and calls[event["actor"]][-1].confirmed
+    }
+    return Counter(
+        {
+            "gets round a cut, of an only copy": len(reads) - len(twice),
+            "gets round a cut, from both holders": sum(each.end - each.start > _OTHER_COPY_S + 1 for each in twice),
+            "starting actors that were unavailable, and then answered": len(told),
+            "starting actors that were unavailable before their constructor began, and then answered": sum(
+                history.births[name][0]["time"] > time for name, time in told.items()
+            ),
+        }
+    )
+
+
+def _reads_across(history: History, partition: Fault) -> Iterator[Request]:
+    """Any `get` of one stored object that was made beyond the cut, and saved before it.
+
+    The owner's node is on neither side. No other fault fell in the read, or could have moved the object's copies.
+    """
+    others = [each for each in history.faults if each is not partition and each.kind != "clock"]
+    for request in history.requests if partition.sides else []:
+        if (
+            request.ask["verb"] != "get"
+            or len(request.ask["names"]) > 1
+            or not partition.start < request.start < partition.end
+        ):
+            continue
+        [name] = request.ask["names"]
+        declared, owner = history.objects[name], process_of(history.objects[name])
+        if (
+            "copies" in declared
+            and history.saved_at(name) < partition.start
+            and not history.is_small(name)
+            and set() < history.makers(name) <= partition.beyond(request.ask["host"])
+            and history.nodes_of(process_of(request.ask), partition.start, request.end) == {request.ask["host"]}
+            and not history.nodes_of(owner, partition.start, request.end) & partition.nodes
+            and not history.has_died(owner, declared["time"], request.end)
+            and not any(
+                each.overlaps(
+                    declared["time"] if each.nodes and not each.harmless else request.start,
+                    request.end,
+                    lingering=HEAL_S,
+                )
+                for each in others
+            )
+        ):
+            yield request
+
+
+def _calls(history: History) -> dict[str, list[Request]]:
+    """The requests for the replies of each actor, in order."""
+    calls = defaultdict(list)
+    for request in history.requests:
+        if actor := history.objects[request.ask["names"][0]].get("actor"):
+            calls[actor].append(request)
+    return calls
+
+
+PARTITION_RULES: list[Callable[[History], Findings]] = [reads_bypass_partitions, starting_actors_answer]

@@ -1,0 +1,124 @@
+"""Whether a fault was keeping an object's owner, or every copy of it, out of a reader's reach.
+
+That is the only time at which the design allows a lost error that is not final. A fault counts from 10 s after it
+began, since a shorter silence must cause no error, until 5 s after it healed.
+"""
+
+from check.copies import can_be_recomputed, may_all_be_on
+from check.history import HEAL_S, PAUSE_S, SKEW_S, Fault, History, Process, Request, process_of
+
+OWNER = "not final: its owner or its actor was out of reach"
+COPIES = "not final: every copy may have been out of reach"
+LATE_HEAL = "not final: the probe found the network still cut"
+# The owner's node fetches an object for a reader that has heard from no holder for so long.
+RELAY_AFTER_S = 10
+
+
+def out_of_reach(history: History, request: Request, name: str, source: str) -> str | None:
+    """What was out of reach when the request for `name` ended. `source` is that object, or one that it needs."""
+    reader = process_of(request.ask)
+    for fault in history.harmful_faults:
+        is_felt = fault.start + PAUSE_S - SKEW_S <= request.end
+        is_over = history.time_awake(reader, fault.end, request.end) > HEAL_S + SKEW_S
+        if is_felt and not is_over and (reason := kept_out_of_reach(history, request, name, source, fault)):
+            return reason
+    return LATE_HEAL if _healed_late(history, request, name, source) else None
+
+
+def kept_out_of_reach(history: History, request: Request, name: str, source: str, fault: Fault) -> str | None:
+    """What this fault may have kept out of reach while it lasted."""
+    if fault.sides:
+        return _beyond_a_partial_partition(history, request, name, source, fault)
+    reader, owners = process_of(request.ask), _owners(history, request, source)
+    is_direct = name == source and "actor" not in history.objects[name]
+    if any(history.isolates(fault, owner) for owner in (owners - {reader} if is_direct else owners)):
+        return OWNER
+    # A paused reader's clock stands still, so only a broken link puts things out of its reach.
+    requesters = _requesters(history, request, name, with_worker=fault.kind == "loss")
+    if any(history.isolates(fault, each) and not history.pauses(fault, each) for each in requesters):
+        if owners != {reader}:
+            return OWNER
+        is_held_locally = history.is_in_owners_memory(source, request.end) and history.saved_at(source) < request.start
+        return None if is_held_locally else COPIES
+    if fault.destroys or can_be_recomputed(history, source, request.end):
+        return None
+    return COPIES if may_all_be_on(history, source, fault.nodes, min(request.end, fault.end)) else None
+
+
+def are_partitioned(history: History, partition: Fault, endpoints: set[Process], until: float) -> bool:
+    """Whether two of these were on opposite sides of a partial cut. A driver is where the node that it uses is."""
+    places = {
+        node
+        for endpoint in endpoints
+        for node in history.nodes_of(endpoint, partition.start, min(until, partition.end + HEAL_S))
+    }
+    return any(partition.beyond(place) & places for place in places)
+
+
+def was_relayed(history: History, request: Request) -> bool:
+    """Whether a borrower's `get` seems to have had a value by way of the owner's node. Counted, and excuses nothing."""
+    if request.end - request.start < RELAY_AFTER_S:
+        return False
+    return any(
+        partition.start + RELAY_AFTER_S < request.end < partition.end
+        and history.made_at(name) < request.end - RELAY_AFTER_S
+        and set() < history.makers(name) <= partition.beyond(request.ask["host"])
+        and not history.nodes_of(process_of(history.objects[name]), request.start, request.end) & partition.nodes
+        for name in request.answer.get("digests", [])
+        for partition in history.faults
+    )
+
+
+def _beyond_a_partial_partition(
+    history: History, request: Request, name: str, source: str, partition: Fault
+) -> str | None:
+    """A reader that is parted only from the copies has no excuse, since the owner's node can fetch one for it."""
+    declared, until = history.objects[source], min(request.end, partition.end + HEAL_S)
+    endpoints = _requesters(history, request, name, with_worker=True) | _owners(history, request, source)
+    if are_partitioned(history, partition, endpoints, until):
+        return OWNER
+    # A task may have missed its input before anyone asked for its result.
+    since = max(partition.start, min(request.start, until) - HEAL_S) if source == name else partition.start
+    record_owners = {process_of(declared), *history.heirs(source)}
+    beyond_owner = [partition.beyond(place) for each in record_owners for place in history.nodes_of(each, since, until)]
+    is_beyond = any(may_all_be_on(history, source, far, until) for far in beyond_owner)
+    return COPIES if is_beyond and not can_be_recomputed(history, source, until) else None
+
+
+def _healed_late(history: History, request: Request, name: str, source: str) -> bool:
+    """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
+    pairs = [late.hosts for late in history.late_heals if late.start <= request.end <= late.end + HEAL_S]
+    endpoints = _requesters(history, request, name, with_worker=True) | _owners(history, request, source)
+    if not pairs or any(pair <= {host for host, _ in endpoints} for pair in pairs):
+        return bool(pairs)
+    requesters = {
+        request.ask["host"],
+        *history.nodes_of(process_of(history.objects[source]), request.start, request.end),
+    }
+    beyond = [{host for pair in pairs if requester in pair for host in pair} - {requester} for requester in requesters]
+    is_beyond = all(may_all_be_on(history, source, far, request.end) for far in beyond)
+    return is_beyond and not can_be_recomputed(history, source, request.end)
+
+
+def _requesters(history: History, request: Request, name: str, *, with_worker: bool) -> set[Process]:
+    """The reader, the object's owner and, for a task that passes on the errors that it meets, its latest worker.
+
+    That worker counts only under a partial cut or packet loss. One that is wholly cut off can pass nothing on.
+    """
+    declared = history.objects[name]
+    passes_on = with_worker and declared.get("needs") and history.saved_at(name) > request.start
+    attempts = [each for each in history.attempts(name) if passes_on and each["time"] < request.end]
+    return set(map(process_of, [request.ask, declared, *attempts[-1:]]))
+
+
+def _owners(history: History, request: Request, name: str) -> set[Process]:
+    """The object's owner and its heirs and, while it waits for an actor, that actor and the actor's owner."""
+    declared = history.objects[name]
+    owners = {process_of(declared), *history.heirs(name)}
+    actor = declared.get("actor") or declared.get("calls")
+    if actor and history.saved_at(name) > request.start:
+        births = [each for each in history.births[actor] if each["time"] <= request.end]
+        # Instances that had been replaced before the call was made have no part in it.
+        replaced = max(0, sum(each["time"] < declared["time"] for each in births) - 1)
+        owners |= set(map(process_of, [history.actors[actor], *births[replaced:]]))
+    return owners

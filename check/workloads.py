@@ -1,0 +1,310 @@
+"""The load: short programs that a driver runs over and over. None has more than a few seconds of work in it."""
+
+import contextlib
+import itertools
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+import treadle
+from check import client, recorder, remotes
+from check.client import LARGE, SMALL, STORED, Named
+from check.history import HEAL_S
+from check.remotes import Handle
+
+# Set when the run is over, to cut the long scenes short.
+STOPPING = threading.Event()
+_LEAST_HELD_BYTES, _MOST_HELD_BYTES = 64 << 10, 24 << 20
+# A worker that borrows from 16 owners or more asks after them less often.
+MANY_OWNERS = 20
+_ARCHIVED_S = 60
+
+
+def shuffle(name: str, rng: Random) -> None:
+    size, width = rng.choice([(SMALL, 12), (STORED, 4)])
+    pure = rng.random() < 0.7
+    maps = [
+        client.submit([f"{name}/map{row}.{column}" for column in range(width)], size, pure=pure, delay=0.05)
+        for row in range(width)
+    ]
+    client.wait([pieces[0] for pieces in maps], width // 2)
+    reduces = [
+        client.submit([f"{name}/reduce{column}"], SMALL, pieces)[0]
+        for column, pieces in enumerate(zip(*maps, strict=True))
+    ]
+    client.get(reduces)
+    client.get(rng.choice(maps))
+
+
+def chain(name: str, rng: Random) -> None:
+    """Keeps only the last link, so that a loss takes the whole lineage to make good."""
+    link: list[Named] = []
+    copies = rng.choice([1, 2])
+    for index in range(6):
+        link = client.submit([f"{name}/{index}"], rng.choice([SMALL, STORED]), link, delay=0.05, copies=copies)
+    client.wait(link, 1)
+    time.sleep(0.5)
+    client.get(link)
+
+
+def nested(name: str, rng: Random) -> None:
+    client.get([remotes.spawn(remotes.nest, name, rng.randint(1, 2))])
+
+
+def nondeterministic(name: str, rng: Random) -> None:
+    """A result that differs from run to run, read as an argument, by borrowers and by its owner."""
+    drawn = client.submit([f"{name}/drawn"], rng.choice([SMALL, STORED]), pure=False, delay=rng.random())
+    readers = [client.submit([f"{name}/reader{index}"], SMALL, drawn)[0] for index in range(3)]
+    readers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", drawn, 1))
+    client.get(drawn)
+    client.get(readers)
+
+
+def forwarded_refs(name: str, rng: Random) -> None:
+    """The owner drops its refs while they are still on their way through borrowers."""
+    objects = client.put(f"{name}/put", rng.choice([SMALL, STORED, LARGE]))
+    objects += client.submit([f"{name}/slow"], STORED, delay=1.0)
+    borrower = remotes.spawn(remotes.borrow, f"{name}/borrower", objects, 2)
+    del objects
+    client.get([borrower])
+
+
+def failure(name: str, rng: Random) -> None:
+    failed = client.submit([f"{name}/failed"], SMALL, fails=True, delay=rng.random() / 4)
+    dependent = client.submit([f"{name}/dependent"], SMALL, failed)
+    client.wait(failed + dependent, 2)
+    client.get(failed)
+    client.get(dependent)
+
+
+def mixed_cpus(name: str, rng: Random) -> None:
+    """Tasks that need a whole node, among tasks that need less."""
+    needs = [rng.choice([0.5, 1, min(client.cpus_by_host().values())]) for _ in range(12)]
+    client.get([client.submit([f"{name}/{at}"], SMALL, delay=0.1, cpus=cpus)[0] for at, cpus in enumerate(needs)])
+
+
+def stream(name: str, rng: Random) -> None:
+    client.stream([f"{name}/{index}" for index in range(10)], rng.choice([SMALL, STORED]), _after_a_rest)
+
+
+def _after_a_rest() -> bool:
+    return not STOPPING.wait(3)
+
+
+def racing_outcomes(name: str, rng: Random) -> None:
+    """Tasks that race a cancellation, a timeout, or a fault with no retry. All must hear of one winner, for ever."""
+    size = rng.choice([SMALL, STORED])
+    tasks = client.submit([f"{name}/cancelled"], size, delay=0.2)
+    tasks += client.submit([f"{name}/timed"], size, delay=rng.uniform(0.1, 0.3), timeout=0.2)
+    tasks += client.submit([f"{name}/once"], size, pure=False, once=True, delay=1.0)
+    borrowers = [remotes.spawn(remotes.borrow, f"{each.name}/borrower", [each], 0) for each in tasks]
+    time.sleep(rng.uniform(0, 0.4))
+    client.cancel(tasks[0])
+    for each in tasks + borrowers:
+        client.get([each])
+    # After a failure, for long enough that a cut may heal and an attempt that was given up on come back.
+    STOPPING.wait(0 if client.get(tasks[-1:]) else 20)
+    for each in tasks:
+        client.get([each])
+
+
+def held_values(name: str, rng: Random) -> None:
+    """Middling and large values by every road. The driver and an actor hold them, after their refs have gone."""
+    keeper = Handle.create(f"{name}/keeper", restarts=True, retries=True)
+    held: dict[str, Any] = {}
+    for turn in range(8):
+        size = round(_LEAST_HELD_BYTES * (_MOST_HELD_BYTES / _LEAST_HELD_BYTES) ** min(1, rng.uniform(0, 1.1)))
+        item, array = f"{name}/{turn}", rng.random() < 0.7
+        if rng.random() < 0.5:
+            objects = client.put(item, size, array=array)
+        else:
+            objects = client.submit([item], size, pure=rng.random() < 0.5, array=array)
+        if objects and (got := client.get(objects)):
+            held |= got
+            client.get([keeper.keep(f"{item}/kept", item, rng.choice([objects[0].ref, got[item]]))])
+        del objects
+        if STOPPING.wait(0.7):
+            return
+        client.look(held)
+
+
+def repeated_reads(name: str, rng: Random) -> None:
+    """Saves one of each kind of object, and reads them again and again while faults come and go."""
+    actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
+    objects = client.put(f"{name}/only-copy", STORED, copies=1)
+    for size in (SMALL, STORED, LARGE):
+        objects += client.put(f"{name}/put{size}", size)
+        objects += client.submit([f"{name}/drawn{size}"], size, pure=False)
+        objects += client.submit([f"{name}/pure{size}"], size)
+        objects.append(actor.count(size))
+    saved = [each for each in objects if client.wait([each], 1)]
+    # Reading makes copies, so some objects are left alone until late.
+    until, turn = time.monotonic() + rng.choice([8, 15, 50]), 0
+    while saved and time.monotonic() < until and not STOPPING.wait(1):
+        turn += 1
+        each = rng.choice(saved[: turn // 2 + 1])
+        client.poll([each])
+        client.get([each])
+    for index, each in enumerate(saved):
+        client.get(client.submit([f"{name}/reader{index}"], SMALL, [each]))
+        client.get([each])
+
+
+def archive(name: str, rng: Random) -> None:
+    """Saves what cannot be computed again, and reads it only a minute later, or when the last fault has healed."""
+    batches: deque[tuple[float, list[Named]]] = deque()
+    for turn in itertools.count():
+        objects = client.put(f"{name}/{turn}/put", rng.choice([STORED, LARGE]))
+        objects += client.put(f"{name}/{turn}/only-copy", STORED, copies=1)
+        objects += client.submit([f"{name}/{turn}/drawn"], STORED, pure=False)
+        objects += remotes.puts_of_a_task(f"{name}/{turn}/task", 0)
+        client.wait(objects, len(objects))
+        batches.append((time.monotonic() + _ARCHIVED_S, objects))
+        is_over = STOPPING.wait(4)
+        while batches and (is_over or batches[0][0] < time.monotonic()):
+            for each in batches.popleft()[1]:
+                client.get([each])
+        if is_over:
+            return
+
+
+def returned_puts(name: str, rng: Random) -> None:
+    """Holds refs that a task put and returned while faults and timeouts kill workers, and reads them in every way."""
+    if objects := remotes.puts_of_a_task(f"{name}/task", rng.randint(0, 1)):
+        STOPPING.wait(rng.choice([0, 2, 6]))
+        readers = client.submit([f"{name}/dependent"], SMALL, objects)
+        readers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", objects, 0))
+        for each in objects + readers:
+            client.get([each])
+
+
+def dependents(name: str, rng: Random) -> None:
+    """Tasks that need their driver while they run. However long it is out of reach, they must end with a value."""
+    actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
+    for turn in range(20):
+        objects = client.put(f"{name}/{turn}/put", rng.choice([SMALL, STORED]))
+        objects += client.submit([f"{name}/{turn}/slow"], SMALL, delay=0.6)
+        tasks = [remotes.depend(f"{name}/{turn}/reader", objects, None)]
+        tasks.append(remotes.depend(f"{name}/{turn}/caller", objects[:1], actor))
+        # The actor has to outlive a task that is still waiting to run again.
+        for task in tasks:
+            for _ in range(20):
+                if "ObjectLostError" not in client.error_of(task) or not _after_a_rest():
+                    break
+        if STOPPING.is_set():
+            return
+
+
+def endless(name: str, _rng: Random) -> None:
+    """The nemesis drains the nodes that this task runs on, which must not use up its one retry."""
+    task = remotes.run_for_ever(name)
+    while not STOPPING.wait(1):
+        with contextlib.suppress(treadle.exceptions.ObjectLostError):
+            if treadle.wait([task.ref], timeout=0)[0]:
+                break
+    else:
+        client.cancel(task)
+    client.get([task])
+
+
+def counter(name: str, rng: Random) -> None:
+    restarts, retries = rng.choice([(False, False), (True, False), (True, True)])
+    actor = Handle.create(name, restarts=restarts, retries=retries)
+    failed: list[Named] = []
+    for turn in range(15):
+        other = remotes.spawn(remotes.call, f"{name}/caller{turn}", name, actor.actor)
+        # The first call waits for its input, and the later ones must not overtake it.
+        replies = [actor.count(SMALL, client.submit([f"{name}/input{turn}"], SMALL, delay=0.1))]
+        replies += [actor.count(rng.choice([SMALL, SMALL, STORED])) for _ in range(5)]
+        answered = [client.get([reply]) for reply in replies]
+        client.get([other])
+        # A call that failed stays failed, though the actor is back.
+        failed += [reply for reply, value in zip(replies, answered, strict=True) if not value]
+        for reply in failed[:3]:
+            client.get([reply])
+        if STOPPING.wait(0.4) or not (restarts or any(answered)):
+            return
+
+
+def starting_actor(name: str, _rng: Random) -> None:
+    """Now and then a fault catches it while it starts."""
+    call_until_answered(Handle.create(name, restarts=False, retries=False))
+    STOPPING.wait(1.2)
+
+
+def call_until_answered(actor: Handle) -> None:
+    """Or until it is dead, or has failed once more when the faults are well over."""
+    last = False
+    while (error := client.error_of(actor.count(SMALL))) and "ActorDiedError" not in error and not last:
+        if last := STOPPING.wait(1):
+            time.sleep(HEAL_S + 1)
+    recorder.note("awaited", actor=actor.name)
+
+
+def actor_as_owner(name: str, rng: Random) -> None:
+    """Waits in every way on objects whose owner is an actor, which faults single out."""
+    lender = Handle.create(name, restarts=False, retries=False)
+    for turn in range(8):
+        if STOPPING.is_set() or not (objects := lender.lend(f"{name}/loan{turn}")):
+            break
+        waiters = client.submit([f"{name}/dependent{turn}"], SMALL, objects)
+        waiters.append(remotes.spawn(remotes.borrow, f"{name}/borrower{turn}", objects, 0))
+        client.wait(objects, rng.randint(1, len(objects)))
+        for each in objects + waiters:
+            client.get([each])
+    recorder.note("released", actor=name)
+
+
+def borrowed_reads(name: str, rng: Random) -> None:
+    """Others read what the owner never does, so a cut between them and the copies has to be got round."""
+    plan: dict[str, Any] = {"pure": rng.random() < 0.5, "copies": rng.choice([1, 2])}
+    objects = [client.submit([f"{name}/{index}"], STORED, **plan)[0] for index in range(3)]
+    if client.wait(objects, len(objects)):
+        readers = [remotes.spawn(remotes.hold, f"{name}/borrower{index}", objects, 0) for index in range(2)]
+        client.get(readers + client.submit([f"{name}/dependent"], SMALL, objects))
+    STOPPING.wait(0.5)
+
+
+def many_owners(name: str, rng: Random) -> None:
+    """One task reads a `put` of each of many owners: as its inputs, at once, or after it has held them for a while."""
+    lenders = [Handle.create(f"{name}/lender{index}", restarts=True, retries=True) for index in range(MANY_OWNERS)]
+    for turn in range(40):
+        if STOPPING.wait(0.5):
+            break
+        rng.shuffle(lenders)
+        if objects := remotes.collect(f"{name}/loan{turn}", lenders, rng.choice([SMALL, SMALL, SMALL, STORED])):
+            seconds = rng.choice([0, 0, 0, 2, 9])
+            readers = client.submit([f"{name}/dependent{turn}"], SMALL, objects) if rng.random() < 0.5 else []
+            readers.append(remotes.spawn(remotes.hold, f"{name}/borrower{turn}", objects, seconds))
+            del objects
+            time.sleep(seconds)  # Or the hold would count against this waiter's 30 s.
+            client.get(readers)
+    for lender in lenders:
+        recorder.note("released", actor=lender.name)
+
+
+# A driver has a thread for each row.
+THREADS: list[list[Callable[[str, Random], None]]] = [
+    [shuffle, chain, failure],
+    [nondeterministic, forwarded_refs, nested],
+    [mixed_cpus, stream, racing_outcomes],
+    [held_values],
+    [repeated_reads],
+    [repeated_reads],
+    [counter],
+    [actor_as_owner],
+    [borrowed_reads],
+    [starting_actor],
+    [archive],
+    [returned_puts],
+    [dependents],
+]
+# The driver behind the forwarder has fewer, since all its bytes pass through the nemesis's own process.
+FORWARDED_THREADS: list[list[Callable[[str, Random], None]]] = [
+    [nondeterministic, forwarded_refs, stream],
+    [archive],
+    [dependents],
+]

@@ -1,0 +1,142 @@
+//! One machine of the crowd: a node, the processes attached to it, and counts of what it sends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use treadle_core::node::{Effect, Event, Node};
+use treadle_core::owner::{self, Assignment, Owner};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::task::Job;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::wire;
+
+use super::shuffle;
+
+const TASK_TAKES: Duration = Duration::from_millis(10);
+
+pub struct Host {
+    pub node: Node,
+    pub inbox: Vec<Event>,
+    pub outbox: Vec<(NodeId, Frame)>,
+    pub has_joined: bool,
+    /// Until then it runs, but nothing reaches it or leaves it.
+    pub unreachable_until: Time,
+    pub watched: Vec<NodeId>,
+    /// Those that it has dialled, or that have reached it.
+    pub linked: BTreeSet<NodeId>,
+    pub frames: usize,
+    pub bytes: usize,
+    pub heartbeats: usize,
+    /// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
+    pub task_takes: Duration,
+    member: Arc<Member>,
+    wake_at: Time,
+    processes: BTreeMap<OwnerId, Process>,
+}
+
+struct Process {
+    owner: Owner,
+    /// When it will end, and what it is.
+    running: Option<(Time, Assignment)>,
+}
+
+impl Host {
+    pub fn new(node: Node, member: Arc<Member>) -> Self {
+        let (inbox, outbox, has_joined, unreachable_until, watched, linked, wake_at, processes) = Default::default();
+        let (frames, bytes, heartbeats) = (0, 0, 0);
+        Self {
+            node,
+            inbox,
+            outbox,
+            has_joined,
+            unreachable_until,
+            watched,
+            linked,
+            frames,
+            bytes,
+            heartbeats,
+            task_takes: TASK_TAKES,
+            member,
+            wake_at,
+            processes,
+        }
+    }
+
+    /// Starts it, if this is the first that is asked of it.
+    pub fn driver(&mut self, now: Time) -> &mut Owner {
+        let id = OwnerId::driver(self.member.id, 0);
+        if !self.processes.contains_key(&id) {
+            let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
+            self.attach(Owner::driver(job, self.member.clone(), 0, now));
+        }
+        &mut self.processes.get_mut(&id).expect("it has been started").owner
+    }
+
+    /// A worker that is given no tasks, so that a test can act as one. Starts it likewise.
+    #[cfg(test)]
+    pub fn worker(&mut self, now: Time) -> &mut Owner {
+        let id = OwnerId::worker(self.member.id, 1000);
+        if !self.processes.contains_key(&id) {
+            self.attach(Owner::worker(id, self.member.clone(), 0, now));
+        }
+        &mut self.processes.get_mut(&id).expect("it has been started").owner
+    }
+
+    fn attach(&mut self, owner: Owner) {
+        self.inbox.push(Event::Attached { owner: owner.id(), moves: 0 });
+        self.processes.insert(owner.id(), Process { owner, running: None });
+    }
+
+    pub fn turn(&mut self, now: Time, count_bytes: bool) {
+        for (&id, process) in &mut self.processes {
+            self.inbox.extend(process.turn(now, self.task_takes).map(|frame| Event::Frame { link: id.into(), frame }));
+        }
+        if self.inbox.is_empty() && now < self.wake_at {
+            return;
+        }
+        self.inbox.drain(..).for_each(|event| self.node.handle(now, event));
+        let mut effects = Vec::new();
+        self.wake_at = self.node.poll(now, &mut effects);
+        effects.into_iter().for_each(|effect| self.apply_effect(now, effect, count_bytes));
+    }
+
+    fn apply_effect(&mut self, now: Time, effect: Effect, count_bytes: bool) {
+        match effect {
+            Effect::Send { link: Endpoint::Node(to), frame } => {
+                self.frames += 1;
+                self.bytes += if count_bytes { wire::encode(&frame).head.len() } else { 0 };
+                self.outbox.push((to, frame));
+            }
+            Effect::Send { link: Endpoint::Owner(to), frame } => {
+                self.processes.get_mut(&to).expect("no process ends here").owner.handle(now, frame);
+            }
+            Effect::StartWorker { worker: id, .. } => self.attach(Owner::worker(id, self.member.clone(), 0, now)),
+            Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
+            Effect::TestSpeed { enough } => {
+                self.inbox.push(Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
+            }
+            Effect::Joined => self.has_joined = true,
+            Effect::Forget(node) => _ = self.linked.remove(&node),
+            other => unreachable!("nothing exits, leaves or spills in a crowd: {other:?}"),
+        }
+    }
+}
+
+impl Process {
+    fn turn(&mut self, now: Time, task_takes: Duration) -> impl Iterator<Item = Frame> + use<> {
+        let takes = |task: &Assignment| task_takes * (1 + (task.task.serial * task.task.serial % 7 % 4) as u32);
+        loop {
+            self.running = self.running.take().or_else(|| self.owner.next_task(now).map(|it| (now + takes(&it), it)));
+            let Some((_, task)) = self.running.take_if(|(ends, _)| *ends <= now) else { break };
+            self.owner.finish(now, task.task, shuffle::perform(&task), takes(&task));
+        }
+        let mut effects = Vec::new();
+        while self.owner.poll(now, &mut effects).is_some_and(|again| again <= now) {}
+        effects
+            .into_iter()
+            .filter_map(|effect| if let owner::Effect::Send(frame) = effect { Some(frame) } else { None })
+    }
+}

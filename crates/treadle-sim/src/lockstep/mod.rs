@@ -1,0 +1,164 @@
+//! Hundreds or thousands of the real [`Node`]s in lockstep, so that they can be stepped on several cores. The seeded
+//! world checks promises on a few nodes; this counts what it costs to be one of very many.
+
+#[cfg(test)]
+mod blocked_tasks;
+#[cfg(test)]
+mod borrowing;
+#[cfg(test)]
+mod flood;
+mod growth;
+mod host;
+#[cfg(test)]
+mod partial_partitions;
+mod shuffle;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use treadle_core::node::{Event, Node};
+use treadle_core::protocol::frame::Frame;
+use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
+
+pub use self::growth::{Growth, grow};
+use self::host::Host;
+pub use self::shuffle::{Shuffled, shuffle};
+
+/// Every frame takes this long.
+const STEP: Duration = Duration::from_millis(5);
+const STARTS_PER_STEP: usize = 5;
+const STEPS_PER_HEARTBEAT: usize = (HEARTBEAT_INTERVAL.as_millis() / STEP.as_millis()) as usize;
+const STEPS_PER_MEMBERSHIP_CHECK: usize = 10;
+const REACHED_BY_ALL: usize = 8;
+const TIME_LIMIT: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+struct LockstepCluster {
+    nodes_per_machine: usize,
+    members: Vec<Arc<Member>>,
+    hosts: Vec<Host>,
+    /// What waits for one of its ends to come back: from, to, and the frame.
+    held_up: Vec<(usize, NodeId, Frame)>,
+    /// These hear and reach only the first few machines, among which is the driver's.
+    partly_isolated: Vec<usize>,
+    /// Says which two cannot reach each other, in either order. What they send each other is lost.
+    partition: Option<fn(usize, usize) -> bool>,
+    now: Time,
+    steps: usize,
+    /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
+    count_all_bytes: bool,
+    /// How often a link of the first host has carried anything in a step, in either direction.
+    first_hosts_writes: usize,
+}
+
+impl LockstepCluster {
+    fn start(nodes: usize) -> Self {
+        Self::start_on_machines_of(1, nodes)
+    }
+
+    /// They all join through the first, a thousand a second. Returns when all know all.
+    fn start_on_machines_of(nodes_per_machine: usize, nodes: usize) -> Self {
+        let mut cluster = Self { nodes_per_machine, ..Self::default() };
+        while cluster.hosts.len() < nodes
+            || !cluster.steps.is_multiple_of(STEPS_PER_MEMBERSHIP_CHECK)
+            || !cluster.membership_is_complete()
+        {
+            assert!(cluster.now - Time(0) < TIME_LIMIT, "the roster has not spread");
+            (0..STARTS_PER_STEP.min(nodes - cluster.hosts.len())).for_each(|_| cluster.start_node());
+            cluster.step();
+        }
+        assert!(cluster.hosts.iter().all(|host| host.has_joined), "a node knows everyone, and has not said so");
+        cluster
+    }
+
+    fn start_node(&mut self) {
+        let number = self.hosts.len() as u32;
+        let (machine, nth) = (number / self.nodes_per_machine as u32, number % self.nodes_per_machine as u32);
+        let member = Member {
+            id: NodeId::new(machine, nth.into()),
+            host: format!("machine{machine}"),
+            port: 7400 + 2 * nth as u16,
+            http_port: 7401 + 2 * nth as u16,
+            pid: number,
+            resources: Resources::from_amounts([(CPU, 1.0)]),
+            store_bytes: 1 << 30,
+            memory_limit_bytes: 0,
+            python: Some((3, 11)),
+        };
+        self.members.push(Arc::new(member.clone()));
+        let mut host = Host::new(Node::new(member, number.into(), self.now), self.members[number as usize].clone());
+        host.inbox.push(Event::JoinThrough(self.members[0].clone()));
+        self.hosts.push(host);
+    }
+
+    fn membership_is_complete(&mut self) -> bool {
+        self.hosts.par_iter_mut().all(|host| self.members.iter().rev().all(|it| host.node.member(it.id).is_some()))
+    }
+
+    fn mean(&self, of: fn(&Host) -> usize) -> f64 {
+        self.hosts.iter().map(of).sum::<usize>() as f64 / self.hosts.len() as f64
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        (self.now, self.steps) = (self.now + STEP, self.steps + 1);
+        let away: Vec<bool> = self.hosts.iter().map(|host| self.now < host.unreachable_until).collect();
+        let (partly_isolated, partition, nodes_per_machine) =
+            (self.partly_isolated.clone(), self.partition, self.nodes_per_machine);
+        let is_lost_to =
+            |one: usize, other: usize| away[one] || (other >= REACHED_BY_ALL && partly_isolated.contains(&one));
+        let is_partitioned = |one: usize, other: usize| {
+            partition.is_some_and(|partition| partition(one, other) || partition(other, one))
+        };
+        let connects = |from: usize, to: NodeId| {
+            let to = place(to, nodes_per_machine);
+            !is_lost_to(from, to) && !is_lost_to(to, from) && !is_partitioned(from, to)
+        };
+        self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
+            if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
+                host.heartbeats += host.watched.len();
+                let answered = host.watched.iter().copied().filter(|&node| connects(nth, node));
+                host.inbox.push(Event::Heartbeats(answered.map(|node| (node, Duration::ZERO)).collect()));
+            }
+            host.turn(self.now, self.count_all_bytes || nth == 0);
+        });
+        let mut under_way = mem::take(&mut self.held_up);
+        for (from, host) in self.hosts.iter_mut().enumerate() {
+            host.linked.extend(host.outbox.iter().map(|(to, _)| *to));
+            under_way.extend(host.outbox.drain(..).map(|(to, frame)| (from, to, frame)));
+        }
+        let ends = under_way.iter().map(|(from, to, _)| (*from, place(*to, nodes_per_machine)));
+        self.first_hosts_writes +=
+            ends.filter(|&(from, to)| from == 0 || to == 0).collect::<treadle_core::Set<_>>().len();
+        under_way.retain(|(from, to, _)| !is_partitioned(*from, place(*to, nodes_per_machine)));
+        for (from, to, frame) in under_way {
+            if connects(from, to) { self.deliver(from, to, frame) } else { self.held_up.push((from, to, frame)) }
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: NodeId, frame: Frame) {
+        let (sender, receiver) = (&self.members[from], &mut self.hosts[place(to, self.nodes_per_machine)]);
+        if receiver.linked.insert(sender.id) {
+            receiver.inbox.push(Event::HandshakeCompleted(sender.clone()));
+        }
+        receiver.inbox.push(Event::Frame { link: sender.id.into(), frame });
+    }
+}
+
+/// Where a node is in `hosts`.
+fn place(node: NodeId, nodes_per_machine: usize) -> usize {
+    let nth = node.bits() - NodeId::new(node.machine(), 0).bits();
+    node.machine() as usize * nodes_per_machine + nth as usize
+}

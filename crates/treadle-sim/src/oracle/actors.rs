@@ -1,0 +1,75 @@
+//! An actor has one instance at a time, which takes each caller's calls in order, but for those that may be passed.
+
+use treadle_core::protocol::ids::{Attempt, OwnerId, RecordId};
+use treadle_core::protocol::time::Time;
+use treadle_core::{Map, Set};
+
+use super::Oracle;
+
+#[derive(Debug, Default)]
+pub(super) struct Actor {
+    /// The workers that have run its constructor.
+    instances: Vec<OwnerId>,
+    /// The latest attempt at it. One that was written off may yet run its constructor, but never a call.
+    current: Option<(Attempt, OwnerId)>,
+    /// The calls that the current instance has taken.
+    taken: Set<RecordId>,
+    /// The rank of each caller's latest call on the latest instance.
+    latest_calls: Map<OwnerId, usize>,
+    /// A program killed it, or asked it to exit.
+    pub killed_by_program: bool,
+    /// It has a name, which does not keep it alive, and its creator has dropped the handle that did.
+    pub named_handle_dropped: bool,
+}
+
+impl Oracle {
+    pub fn killed_by_program(&mut self, actor: RecordId) {
+        self.actors.entry(actor).or_default().killed_by_program = true;
+    }
+
+    pub fn named_handle_dropped(&mut self, actor: RecordId) {
+        self.actors.entry(actor).or_default().named_handle_dropped = true;
+    }
+
+    pub(super) fn instance_started(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId) {
+        let actor = self.actors.entry(id).or_default();
+        actor.instances.push(worker);
+        if actor.current < Some((attempt, worker)) {
+            actor.current = Some((attempt, worker));
+            actor.taken.clear();
+            actor.latest_calls.clear();
+        }
+    }
+
+    pub(super) fn method_started(&mut self, call: RecordId, worker: OwnerId) {
+        let task = &self.tasks[&call];
+        let id = task.actor.expect("a method has an actor");
+        let actor = self.actors.entry(id).or_default();
+        let latest = actor.current.map(|(_, worker)| worker);
+        assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
+        // A call that is retried after this instance ran it, or after it raised, has had its turn.
+        if actor.taken.insert(call) && task.raises == 0 && task.interrupted_by.is_empty() {
+            let earlier = actor.latest_calls.get(&call.owner).copied();
+            let may_be_late = task.template.may_be_passed && !task.inputs.is_empty();
+            assert!(
+                may_be_late || earlier < Some(task.submission_index),
+                "an actor took calls out of order: {call:?} on {id:?}"
+            );
+            actor.latest_calls.insert(call.owner, task.submission_index.max(earlier.unwrap_or(0)));
+        }
+    }
+
+    pub(super) fn an_instance_ended_by(&self, id: RecordId, time: Time) -> bool {
+        let mut instances = self.actors.get(&id).into_iter().flat_map(|actor| &actor.instances);
+        instances.any(|&worker| self.lives[&worker.into()].ended.is_some_and(|(at, _)| at <= time))
+    }
+
+    pub(super) fn actor_was_frozen(&self, id: RecordId, time: Time) -> bool {
+        let current = self.actors.get(&id).and_then(|actor| actor.current);
+        current.is_some_and(|(_, worker)| self.was_paused(worker.into(), time))
+    }
+
+    pub(super) fn hosts_an_actor(&self, worker: OwnerId) -> bool {
+        self.actors.values().any(|actor| actor.instances.contains(&worker))
+    }
+}

@@ -1,0 +1,86 @@
+//! The complete list of reasons for which a program may be given an error although it did nothing wrong.
+//!
+//! Each variant is one clause of the list of exceptions in `docs/promises.md`. The ledger accepts an error only by
+//! naming one of them, and counts how often each is used, so that an exception that hides too much shows in a search.
+
+use std::fmt;
+use std::ops::AddAssign;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AllowedError {
+    /// Lost for good (a): every copy was destroyed or damaged before a repair was due.
+    DestroyedBeforeRepairWasDue,
+    /// Lost for good (b): the user asked for one copy.
+    OneCopyByChoice,
+    /// Lost for good (b): there was one copy because no second node could be reached.
+    NoSecondNode,
+    /// Lost for good (c): the driver exited, or was silent to every node for an hour.
+    JobEnded,
+    /// Lost for good (d): the owner died, and no living caller had acknowledged the record.
+    OwnerDiedWithoutHeir,
+    /// Not final: a partition, packet loss or a pause keeps the owner out of the reader's reach.
+    OwnerOutOfReach,
+    /// Not final: a partition, packet loss, a pause or a failing disk keeps every copy out of reach.
+    CopiesOutOfReach,
+    /// Not final: the object is being computed again, and that is slow.
+    SlowRerun,
+    /// A task with no retry left failed, because its process died or was given up on, or its code met a lost error.
+    NoRetryLeft,
+    /// An actor's call was in flight when the actor's process died or was given up on.
+    ActorCallInFlight,
+    /// An actor's state died with its process or its owner.
+    ActorStateHasNoCopy,
+    /// Memory and disk were exhausted.
+    NoRoom,
+    /// A borrower was silent to the owner for an hour.
+    BorrowerSilentForAnHour,
+}
+
+impl AllowedError {
+    const ALL: [Self; 13] = [
+        Self::DestroyedBeforeRepairWasDue,
+        Self::OneCopyByChoice,
+        Self::NoSecondNode,
+        Self::JobEnded,
+        Self::OwnerDiedWithoutHeir,
+        Self::OwnerOutOfReach,
+        Self::CopiesOutOfReach,
+        Self::SlowRerun,
+        Self::NoRetryLeft,
+        Self::ActorCallInFlight,
+        Self::ActorStateHasNoCopy,
+        Self::NoRoom,
+        Self::BorrowerSilentForAnHour,
+    ];
+
+    /// Whether the error may last. If not, the object must be readable again once every fault has healed.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::OwnerOutOfReach | Self::CopiesOutOfReach | Self::SlowRerun)
+    }
+}
+
+/// How many errors each exception has excused.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct AllowedErrorCounts([u64; AllowedError::ALL.len()]);
+
+impl AllowedErrorCounts {
+    pub(super) fn count(&mut self, allowed_error: AllowedError) {
+        self.0[allowed_error as usize] += 1;
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (AllowedError, u64)> {
+        AllowedError::ALL.into_iter().map(|allowed_error| (allowed_error, self.0[allowed_error as usize]))
+    }
+}
+
+impl AddAssign for AllowedErrorCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(total, more)| *total += more);
+    }
+}
+
+impl fmt::Debug for AllowedErrorCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.iter().filter(|&(_, count)| count > 0)).finish()
+    }
+}

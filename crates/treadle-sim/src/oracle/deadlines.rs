@@ -1,0 +1,182 @@
+//! Nobody waits for ever, and nobody waits more than 30 s for what a fault has put out of reach.
+//!
+//! The 30 s run from that fault, or from the start of the wait if that came later. Other faults do not restart them,
+//! and only a pause of the waiter's own process stops them.
+
+use std::time::Duration;
+
+use treadle_core::Set;
+use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Strategy};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
+
+use super::Oracle;
+use super::reachability::{Outage, Period};
+use super::tasks::{Run, Task};
+
+/// A thread that is blocked on its owner.
+#[derive(Clone, Debug)]
+pub struct Waiter {
+    pub since: Time,
+    pub objects: Vec<ObjectId>,
+    /// Whether the loss of any one object ends the wait.
+    pub needs_all: bool,
+}
+
+impl Oracle {
+    pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
+        if self.now - waiter.since <= PROMISED_LIMIT || self.job_has_ended(reader) && !reader.is_driver() {
+            return;
+        }
+        let period = self.last_thirty_seconds_of(reader);
+        if period.from <= waiter.since {
+            return;
+        }
+        let awake = || self.moments(period).filter(|&time| !self.was_paused(reader.into(), time));
+        let is_blocked =
+            |&object: &ObjectId| awake().all(|time| self.cannot_be_made(reader, object, time, &mut Set::default()));
+        let blocked = waiter.objects.iter().find(|object| waiter.needs_all && is_blocked(object));
+        assert!(blocked.is_none(), "a waiter was not told of a loss in 30 s: {reader:?} {blocked:?} {waiter:?}");
+
+        // With several objects, a second fault may have struck one that was still being read.
+        let is_ready = |&object: &ObjectId| {
+            self.was_saved(object.record, period.from) || self.ready_since(object).is_some_and(|at| at < period.from)
+        };
+        let is_newly_hit = |&object: &ObjectId| {
+            let mut states = awake().map(|time| self.is_unreadable(reader, object, time));
+            states.any(|unreadable| !unreadable) && states.any(|unreadable| unreadable)
+        };
+        let all_ready = !waiter.objects.is_empty() && waiter.objects.iter().all(is_ready);
+        let overdue = all_ready && !waiter.objects.iter().any(is_newly_hit);
+        assert!(!overdue, "a reader of ready objects had no answer in 30 s: {reader:?} {waiter:?}");
+
+        let has_stalled = self.last_activity.max(self.last_fault) < period.from;
+        let has_lost_nothing = || self.awaited_tasks(waiter, period).iter().any(|&id| self.cannot_run_yet(id, period));
+        assert!(!has_stalled || has_lost_nothing(), "no progress: {reader:?} {waiter:?}");
+    }
+
+    /// A waiter has just been told that this one of its objects is lost.
+    pub(super) fn check_was_told_in_time(&self, reader: OwnerId, waiter: &Waiter, object: ObjectId) {
+        // While it waited for other objects, a fault may have struck the owner of this one, which had been readable.
+        let is_in_reach = |&time: &Time| {
+            !self.obstructed(reader.into(), object.record.owner.into(), time)
+                && !self.is_unreadable(reader, object, time)
+        };
+        let has_others = waiter.objects.iter().any(|other| *other != object) && self.was_saved(object.record, self.now);
+        let moments: Vec<Time> = self.moments(Period { from: waiter.since, until: self.now }).collect();
+        let last_good = moments.windows(2).rfind(|pair| has_others && is_in_reach(&pair[0])).map(|pair| pair[1]);
+        let since = last_good.filter(|&at| at < self.now).unwrap_or(waiter.since);
+        self.check_not_overdue(reader, &Waiter { since, objects: vec![object], needs_all: true });
+    }
+
+    /// The shortest period up to now in which this process has run for 30 s.
+    fn last_thirty_seconds_of(&self, process: OwnerId) -> Period {
+        let mut period = Period { from: self.now.earlier_by(PROMISED_LIMIT), until: self.now };
+        loop {
+            let running = self.time_while(period, |time| !self.was_paused(process.into(), time));
+            let short_by = PROMISED_LIMIT.saturating_sub(running);
+            if short_by == Duration::ZERO || period.from == Time(0) {
+                return period;
+            }
+            let pauses = self.outages.iter().filter(|(it, outage)| {
+                let is_its_own = matches!(outage, Outage::Pause(endpoints) if endpoints.contains(&process.into()));
+                is_its_own && it.from < period.from && period.from <= it.until
+            });
+            period.from = pauses.map(|(it, _)| it.from).min().unwrap_or(period.from).earlier_by(short_by);
+        }
+    }
+
+    /// Whether an object was not yet ready, and its owner, its actor or something that its task needed was cut off.
+    fn cannot_be_made(&self, waiter: OwnerId, object: ObjectId, time: Time, visited: &mut Set<RecordId>) -> bool {
+        let record = object.record;
+        let is_ready = self.was_saved(record, self.now) || self.ready_since(object).is_some();
+        if is_ready || !visited.insert(record) {
+            return false;
+        }
+        self.disconnected(waiter.into(), record.owner.into(), time)
+            || self.tasks.get(&record.task()).is_some_and(|task| {
+                let is_missing = |input: ObjectId| {
+                    self.cannot_be_made(record.owner, input, time, visited)
+                        || self.has_no_replica_in_reach(record.owner, input, time)
+                };
+                task.actor.is_some_and(|actor| self.actor_is_unreachable(record.owner, actor, time))
+                    || self.needed_to_go_on(task, time).into_iter().any(is_missing)
+            })
+    }
+
+    /// Nothing while a worker may be running the task. Otherwise its inputs and, if it is parked, what interrupted it.
+    fn needed_to_go_on(&self, task: &Task, time: Time) -> Vec<ObjectId> {
+        let runs = || task.runs.iter().filter(|run| run.since <= time);
+        let interruption = |run: &Run| run.interruption.filter(|&(asked, _)| asked <= time).map(|(_, object)| object);
+        if runs().any(|run| interruption(run).is_none() && self.was_alive(run.worker.into(), time)) {
+            return Vec::new();
+        }
+        task.inputs.iter().copied().chain(runs().next_back().and_then(interruption)).collect()
+    }
+
+    /// Whether the actor's process was frozen, or its owner or its node was cut off from the caller or from each other.
+    fn actor_is_unreachable(&self, caller: OwnerId, actor: RecordId, time: Time) -> bool {
+        let (caller, owner) = (Endpoint::from(caller), Endpoint::from(actor.owner));
+        let host = self.tasks.get(&actor).and_then(|task| task.attempts.iter().rfind(|it| it.sent_at <= time));
+        let is_unreachable =
+            |host: Endpoint| self.disconnected(caller, host, time) || self.disconnected(owner, host, time);
+        self.was_alive(owner, time)
+            && (self.disconnected(caller, owner, time)
+                || self.actor_was_frozen(actor, time)
+                || host.is_some_and(|host| is_unreachable(host.node.into())))
+    }
+
+    /// Damage is found only by a read, so this counts only replicas that went with their nodes or are cut off.
+    fn has_no_replica_in_reach(&self, process: OwnerId, object: ObjectId, time: Time) -> bool {
+        let is_unreachable = |node: Endpoint| self.disconnected(process.into(), node, time);
+        let replicas = self.replicas(object, time).filter(|_| self.was_saved(object.record, time));
+        replicas.is_some_and(|all| all.iter().all(|it| is_unreachable(it.node.into())))
+            && !self.was_ever_damaged(object)
+    }
+
+    pub(super) fn is_unreadable(&self, reader: OwnerId, object: ObjectId, time: Time) -> bool {
+        match self.replicas(object, time) {
+            Some(replicas) => replicas.iter().all(|replica| self.is_out_of_reach(reader.into(), replica, time)),
+            None => self.obstructed(reader.into(), object.record.owner.into(), time),
+        }
+    }
+
+    /// The unfinished tasks that a waiter waits for, directly or through other tasks, with the actors that they call.
+    fn awaited_tasks(&self, waiter: &Waiter, period: Period) -> Set<RecordId> {
+        let is_open =
+            |id: RecordId| !self.was_saved(id, period.from) && self.failed_at(id).is_none_or(|at| at > period.from);
+        let (mut found, mut to_visit) = (Set::default(), waiter.objects.clone());
+        while let Some(id) = to_visit.pop().map(|object| object.record.task()) {
+            let Some(task) = self.tasks.get(&id) else { continue };
+            if (is_open(id) || task.template.kind == Kind::Actor) && found.insert(id) {
+                // A call also waits for the calls that its actor is running.
+                let is_ahead = |other| other == id || task.actor.is_some() && self.tasks[&other].actor == task.actor;
+                to_visit.extend(self.awaited_by_tasks.iter().filter(|(by, _)| is_ahead(*by)).map(|(_, it)| *it));
+                to_visit.extend(self.needed_to_go_on(task, self.now));
+                to_visit.extend(self.earlier_calls(id).chain(task.actor).map(|record| record.object(0)));
+            }
+        }
+        found
+    }
+
+    /// A task that no node can run yet has lost nothing. A call is never such a task, though its constructor may be.
+    pub(super) fn cannot_run_yet(&self, id: RecordId, period: Period) -> bool {
+        let (task, owner) = (&self.tasks[&id], Endpoint::from(id.owner));
+        let cannot_run = |time| {
+            let is_pinned = matches!(task.template.strategy, Strategy::OnNode { node, soft: false }
+                if self.obstructed(owner, node.into(), time) && !self.death_is_known(node));
+            let has_a_bad_disk = self.outages_at(time).any(|it| matches!(it, Outage::DiskFailing(_)));
+            let nodes = self.nodes_with_room(owner, time).count();
+            self.was_alive(owner, time) && (is_pinned || nodes < if has_a_bad_disk { 2 } else { 1 })
+        };
+        task.template.kind != Kind::Method && self.moments(period).any(cannot_run)
+    }
+
+    /// Whether another node has long had the address of this one, which proves that it is dead.
+    fn death_is_known(&self, node: NodeId) -> bool {
+        let (life, long_ago) = (&self.lives[&node.into()], self.now.earlier_by(PROMISED_LIMIT * 2));
+        let mut others = self.nodes.iter().map(|&other| &self.lives[&other.into()]);
+        others.any(|other| other.site == life.site && other.born > life.born && other.born < long_ago)
+    }
+}

@@ -1,0 +1,183 @@
+//! Faults cost time, never a right answer: every error must be the program's own doing, or fall under an [`AllowedError`].
+
+use std::sync::Arc;
+
+use treadle_core::protocol::failure::{Failure, Loss};
+use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::Strategy;
+use treadle_core::protocol::wire;
+
+use super::allowed_errors::AllowedError;
+use super::diagnosis::POSSIBLY_DANGLING;
+use super::losses::Reader;
+use super::reachability::{HEALING_TIME, Period};
+use super::tasks::Task;
+use super::{End, Oracle};
+
+/// An error that a program has been given, which is judged once the world has looked at the stores and owners.
+#[derive(Debug)]
+pub(super) struct ErrorSeen {
+    pub reader: OwnerId,
+    pub object: ObjectId,
+    pub failure: Arc<Failure>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Justification {
+    /// The program raised, cancelled, set a timeout, killed an actor or tied a task to a node that is gone.
+    ProgramAskedForIt,
+    Allowed(AllowedError),
+}
+
+use Justification::{Allowed, ProgramAskedForIt};
+
+impl Oracle {
+    pub fn has_errors_to_judge(&self) -> bool {
+        !self.errors_to_judge.is_empty()
+    }
+
+    pub fn judge_errors(&mut self) {
+        for error in std::mem::take(&mut self.errors_to_judge) {
+            match self.justify(&error) {
+                Some(ProgramAskedForIt) => {}
+                Some(Allowed(allowed_error)) => {
+                    self.stats.allowed_errors.count(allowed_error);
+                    self.to_read_again.extend((!allowed_error.is_final()).then_some(error.object));
+                }
+                None => panic!("{}", self.diagnose(&error)),
+            }
+        }
+    }
+
+    /// An owner has freed an object to which `borrower` still had a ref.
+    pub fn check_may_have_been_freed(&self, borrower: OwnerId, object: ObjectId) {
+        let which = if self.possibly_dangling.contains(&object.record) { POSSIBLY_DANGLING } else { "a ref" };
+        assert!(
+            self.justify_freeing(borrower, object).is_some(),
+            "freed early, {which}: {object:?}, held by {borrower:?}"
+        );
+    }
+
+    fn justify_freeing(&self, borrower: OwnerId, object: ObjectId) -> Option<Justification> {
+        if self.job_has_ended(borrower) {
+            Some(Allowed(AllowedError::JobEnded))
+        } else if self.actors.get(&object.record).is_some_and(|actor| actor.named_handle_dropped) {
+            Some(ProgramAskedForIt)
+        } else {
+            self.borrower_was_silent_for_an_hour(borrower, object)
+                .then_some(Allowed(AllowedError::BorrowerSilentForAnHour))
+        }
+    }
+
+    fn justify(&self, &ErrorSeen { reader, object, ref failure }: &ErrorSeen) -> Option<Justification> {
+        if self.job_has_ended(reader) {
+            return Some(Allowed(AllowedError::JobEnded));
+        }
+        // A task passes on the failure of its input, so the cause may lie with any task that the object depends on.
+        let ancestry = if failure.is_transient() { self.waited_for_by(object) } else { self.ancestry(object) };
+        let ids = || ancestry.iter().map(|object| object.record.task());
+        let mut tasks = ids().filter_map(|id| Some((id, self.tasks.get(&id)?)));
+        let depends_on = |record: RecordId| ids().any(|id| id == record.task());
+        match **failure {
+            Failure::Raised(ref error) => {
+                let raiser: RecordId = wire::from_bytes(error).expect("an exception arrives as it was raised");
+                let (id, task) = tasks.find(|&(id, _)| id == raiser)?;
+                if task.raises == 0 {
+                    // All that it raised was an error that is not final, which is not its outcome while it may be retried.
+                    let is_last = !self.has_retry_left(id) || self.cancels_of(id).next().is_some();
+                    return (is_last && !task.interrupted_by.is_empty()).then_some(Allowed(AllowedError::NoRetryLeft));
+                }
+                let is_due_a_retry =
+                    task.is_flaky && self.cancels_of(id).next().is_none() && !self.used_every_retry(id);
+                (!is_due_a_retry).then_some(ProgramAskedForIt)
+            }
+            Failure::Cancelled { .. } => {
+                tasks.any(|(id, _)| self.cancels_of(id).next().is_some()).then_some(ProgramAskedForIt)
+            }
+            Failure::TimedOut(limit) => {
+                tasks.any(|(_, task)| task.template.timeout == Some(limit)).then_some(ProgramAskedForIt)
+            }
+            Failure::EndOfStream => {
+                let items = self.tasks[&object.record.task()].items;
+                items.is_some_and(|items| object.record.item > items).then_some(ProgramAskedForIt)
+            }
+            Failure::Unschedulable { .. } => {
+                tasks.any(|(_, task)| self.lost_its_node(task)).then_some(ProgramAskedForIt)
+            }
+            Failure::WorkerCrashed { .. } | Failure::NodeDied(_) => {
+                tasks.any(|(id, _)| self.died_with_no_retry_left(id)).then_some(Allowed(AllowedError::NoRetryLeft))
+            }
+            Failure::NoRoom { .. } => {
+                ancestry.iter().any(|&it| self.found_no_room(it)).then_some(Allowed(AllowedError::NoRoom))
+            }
+            Failure::ActorDied { actor, .. } => self.justify_actor_death(actor).filter(|_| depends_on(actor)),
+            Failure::ActorUnavailable { actor, .. } => {
+                let was_hit = tasks.any(|(id, task)| task.actor == Some(actor) && self.call_met_a_fault(id, actor));
+                let in_flight = was_hit.then_some(Allowed(AllowedError::ActorCallInFlight));
+                in_flight.or_else(|| self.justify_actor_death(actor)).filter(|_| depends_on(actor))
+            }
+            Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
+            Failure::Lost { object: named, cause } => {
+                // What was rightly freed may be reported by what followed: its copies went, or its owner was retired.
+                let was_retired =
+                    self.lives[&named.record.owner.into()].ended.is_some_and(|(_, end)| end == End::Requested);
+                let freed = || {
+                    (matches!(cause, Loss::Freed | Loss::NoCopy) || was_retired)
+                        .then(|| self.justify_freeing(reader, named))?
+                };
+                // An error that calls itself final needs an exception that is final.
+                self.justify_loss(Reader::Process(reader), object, Period::leading_to(self.now))
+                    .filter(|allowed_error| allowed_error.is_final() || !cause.is_final())
+                    .map(Allowed)
+                    .or_else(freed)
+            }
+        }
+    }
+
+    fn found_no_room(&self, object: ObjectId) -> bool {
+        if let Some(put) = self.puts.get(&object) {
+            let until = self.failed_at(object.record).unwrap_or(self.now);
+            return self.had_too_little_room(
+                object.record.owner.into(),
+                Period { from: put.at.earlier_by(HEALING_TIME), until },
+            );
+        }
+        let id = object.record.task();
+        let attempts = self.tasks.get(&id).into_iter().flat_map(|task| &task.attempts);
+        attempts.into_iter().any(|attempt| self.had_too_little_room(attempt.node.into(), self.life_of(id)))
+    }
+
+    /// A node that is only silent may come back, so a task that is tied to it has lost nothing.
+    fn lost_its_node(&self, task: &Task) -> bool {
+        let Strategy::OnNode { node, soft: false } = task.template.strategy else { return false };
+        let life = &self.lives[&node.into()];
+        life.ended.is_some() || life.draining_since.is_some()
+    }
+
+    fn justify_actor_death(&self, id: RecordId) -> Option<Justification> {
+        let constructor = self.tasks.get(&id);
+        let has_failed_input = |task: &Task| {
+            let is_outcome =
+                |input: &ObjectId| !self.was_saved(input.record, self.now) && !self.could_be_a_loss(*input);
+            task.inputs.iter().any(is_outcome)
+        };
+        if self.actors.get(&id).is_some_and(|actor| actor.killed_by_program || actor.named_handle_dropped)
+            || constructor.is_some_and(|task| {
+                task.raises > 0
+                    || has_failed_input(task)
+                    || task.template.retries == 0 && !task.interrupted_by.is_empty()
+            })
+        {
+            return Some(ProgramAskedForIt);
+        }
+        if self.owner_died_without_heir(id.object(0)) || self.actor_died_for_good(id) {
+            return Some(Allowed(AllowedError::ActorStateHasNoCopy));
+        }
+        let by_input = self.justify_lost_input(id).filter(|allowed_error| allowed_error.is_final()).map(Allowed);
+        by_input.or_else(|| self.justify_freeing(id.owner, id.object(0)))
+    }
+
+    fn could_be_a_loss(&self, object: ObjectId) -> bool {
+        self.records.get(&object.record).is_some_and(|history| history.failure_is_a_loss)
+    }
+}

@@ -1,0 +1,70 @@
+//! Which callers have acknowledged the record of a ref that a task returned, so that it must outlive its owner.
+
+use treadle_core::protocol::ids::{ObjectId, OwnerId};
+use treadle_core::protocol::time::Time;
+
+use super::Oracle;
+use super::reachability::{HEALING_TIME, Period};
+
+/// One ref inside one attempt's result.
+#[derive(Debug)]
+pub(super) struct ReturnedRef {
+    result: ObjectId,
+    stamp: u64,
+    worker: OwnerId,
+    /// Whether the ref's object was saved before the task returned, so that its record went with the result.
+    was_saved: bool,
+    /// When a reader first got this result with the ref inside, which shows that the caller had acknowledged it.
+    read_at: Option<Time>,
+}
+
+impl Oracle {
+    pub fn returned(&mut self, worker: OwnerId, result: ObjectId, stamp: u64, object: ObjectId, was_saved: bool) {
+        let returned = ReturnedRef { result, stamp, worker, was_saved, read_at: None };
+        self.returned.entry(object).or_default().push(returned);
+    }
+
+    pub(super) fn read_returned_ref(&mut self, result: ObjectId, stamp: u64, object: ObjectId) {
+        let accepted_worker = self.accepted_piece(result, self.now).and_then(|(attempt_id, _)| {
+            let runs = &self.tasks.get(&result.record.task())?.runs;
+            runs.iter().rfind(|run| run.attempt == attempt_id.attempt).map(|run| run.worker)
+        });
+        let all = self.returned.get_mut(&object).into_iter().flatten();
+        let all = all.filter(|returned| accepted_worker.is_none_or(|worker| worker == returned.worker));
+        let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
+        // Attempts that are deterministic have the same stamp, so a small result does not say which worker's was accepted.
+        if alike.iter().all(|returned| returned.worker == alike[0].worker) {
+            alike.into_iter().for_each(|returned| _ = returned.read_at.get_or_insert(self.now));
+        }
+    }
+
+    /// The callers, living or dead, to which the object's creator returned it.
+    pub(super) fn callers_given(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
+        self.returned.get(&object).into_iter().flatten().map(|returned| returned.result.record.owner)
+    }
+
+    /// The living callers that had certainly acknowledged the record before its owner died.
+    pub(super) fn heirs(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
+        let creator = object.record.owner;
+        let died = self.lives[&creator.into()].ended.map_or(self.now, |(time, _)| time);
+        let is_acknowledged = move |returned: &&ReturnedRef| {
+            let caller = returned.result.record.owner;
+            // A record that was saved after the result needs a message of its own, a clear way for it, and a node for a copy.
+            let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
+            let is_alone = |time| self.nodes.len() > 1 && self.nodes_with_room(creator.into(), time).count() < 2;
+            let is_clear = |period: Period| {
+                let is_held_up = |time| self.obstructed(creator.into(), caller.into(), time) || is_alone(time);
+                !self.moments(period).any(is_held_up)
+            };
+            let followed = |read_at: Time| {
+                let saved_at = self.records.get(&object.record).and_then(|history| history.saved_at);
+                saved_at.map(|at| at.max(read_at)).filter(|&from| from <= last.from).is_some_and(|from| {
+                    is_clear(last) || is_clear(Period { from, until: last.until.min(from + HEALING_TIME * 2) })
+                })
+            };
+            returned.worker == creator && returned.read_at.is_some_and(|at| returned.was_saved || followed(at))
+        };
+        let acknowledged = self.returned.get(&object).into_iter().flatten().filter(is_acknowledged);
+        acknowledged.map(|returned| returned.result.record.owner).filter(|&caller| self.is_alive(caller.into()))
+    }
+}

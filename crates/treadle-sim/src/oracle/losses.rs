@@ -1,0 +1,236 @@
+//! Whether a lost error is allowed, judged by what really happened to the object and not by the cause that it names.
+
+use std::time::Duration;
+
+use treadle_core::Set;
+use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Returns, Strategy};
+use treadle_core::protocol::time::Time;
+
+use super::allowed_errors::AllowedError;
+use super::reachability::Period;
+use super::replicas::Replica;
+use super::tasks::{Dispatch, Run};
+use super::{End, Oracle};
+
+/// The world looks at owners once a second, so it may see a failure this much after it was recorded.
+const SEEN_LATE_BY: Duration = Duration::from_secs(1);
+
+/// Who was trying to read an object.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Reader {
+    Process(OwnerId),
+    /// A task reads through its owner, and through the node to which it was last sent.
+    Task(RecordId),
+}
+
+impl Oracle {
+    /// The exception that allows `reader` to be told, at the end of `period`, that `object` is lost.
+    pub(super) fn justify_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<AllowedError> {
+        self.search_for_loss(reader, object, period, &mut Set::default())
+    }
+
+    fn search_for_loss(
+        &self,
+        reader: Reader,
+        object: ObjectId,
+        period: Period,
+        visited: &mut Set<(RecordId, u64)>,
+    ) -> Option<AllowedError> {
+        let is_actor = self.tasks.get(&object.record).is_some_and(|task| task.template.kind == Kind::Actor);
+        let needs_inputs = is_actor || !self.was_saved(object.record, period.from);
+        let own =
+            || self.justify_final_loss(object, period).or_else(|| self.justify_transient_loss(reader, object, period));
+        let host = || is_actor.then(|| self.justify_silent_actor(reader, object.record, period))?;
+        let found = own().into_iter().chain(host()).max_by_key(|it| it.is_final());
+        if found.is_some_and(AllowedError::is_final) || !needs_inputs {
+            return found;
+        }
+        self.search_inputs(object.record.task(), period, visited)
+            .into_iter()
+            .chain(found)
+            .max_by_key(|it| it.is_final())
+    }
+
+    /// An actor's process is the only copy of its state, and it takes calls only while its node reaches its owner.
+    fn justify_silent_actor(&self, reader: Reader, actor: RecordId, period: Period) -> Option<AllowedError> {
+        if self.actor_died_for_good(actor) {
+            return Some(AllowedError::ActorStateHasNoCopy);
+        }
+        let is_silent = |time| {
+            let host = self.tasks[&actor].attempts.iter().rfind(|attempt| attempt.sent_at <= time);
+            let mut endpoints = self.endpoints_reading(reader, period, time).into_iter().chain([actor.owner.into()]);
+            self.actor_was_frozen(actor, time)
+                || host.is_some_and(|host| self.may_wait_for_frozen_worker(actor, host, time))
+                || host.is_some_and(|host| endpoints.any(|endpoint| self.obstructed(endpoint, host.node.into(), time)))
+        };
+        self.moments(period).any(is_silent).then_some(AllowedError::CopiesOutOfReach)
+    }
+
+    /// Until a worker takes a constructor up, the ledger does not know which of its node's workers was given it.
+    fn may_wait_for_frozen_worker(&self, actor: RecordId, attempt: &Dispatch, time: Time) -> bool {
+        let was_received = self.tasks[&actor].runs.iter().any(|run| attempt.sent_at <= run.since && run.since <= time);
+        let is_idle = |worker: OwnerId| {
+            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker == worker);
+            !runs.any(|run| run.since <= time && run.until.is_none_or(|until| time < until))
+        };
+        !was_received && self.frozen_workers(attempt.node, time).any(is_idle)
+    }
+
+    /// The exception under which a task could not run because one of its inputs was lost.
+    pub(super) fn justify_lost_input(&self, task: RecordId) -> Option<AllowedError> {
+        self.search_inputs(task, Period::leading_to(self.now), &mut Set::default())
+    }
+
+    fn search_inputs(&self, id: RecordId, period: Period, visited: &mut Set<(RecordId, u64)>) -> Option<AllowedError> {
+        let task = self.tasks.get(&id).filter(|_| visited.insert((id, period.until.0)))?;
+        let inputs = || task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0)));
+        let mut search = |period| {
+            inputs()
+                .filter_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited))
+                .max_by_key(|it| it.is_final())
+        };
+        let when_it_failed = match self.failed_at(id) {
+            Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
+            None => self.life_of(id),
+        };
+        // An input that is only out of reach blocks a task, even one with no retry. Only a final loss becomes its outcome.
+        let by_input = [search(period), search(when_it_failed).filter(|it| it.is_final())]
+            .into_iter()
+            .flatten()
+            .max_by_key(|it| it.is_final());
+        // These hold a task up only for as long as they are themselves held up, and never become its outcome.
+        let mut others = self.earlier_calls(id).map(|call| call.object(0)).chain(task.interrupted_by.iter().copied());
+        by_input.or_else(|| others.find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited)))
+    }
+
+    fn justify_final_loss(&self, object: ObjectId, period: Period) -> Option<AllowedError> {
+        if self.owner_died_without_heir(object) {
+            return Some(AllowedError::OwnerDiedWithoutHeir);
+        }
+        let destroyed = [period.from, period.until].into_iter().find_map(|time| self.allowed_destruction(object, time));
+        destroyed.filter(|_| !self.can_surely_be_recomputed(object.record))
+    }
+
+    /// A worker that owns live futures is never retired, so that is no excuse, unless it left them to an heir that died.
+    pub(super) fn owner_died_without_heir(&self, object: ObjectId) -> bool {
+        let died = |owner: OwnerId| self.lives[&owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
+        let owner = object.record.owner;
+        let is_gone = died(owner) || !self.is_alive(owner.into()) && self.callers_given(object).any(died);
+        is_gone && self.heirs(object).next().is_none()
+    }
+
+    fn justify_transient_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<AllowedError> {
+        let at = |time| {
+            let owners: Vec<Endpoint> = self.owners(object, time).map(Endpoint::from).collect();
+            // An owner that moves as a partition heals is out of reach until the links to its new node are dialled again.
+            let new_hosts: Vec<Endpoint> = self
+                .owners(object, time)
+                .filter_map(|owner| self.moved_to(owner, period))
+                .map(Endpoint::from)
+                .filter(|&node| self.was_alive(node, time))
+                .collect();
+            let readers = self.endpoints_reading(reader, period, time);
+            let is_unreachable = |&reader: &Endpoint| {
+                // A process that has no node cannot be sent even the results of its own tasks.
+                let awaits_own = owners == [reader] && !self.was_saved(object.record, time);
+                awaits_own && self.had_no_node(reader, time)
+                    || owners.iter().chain(&new_hosts).any(|&it| self.obstructed(reader, it, time))
+            };
+            if readers.iter().any(is_unreachable) {
+                return Some(AllowedError::OwnerOutOfReach);
+            }
+            // It is the owner that says where the replicas are, so its reach counts as well as the reader's.
+            let replicas = self.replicas(object, time)?;
+            let reaches_none =
+                |&endpoint: &Endpoint| replicas.iter().all(|it| self.is_out_of_reach(endpoint, it, time));
+            if !replicas.is_empty() && readers.iter().chain(&owners).any(reaches_none) {
+                return Some(AllowedError::CopiesOutOfReach);
+            }
+            (replicas.is_empty() && self.may_be_rerunning(object, time)).then_some(AllowedError::SlowRerun)
+        };
+        self.moments(period).find_map(at)
+    }
+
+    pub(super) fn is_out_of_reach(&self, endpoint: Endpoint, replica: &Replica, time: Time) -> bool {
+        self.obstructed(endpoint, replica.node.into(), time)
+            || replica.on_disk && !self.could_read_its_disk(replica.node, time)
+    }
+
+    /// The object's creator while it lived. If it has since ended, also its callers and the job's driver, provided that
+    /// it returned the ref or handed its records over as it retired.
+    fn owners(&self, object: ObjectId, time: Time) -> impl Iterator<Item = OwnerId> {
+        let creator = object.record.owner;
+        let end = self.lives[&creator.into()].ended.map(|(_, end)| end);
+        let with_driver = |caller: OwnerId| [Some(caller), self.driver_of(caller)].into_iter().flatten();
+        let heirs = self.callers_given(object).flat_map(with_driver).filter(move |_| end.is_some());
+        let by_handover = self.driver_of(creator).filter(|_| end == Some(End::Requested));
+        heirs.chain(by_handover).chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
+    }
+
+    /// A process or an attempt takes its node's verdicts. So a node that it came to later in `period` counts too.
+    fn endpoints_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Endpoint> {
+        let (process, sent_to) = match reader {
+            Reader::Process(process) => (process, Vec::new()),
+            Reader::Task(id) => {
+                let attempts = &self.tasks[&id].attempts;
+                let latest = attempts.iter().rfind(|attempt| attempt.sent_at <= time);
+                let later = attempts.iter().filter(|attempt| time < attempt.sent_at && attempt.sent_at <= period.until);
+                (id.owner, latest.into_iter().chain(later).map(|attempt| attempt.node).collect())
+            }
+        };
+        let new_node =
+            if self.was_alive(process.into(), time) { self.moved_to(process, period) } else { Some(process.home) };
+        let nodes = sent_to.into_iter().chain(new_node).map(Endpoint::from);
+        nodes.chain([process.into()]).filter(|&endpoint| self.was_alive(endpoint, time)).collect()
+    }
+
+    fn moved_to(&self, process: OwnerId, period: Period) -> Option<NodeId> {
+        Some(self.node_of(process, period.until)).filter(|&node| node != self.node_of(process, period.from))
+    }
+
+    /// Whether the object was to be made again, and that work was under way or had a reason to wait.
+    fn may_be_rerunning(&self, object: ObjectId, time: Time) -> bool {
+        let record = object.record;
+        // An input that was simply freed, once its task had failed, has no replica either, and is not being made again.
+        let is_wanted = |task: &super::Task| {
+            self.was_destroyed(object) || task.attempts.last().is_some_and(|last| self.was_saved(record, last.sent_at))
+        };
+        let may_rerun = |task: &super::Task| task.template.kind == Kind::Function && task.template.retries > 0;
+        self.tasks.get(&record.task()).is_some_and(|task| may_rerun(task) && is_wanted(task))
+            && self.is_alive(record.owner.into())
+            && self.ancestry(object).into_iter().any(|it| self.holds_up_a_rerun(record.owner, it, time))
+    }
+
+    /// For an object in a rerun's ancestry: whether it was out of reach, or had no replica and its own task had been
+    /// sent out again, could run nowhere, or found every node busy.
+    fn holds_up_a_rerun(&self, owner: OwnerId, object: ObjectId, time: Time) -> bool {
+        let id = object.record.task();
+        if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != owner {
+            return self.is_unreadable(owner, object, time);
+        }
+        let Some(task) = self.tasks.get(&id) else { return false };
+        let saved_at = self.last_saved_at(object.record, time);
+        let is_busy = |node: NodeId| {
+            let is_running = |run: &Run| run.since <= time && run.until.is_none_or(|until| time <= until);
+            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker.home == node);
+            runs.any(|run| is_running(run) && self.was_alive(run.worker.into(), time))
+        };
+        task.attempts.iter().any(|attempt| saved_at < Some(attempt.sent_at))
+            || self.cannot_run_yet(id, Period { from: time, until: time })
+            || self.nodes_with_room(owner.into(), time).all(is_busy)
+    }
+
+    /// Whether the task is known to give the same bytes again, from inputs of which that is true too.
+    fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
+        let is_repeatable = |id: RecordId| {
+            let Some(task) = self.tasks.get(&id) else { return false };
+            let template = &task.template;
+            let is_plain = template.kind == Kind::Function && template.returns != Returns::Stream;
+            let is_free = template.timeout.is_none() && !matches!(template.strategy, Strategy::OnNode { .. });
+            let is_wanted = id.owner == record.owner && self.cancels_of(id).next().is_none();
+            task.is_pure && is_plain && is_free && is_wanted && self.has_retry_left(id)
+        };
+        self.is_alive(record.owner.into()) && self.ancestry(record.object(0)).iter().all(|it| is_repeatable(it.record))
+    }
+}

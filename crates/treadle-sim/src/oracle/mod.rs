@@ -1,0 +1,240 @@
+//! What really happened, which no party can see. Programs report all that they do and are told, and the ledger holds
+//! it against the promises.
+//!
+//! - `tasks`, `objects` and `actors` record what programs did, and check that all readers get the right bytes.
+//! - `reach`, `replicas`, `heirs` and `silences` record what the faults really did.
+//! - `errors`, `losses` and `retries` accept an error only under one of the `allowed_errors`.
+//! - `deadlines` checks that every waiter is answered in time.
+
+mod actors;
+mod allowed_errors;
+mod deadlines;
+mod diagnosis;
+mod errors;
+mod heirs;
+mod losses;
+mod objects;
+mod reachability;
+mod replicas;
+mod retries;
+mod silences;
+mod tasks;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use treadle_core::protocol::ids::{AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::time::Time;
+use treadle_core::{Map, Set};
+
+use self::actors::Actor;
+pub use self::allowed_errors::{AllowedError, AllowedErrorCounts};
+pub use self::deadlines::Waiter;
+use self::errors::ErrorSeen;
+use self::heirs::ReturnedRef;
+use self::objects::{Made, Put};
+use self::reachability::Period;
+pub use self::reachability::{HEALING_TIME, Outage};
+pub use self::replicas::{Inventory, Replica};
+use self::replicas::{PieceHistory, RecordHistory};
+pub use self::tasks::Cancel;
+use self::tasks::Task;
+use crate::world::Site;
+
+#[derive(Debug, Default)]
+pub struct Oracle {
+    pub now: Time,
+    pub stats: RunStats,
+    /// Set when programs are to drop every ref that they keep.
+    pub is_releasing_refs: bool,
+    /// When a program last did something, or will wake from a sleep.
+    pub last_activity: Time,
+    /// Objects that someone has just been told are saved. Their owners must think so too.
+    pub to_confirm: Vec<ObjectId>,
+    /// Refs that a process has held until just now. Their owners must not have freed them.
+    pub just_released: Vec<ObjectId>,
+    /// The objects for which a reader has been given an error that is not final. The run may not end on one.
+    pub to_read_again: Set<ObjectId>,
+    /// Set while nodes are restarted one by one, each only after the last has said that it is ready.
+    pub is_restarting_in_turn: bool,
+    /// Each object for which a running task was waiting when the world last looked, with that task.
+    pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
+    lives: Map<Endpoint, Life>,
+    nodes: Vec<NodeId>,
+    tasks: Map<RecordId, Task>,
+    puts: Map<ObjectId, Put>,
+    /// Under a put's own id, or the id of the first object of a task's record.
+    made: Map<ObjectId, Made>,
+    /// Refs that a rerun, or a dead owner's value, has handed to a program. This excuses nothing, but names a failure.
+    possibly_dangling: Set<RecordId>,
+    actors: Map<RecordId, Actor>,
+    records: Map<RecordId, RecordHistory>,
+    pieces: Map<(AttemptId, u32), PieceHistory>,
+    returned: Map<ObjectId, Vec<ReturnedRef>>,
+    borrowers: Map<RecordId, Set<OwnerId>>,
+    errors_to_judge: Vec<ErrorSeen>,
+    outages: Vec<(Period, Outage)>,
+    /// When a fault ended a worker, and on which node.
+    crashes: Vec<(Time, NodeId)>,
+    /// When each driver that is in a long silence will have been silent for an hour.
+    jobs_end_at: Map<OwnerId, Time>,
+    /// Every moment at which anything in the history changed. Between two of them, every question has one answer.
+    changes: BTreeSet<Time>,
+    last_fault: Time,
+    faults_end_at: Time,
+}
+
+#[derive(Debug)]
+struct Life {
+    site: Site,
+    born: Time,
+    joined: Option<Time>,
+    draining_since: Option<Time>,
+    /// For a driver, each node that it has moved to.
+    attachments: Vec<(Time, NodeId)>,
+    driver: Option<OwnerId>,
+    ended: Option<(Time, End)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Fault,
+    /// A program asked for it, knowing that what the process owned would go too.
+    Forced,
+    /// The runtime chose to, so nobody may miss it.
+    Requested,
+}
+
+/// How much a run checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunStats {
+    pub steps: u64,
+    pub tasks_started: u64,
+    pub values_read: u64,
+    pub failures_read: u64,
+    pub faults: u64,
+    pub allowed_errors: AllowedErrorCounts,
+}
+
+impl AddAssign for RunStats {
+    fn add_assign(&mut self, other: Self) {
+        self.steps += other.steps;
+        self.tasks_started += other.tasks_started;
+        self.values_read += other.values_read;
+        self.failures_read += other.failures_read;
+        self.faults += other.faults;
+        self.allowed_errors += other.allowed_errors;
+    }
+}
+
+impl Oracle {
+    pub fn born(&mut self, endpoint: Endpoint, site: Site) {
+        let life = Life {
+            site,
+            born: self.now,
+            joined: None,
+            draining_since: None,
+            attachments: Vec::new(),
+            driver: None,
+            ended: None,
+        };
+        assert!(self.lives.insert(endpoint, life).is_none(), "an id was used twice: {endpoint:?}");
+        if let Endpoint::Node(node) = endpoint {
+            self.nodes.push(node);
+            self.changes.insert(self.now);
+        }
+    }
+
+    pub fn joined(&mut self, node: NodeId) {
+        let now = self.now;
+        self.life_mut(node.into()).joined.get_or_insert(now);
+        self.changes.insert(now + HEALING_TIME);
+    }
+
+    pub fn draining(&mut self, node: NodeId) {
+        let now = self.now;
+        self.life_mut(node.into()).draining_since.get_or_insert(now);
+        self.changes.insert(now);
+    }
+
+    pub fn attached(&mut self, driver: OwnerId, node: NodeId) {
+        let now = self.now;
+        self.life_mut(driver.into()).attachments.push((now, node));
+        self.changes.insert(now);
+    }
+
+    /// A fault has ended a worker on this node, or kept one from starting.
+    pub fn worker_crashed(&mut self, node: NodeId) {
+        self.crashes.push((self.now, node));
+    }
+
+    /// Any fault, harmful or not, which lasts until this time.
+    pub fn fault_injected(&mut self, until: Time) {
+        self.stats.faults += 1;
+        self.last_fault = self.now;
+        self.faults_end_at = self.faults_end_at.max(until);
+    }
+
+    pub fn time_since_faults_ended(&self) -> Duration {
+        self.now - self.faults_end_at
+    }
+
+    /// How long it is until every fault that has struck has ended.
+    pub fn faults_last_for(&self) -> Duration {
+        self.faults_end_at - self.now
+    }
+
+    pub fn works_for(&mut self, owner: OwnerId, driver: OwnerId) {
+        let earlier = self.life_mut(owner.into()).driver.replace(driver);
+        assert!(earlier.is_none_or(|earlier| earlier == driver), "a worker served two jobs: {owner:?}");
+    }
+
+    pub fn ended(&mut self, endpoint: Endpoint, end: End) {
+        self.life_mut(endpoint).ended = Some((self.now, end));
+        self.changes.insert(self.now);
+    }
+
+    pub fn process_ended(&mut self, owner: OwnerId, end: End) {
+        let end = if end == End::Requested && self.hosts_an_actor(owner) { End::Forced } else { end };
+        self.ended(owner.into(), end);
+        if end == End::Fault && !owner.is_driver() {
+            self.worker_crashed(owner.home);
+        }
+    }
+
+    pub fn active_until(&mut self, time: Time) {
+        self.last_activity = self.last_activity.max(time);
+    }
+
+    pub fn check_dead(&self, endpoint: Endpoint) {
+        assert!(!self.is_alive(endpoint), "a living party was taken for dead: {endpoint:?}");
+    }
+
+    pub fn is_alive(&self, endpoint: Endpoint) -> bool {
+        self.lives[&endpoint].ended.is_none()
+    }
+
+    pub fn started_by(&self, node: NodeId, time: Time) -> bool {
+        self.lives[&node.into()].born <= time
+    }
+
+    pub fn driver_of(&self, process: OwnerId) -> Option<OwnerId> {
+        self.lives[&process.into()].driver
+    }
+
+    pub fn site_of(&self, endpoint: Endpoint) -> Site {
+        self.lives[&endpoint].site
+    }
+
+    /// Living and dead.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().copied()
+    }
+
+    fn life_mut(&mut self, endpoint: Endpoint) -> &mut Life {
+        self.lives.get_mut(&endpoint).expect("everything is born before it does anything")
+    }
+}

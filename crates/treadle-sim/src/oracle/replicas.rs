@@ -1,0 +1,219 @@
+//! Which nodes really had an intact replica of each piece, and whether the loss of the last one was excusable.
+//!
+//! The world looks into every store once a second, and just before and after anything is destroyed. A replica that the
+//! runtime itself deleted was not destroyed by a fault, so nothing excuses a loss that follows from that.
+
+use std::time::Duration;
+
+use treadle_core::Map;
+use treadle_core::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::outcome::Outcome;
+use treadle_core::protocol::time::Time;
+
+use super::allowed_errors::AllowedError;
+use super::reachability::Period;
+use super::{End, Oracle};
+
+/// A repair is due 30 s after a replica is destroyed, plus the time to copy, which is short for values as small as ours.
+pub const REPAIR_TIME: Duration = Duration::from_secs(32);
+
+/// One replica of one piece, as the world finds it in a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub node: NodeId,
+    /// False if the owner does not know of it, as when a repair has made it and the owner has yet to hear.
+    pub listed: bool,
+    pub on_disk: bool,
+    pub intact: bool,
+}
+
+/// Every replica in the cluster, by version and index.
+pub type Inventory = Map<(AttemptId, u32), Vec<Replica>>;
+
+#[derive(Debug, Default)]
+pub(super) struct PieceHistory {
+    /// The intact replicas, each time that they changed.
+    intact: Vec<(Time, Vec<Replica>)>,
+    /// When a replica was last destroyed, or was last seen to be damaged without its node having noticed.
+    weakened_at: Option<Time>,
+    was_damaged: bool,
+    /// Set when a fault took the last replica, to the exception that allows it if there is one.
+    destroyed: Option<Option<AllowedError>>,
+}
+
+/// What an owner has recorded, as the world finds it in the owner's memory.
+#[derive(Debug, Default)]
+pub(super) struct RecordHistory {
+    pub saved_at: Option<Time>,
+    pub failed_at: Option<Time>,
+    pub failure_is_a_loss: bool,
+    /// Each attempt that the owner has accepted and that lies in the stores, and since when.
+    accepted: Vec<(Time, AttemptId)>,
+}
+
+impl Oracle {
+    /// The records whose owners the world should look at.
+    pub fn records(&self) -> Vec<RecordId> {
+        self.records.keys().copied().collect()
+    }
+
+    pub fn owner_has_recorded(&mut self, record: RecordId, outcome: &Outcome) {
+        let history = self.records.entry(record).or_default();
+        history.failure_is_a_loss = matches!(outcome, Outcome::Failed(failure) if failure.is_loss());
+
+        let first = if matches!(outcome, Outcome::Failed(_)) { &mut history.failed_at } else { &mut history.saved_at };
+        if first.is_none() {
+            *first = Some(self.now);
+            self.changes.insert(self.now);
+        }
+        if let Outcome::Stored(locations) = outcome
+            && history.accepted.last().is_none_or(|(_, attempt_id)| attempt_id.attempt != locations.attempt)
+        {
+            history.accepted.push((self.now, locations.attempt_id(record)));
+            self.changes.insert(self.now);
+        }
+    }
+
+    pub fn take_inventory(&mut self, mut inventory: Inventory) {
+        for (&piece, _) in self.pieces.iter().filter(|(_, history)| !history.latest().is_empty()) {
+            inventory.entry(piece).or_default();
+        }
+        for (piece, replicas) in inventory {
+            let mut history = self.pieces.remove(&piece).unwrap_or_default();
+            self.update(&mut history, piece.0.record.object(piece.1), replicas);
+            self.pieces.insert(piece, history);
+        }
+    }
+
+    fn update(&mut self, history: &mut PieceHistory, object: ObjectId, replicas: Vec<Replica>) {
+        let (intact, damaged): (Vec<Replica>, Vec<Replica>) = replicas.into_iter().partition(|replica| replica.intact);
+        let is_destroyed =
+            |node: &NodeId| !self.is_alive((*node).into()) || damaged.iter().any(|replica| replica.node == *node);
+        let destroyed: Vec<NodeId> = history.latest().iter().map(|replica| replica.node).filter(is_destroyed).collect();
+        if !intact.is_empty() {
+            history.destroyed = None;
+        } else if !destroyed.is_empty() || !damaged.is_empty() && history.destroyed.is_none() {
+            let earlier = history.destroyed.flatten();
+            history.destroyed = Some(earlier.or_else(|| self.justify_destruction(history, object, &destroyed)));
+        }
+        // A drain, and a restart that waited until the cluster said that it was safe, leave nothing to repair.
+        let by_accident = |node: &NodeId| self.lives[&(*node).into()].ended.is_some_and(|(_, end)| end == End::Fault);
+        if !damaged.is_empty() || destroyed.iter().any(by_accident) && !self.is_restarting_in_turn {
+            history.weakened_at = Some(self.now);
+        }
+        history.was_damaged |= !damaged.is_empty();
+        if history.latest() != intact {
+            history.intact.push((self.now, intact));
+            self.changes.insert(self.now);
+        }
+    }
+
+    /// `holders` had the last intact replicas. It is empty if the only replicas left were damaged as they arrived.
+    fn justify_destruction(
+        &self,
+        history: &PieceHistory,
+        object: ObjectId,
+        holders: &[NodeId],
+    ) -> Option<AllowedError> {
+        let lately =
+            Period { from: self.now.earlier_by(REPAIR_TIME), until: self.now.earlier_by(Duration::from_micros(1)) };
+        // Replicas that went together were on one machine, so it is another machine that they needed.
+        let is_elsewhere =
+            |node: NodeId| !holders.contains(&node) && (holders.len() == 1 || node.machine() != holders[0].machine());
+        let was_stuck = |holder: NodeId, time| {
+            let has_nowhere = !self.nodes_with_room(holder.into(), time).any(is_elsewhere);
+            self.was_alive(holder.into(), time) && (has_nowhere || !self.could_read_its_disk(holder, time))
+        };
+        if !self.wants_second_copy(object) {
+            Some(AllowedError::OneCopyByChoice)
+        } else if holders.is_empty() || history.weakened_at.is_some_and(|at| at >= lately.from) {
+            Some(AllowedError::DestroyedBeforeRepairWasDue)
+        } else {
+            let had_nowhere = self.moments(lately).any(|time| holders.iter().any(|&holder| was_stuck(holder, time)));
+            had_nowhere.then_some(AllowedError::NoSecondNode)
+        }
+    }
+
+    /// Once no fault has been at work for long enough, an object that its owner holds must have two replicas again, on
+    /// two machines if there are two, and the owner must know of them. This needs no second fault to show a missed repair.
+    pub fn check_is_repaired(&self, process: OwnerId, object: ObjectId) {
+        let is_due = self.time_since_faults_ended() > REPAIR_TIME
+            && process == object.record.owner
+            && !self.job_has_ended(process);
+        let Some(history) = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece)) else {
+            return;
+        };
+        let has_settled = history.intact.last().is_some_and(|(since, _)| self.now - *since > REPAIR_TIME);
+        let listed: Vec<NodeId> = history.latest().iter().filter(|it| it.listed).map(|it| it.node).collect();
+        if !is_due
+            || !has_settled
+            || history.was_damaged
+            || history.latest().is_empty()
+            || !self.wants_second_copy(object)
+        {
+            return;
+        }
+        assert!(!listed.is_empty(), "an owner never heard of a repair: {object:?} {:?}", history.latest());
+        let is_on_one_machine = listed.iter().all(|node| node.machine() == listed[0].machine());
+        let would_help = |node: NodeId| match listed.len() {
+            1 => node != listed[0],
+            _ => is_on_one_machine && node.machine() != listed[0].machine(),
+        };
+        let could_be_safer = self.nodes_with_room(listed[0].into(), self.now.earlier_by(REPAIR_TIME)).any(would_help);
+        assert!(!could_be_safer, "a replica was never replaced: {object:?} {:?}", history.latest());
+    }
+
+    fn wants_second_copy(&self, object: ObjectId) -> bool {
+        let of_task = || self.tasks.get(&object.record.task()).is_none_or(|task| task.template.second_copy);
+        self.puts.get(&object).map_or_else(of_task, |put| put.second_copy)
+    }
+
+    pub(super) fn was_saved(&self, record: RecordId, time: Time) -> bool {
+        self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
+    }
+
+    /// When the owner last accepted an attempt, up to this time.
+    pub(super) fn last_saved_at(&self, record: RecordId, time: Time) -> Option<Time> {
+        let history = self.records.get(&record)?;
+        history.accepted.iter().map(|(since, _)| *since).chain(history.saved_at).filter(|&at| at <= time).max()
+    }
+
+    pub(super) fn failed_at(&self, record: RecordId) -> Option<Time> {
+        self.records.get(&record)?.failed_at
+    }
+
+    pub(super) fn accepted_piece(&self, object: ObjectId, time: Time) -> Option<(AttemptId, u32)> {
+        let accepted = &self.records.get(&object.record)?.accepted;
+        let (_, attempt_id) = accepted.iter().rev().find(|(since, _)| *since <= time).or(accepted.first())?;
+        Some((*attempt_id, object.index))
+    }
+
+    /// The intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the stores.
+    pub(super) fn replicas(&self, object: ObjectId, time: Time) -> Option<&[Replica]> {
+        let Some(history) = self.pieces.get(&self.accepted_piece(object, time)?) else { return Some(&[]) };
+        let then = history.intact.iter().rev().find(|(since, _)| *since <= time).or(history.intact.first());
+        Some(then.map_or(&[], |(_, replicas)| replicas))
+    }
+
+    /// The exception under which a fault destroyed the last replica, if one did and was allowed to.
+    pub(super) fn allowed_destruction(&self, object: ObjectId, time: Time) -> Option<AllowedError> {
+        self.pieces.get(&self.accepted_piece(object, time)?)?.destroyed?
+    }
+
+    pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {
+        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        history.is_some_and(|history| history.was_damaged)
+    }
+
+    /// Whether a fault has destroyed the last replica, or else the runtime deleted it or it is still there.
+    pub(super) fn was_destroyed(&self, object: ObjectId) -> bool {
+        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        history.is_some_and(|history| history.destroyed.is_some())
+    }
+}
+
+impl PieceHistory {
+    fn latest(&self) -> &[Replica] {
+        self.intact.last().map_or(&[], |(_, replicas)| replicas)
+    }
+}

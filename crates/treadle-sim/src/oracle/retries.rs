@@ -1,0 +1,111 @@
+//! How many of a task's attempts the faults can really have cost, and so whether it had a retry left.
+//!
+//! An attempt counts only if a fault struck the node to which it was sent, while the task was open.
+
+use std::time::Duration;
+
+use treadle_core::Set;
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, RecordId};
+use treadle_core::protocol::task::Kind;
+
+use super::reachability::{HEALING_TIME, Outage, Period};
+use super::tasks::Dispatch;
+use super::{End, Oracle};
+
+/// A silence of 10 s must cause no error. The time to heal is part of the silence.
+const LEAST_TO_GIVE_UP: Duration = Duration::from_secs(10).saturating_sub(HEALING_TIME);
+
+impl Oracle {
+    /// From a task's submission until its owner recorded a failure, or else until now.
+    pub(super) fn life_of(&self, id: RecordId) -> Period {
+        let from = self.tasks[&id].submitted_at.earlier_by(HEALING_TIME);
+        Period { from, until: self.failed_at(id).unwrap_or(self.now) }
+    }
+
+    pub(super) fn has_retry_left(&self, id: RecordId) -> bool {
+        self.attempts_spent(id) < self.tasks[&id].template.retries
+    }
+
+    pub(super) fn used_every_retry(&self, id: RecordId) -> bool {
+        self.attempts_spent(id) > self.tasks[&id].template.retries
+    }
+
+    /// The most attempts that may count against a task's retries. Neither a drain nor an input out of reach is one.
+    pub(super) fn attempts_spent(&self, id: RecordId) -> u32 {
+        let (task, until) = (&self.tasks[&id], self.life_of(id).until);
+        let is_spent = |attempt: &Dispatch| {
+            let period = Period { from: attempt.sent_at.earlier_by(HEALING_TIME), until };
+            let was_drained = task.template.kind != Kind::Function && !self.is_alive(attempt.node.into());
+            was_drained
+                || self.process_may_have_died(attempt.node, period)
+                || self.may_have_been_given_up_on(id.owner, attempt.node, period)
+                || self.had_too_little_room(attempt.node.into(), period)
+                || task.actor.is_some_and(|actor| self.call_met_a_fault(id, actor))
+        };
+        // A machine fails as one, so a function's retry that is sent to a node that has already died costs nothing more.
+        let came_too_late =
+            |it: &&Dispatch| task.template.kind == Kind::Function && !self.was_alive(it.node.into(), it.sent_at);
+        let later = task.attempts.iter().filter(|it| is_spent(it)).skip(1).filter(|it| !came_too_late(it));
+        task.raises + u32::from(task.attempts.iter().any(is_spent)) + later.count() as u32
+    }
+
+    pub(super) fn died_with_no_retry_left(&self, id: RecordId) -> bool {
+        let task = &self.tasks[&id];
+        // A task that may not run twice cannot be moved, so it dies if it outlasts the timeout of a drain.
+        let outlasted_a_drain = |attempt: &Dispatch| self.lives[&attempt.node.into()].ended.is_some();
+        self.used_every_retry(id) && self.attempts_spent(id) > task.raises
+            || task.template.retries == 0 && task.attempts.iter().any(outlasted_a_drain)
+    }
+
+    /// Whether a fault ended this node before the period was over, or one of its workers during it.
+    pub(super) fn process_may_have_died(&self, node: NodeId, period: Period) -> bool {
+        let node_died = self.lives[&node.into()].ended.is_some_and(|(at, end)| end == End::Fault && at <= period.until);
+        node_died || self.crashes.iter().any(|&(at, host)| host == node && period.from <= at && at <= period.until)
+    }
+
+    /// Whether this node, or one of its workers, was silent to the observer for long enough to be given up on.
+    pub(super) fn may_have_been_given_up_on(&self, observer: OwnerId, node: NodeId, period: Period) -> bool {
+        // A process takes its node's verdicts, even those from before it came to that node or while it was paused.
+        let its_nodes: Set<NodeId> = self.moments(period).map(|time| self.node_of(observer, time)).collect();
+        let is_silent = |time| {
+            let is_partitioned_from =
+                |&its: &NodeId| self.was_alive(its.into(), time) && self.obstructed(its.into(), node.into(), time);
+            let is_partitioned = its_nodes.iter().any(is_partitioned_from)
+                || self.was_running(observer.into(), time) && self.obstructed(observer.into(), node.into(), time);
+            self.was_alive(node.into(), time) && (is_partitioned || self.frozen_workers(node, time).next().is_some())
+        };
+        // The node may have been silent for some time already when the attempt was sent.
+        self.moments(period).any(is_silent)
+            && self.time_while(Period { from: period.from.earlier_by(HEALING_TIME * 2), ..period }, is_silent)
+                >= LEAST_TO_GIVE_UP
+    }
+
+    /// Whether a disk was full or failing, and fewer than two nodes within reach had a sound one.
+    pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
+        self.moments(period).any(|time| {
+            let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
+            self.outages_at(time).any(is_a_disk) && self.nodes_with_room(endpoint, time).count() < 2
+        })
+    }
+
+    /// Whether an instance of the actor died, or was out of its caller's or owner's reach, while this call was open.
+    pub(super) fn call_met_a_fault(&self, call: RecordId, actor: RecordId) -> bool {
+        let period = self.life_of(call);
+        let hosts = self.tasks.get(&actor).into_iter().flat_map(|task| &task.attempts).map(|attempt| attempt.node);
+        let is_hit = |host: NodeId| {
+            self.lives[&host.into()].ended.is_some_and(|(at, _)| at <= period.until)
+                || self.may_have_been_given_up_on(call.owner, host, period)
+                || self.may_have_been_given_up_on(actor.owner, host, period)
+        };
+        self.an_instance_ended_by(actor, period.until) || hosts.into_iter().any(is_hit)
+    }
+
+    /// Whether the actor's latest process has died, with no restart left.
+    pub(super) fn actor_died_for_good(&self, id: RecordId) -> bool {
+        let died = |last: &Dispatch| {
+            let period = Period { from: last.sent_at.earlier_by(HEALING_TIME), until: self.now };
+            !self.is_alive(last.node.into()) || self.process_may_have_died(last.node, period)
+        };
+        self.tasks.get(&id).and_then(|task| task.attempts.last()).is_some_and(died) && self.used_every_retry(id)
+    }
+}

@@ -1,0 +1,244 @@
+//! What was submitted, how often it ran, and what it depends on.
+
+use std::sync::Arc;
+
+use treadle_core::Set;
+use treadle_core::protocol::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::task::{Kind, Template};
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::DEAD_BORROWER_GRACE;
+
+use super::{End, Oracle};
+use crate::python::{Call, CallEnd};
+
+#[derive(Debug)]
+pub(super) struct Task {
+    pub template: Arc<Template>,
+    pub inputs: Vec<ObjectId>,
+    /// For a method.
+    pub actor: Option<RecordId>,
+    pub parent: Option<RecordId>,
+    /// How many tasks were submitted before it, by anyone.
+    pub submission_index: usize,
+    pub submitted_at: Time,
+    pub attempts: Vec<Dispatch>,
+    /// Each time that a worker has been given it, with its inputs.
+    pub runs: Vec<Run>,
+    /// Whether every attempt gives the same bytes. This and the next are known once it has been taken up.
+    pub is_pure: bool,
+    /// Whether what it raises may be retried.
+    pub is_flaky: bool,
+    pub starts: u32,
+    pub raises: u32,
+    /// For each attempt whose code let an error that was not final escape, the object that it had asked for.
+    pub interrupted_by: Vec<ObjectId>,
+    /// For a stream that has run to its end or raised, how many items it yielded first.
+    pub items: Option<u32>,
+    pub cancel: Option<Cancel>,
+}
+
+/// An attempt that a worker has taken up.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub attempt: Attempt,
+    pub worker: OwnerId,
+    pub since: Time,
+    /// When its code ended, unless it is still running or its worker died first.
+    pub until: Option<Time>,
+    /// If an error that was not final ended it, when it had asked, and for what.
+    pub interruption: Option<(Time, ObjectId)>,
+}
+
+/// An attempt that an owner has sent to a node.
+#[derive(Debug)]
+pub(super) struct Dispatch {
+    pub attempt: Attempt,
+    pub node: NodeId,
+    pub sent_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cancel {
+    pub force: bool,
+    pub recursive: bool,
+}
+
+impl Oracle {
+    pub fn submitted(
+        &mut self,
+        id: RecordId,
+        template: Arc<Template>,
+        inputs: Vec<ObjectId>,
+        actor: Option<RecordId>,
+        parent: Option<RecordId>,
+    ) {
+        let submission_index = self.tasks.len();
+        let task = Task {
+            template,
+            inputs,
+            actor,
+            parent,
+            submission_index,
+            submitted_at: self.now,
+            attempts: Vec::new(),
+            runs: Vec::new(),
+            is_pure: false,
+            is_flaky: false,
+            starts: 0,
+            raises: 0,
+            interrupted_by: Vec::new(),
+            items: None,
+            cancel: None,
+        };
+        assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
+        self.records.entry(id).or_default();
+    }
+
+    /// A packet may be sent more than once, so the same attempt may be reported again.
+    pub fn dispatched(&mut self, id: RecordId, attempt: Attempt, node: NodeId) {
+        let sent_at = self.now;
+        let attempts = &mut self.task_mut(id).attempts;
+        if !attempts.iter().any(|earlier| earlier.attempt == attempt && earlier.node == node) {
+            attempts.push(Dispatch { attempt, node, sent_at });
+        }
+    }
+
+    /// Returns the objects that the task should have been given.
+    pub fn attempt_received(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
+        let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
+        task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
+        task.is_pure = call.deterministic && call.refs.is_empty() && call.end == CallEnd::Return;
+        task.is_flaky = call.end == CallEnd::Flake;
+        let inputs = task.inputs.clone();
+        match task.template.kind {
+            Kind::Function => {}
+            Kind::Actor => self.instance_started(id, attempt, worker),
+            Kind::Method => self.method_started(id, worker),
+        }
+        inputs
+    }
+
+    /// Its inputs were sound, and the user's code begins.
+    pub fn started(&mut self, id: RecordId) {
+        self.stats.tasks_started += 1;
+        let task = self.task_mut(id);
+        task.starts += 1;
+        // Backups and reruns use up no retries, but only a function that has some gets either.
+        let free = if task.template.retries > 0 { task.interrupted_by.len() as u32 } else { 0 };
+        let unlimited = task.template.kind == Kind::Function && task.template.retries > 0;
+        assert!(
+            unlimited || task.starts <= 1 + task.template.retries + free,
+            "a task ran more often than it may: {id:?}"
+        );
+    }
+
+    /// Whether the task has finished before. Its owner has held nothing for it since, so its refs may have been freed.
+    pub fn is_rerun(&self, id: RecordId) -> bool {
+        self.made.contains_key(&id.object(0))
+    }
+
+    /// A rerun has taken up these refs, and may pass them on.
+    pub fn possibly_dangling(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.possibly_dangling.extend(objects.into_iter().map(|object| object.record));
+    }
+
+    /// A small value can outlive its owner in a borrower's memory, but nothing then keeps the refs inside it alive.
+    pub fn may_hold_dangling_refs(&self, object: ObjectId) -> bool {
+        let has_released = |(at, end): (Time, End)| end != End::Fault || self.now - at >= DEAD_BORROWER_GRACE;
+        self.is_possibly_dangling(object) || self.lives[&object.record.owner.into()].ended.is_some_and(has_released)
+    }
+
+    pub(super) fn is_possibly_dangling(&self, object: ObjectId) -> bool {
+        self.possibly_dangling.contains(&object.record)
+    }
+
+    pub fn raised(&mut self, id: RecordId) {
+        self.task_mut(id).raises += 1;
+    }
+
+    pub fn interrupted(&mut self, id: RecordId, worker: OwnerId, asked: Time, by: ObjectId) {
+        self.task_mut(id).interrupted_by.push(by);
+        self.run_mut(id, worker).interruption = Some((asked, by));
+        self.changes.insert(asked);
+    }
+
+    pub fn finished(&mut self, id: RecordId, worker: OwnerId) {
+        self.run_mut(id, worker).until = Some(self.now);
+    }
+
+    pub fn stream_ended(&mut self, id: RecordId, items: u32) {
+        self.task_mut(id).items = Some(items);
+    }
+
+    pub fn cancelled(&mut self, id: RecordId, how: Cancel) {
+        let cancel = self.task_mut(id).cancel.get_or_insert_default();
+        cancel.force |= how.force;
+        cancel.recursive |= how.recursive;
+    }
+
+    pub fn is_task(&self, record: RecordId) -> bool {
+        self.tasks.contains_key(&record)
+    }
+
+    pub fn came_before(&self, one: RecordId, other: RecordId) -> bool {
+        self.tasks.get(&one.task()).is_some_and(|one| one.submission_index < self.tasks[&other].submission_index)
+    }
+
+    /// Every request to cancel this task, or recursively to cancel one that led to it.
+    pub(super) fn cancels_of(&self, id: RecordId) -> impl Iterator<Item = Cancel> {
+        let ancestors = std::iter::successors(self.tasks[&id].parent, |parent| self.tasks[parent].parent);
+        let inherited = ancestors.filter_map(|parent| self.tasks[&parent].cancel).filter(|cancel| cancel.recursive);
+        self.tasks[&id].cancel.into_iter().chain(inherited)
+    }
+
+    /// A kill can land just before its task starts or just after it ends, so there is no asking what was running.
+    pub fn some_task_may_be_killed(&self) -> bool {
+        self.tasks
+            .values()
+            .any(|task| task.template.timeout.is_some() || task.cancel.is_some_and(|cancel| cancel.force))
+    }
+
+    /// The object and all that it was computed from, actors included.
+    pub(super) fn ancestry(&self, object: ObjectId) -> Vec<ObjectId> {
+        let (mut found, mut seen, mut next) = (vec![object], Set::default(), 0);
+        while let Some(object) = found.get(next) {
+            next += 1;
+            if let Some(task) = self.tasks.get(&object.record.task()).filter(|task| seen.insert(task.submission_index))
+            {
+                found.extend(task.inputs.iter().copied().chain(task.actor.map(|actor| actor.object(0))));
+            }
+        }
+        found
+    }
+
+    /// The object's ancestry, with that of each call that must run first and of each object that interrupted a task.
+    pub(super) fn waited_for_by(&self, object: ObjectId) -> Vec<ObjectId> {
+        let (mut found, mut next) = (self.ancestry(object), 0);
+        while let Some(id) = found.get(next).map(|object| object.record.task()) {
+            next += 1;
+            let interrupted_by = self.tasks.get(&id).into_iter().flat_map(|task| task.interrupted_by.iter().copied());
+            for other in self.earlier_calls(id).map(|call| call.object(0)).chain(interrupted_by) {
+                if !found.contains(&other) {
+                    found.extend(self.ancestry(other));
+                }
+            }
+        }
+        found
+    }
+
+    /// The calls that must run before this one, because one caller's calls to one actor keep their order.
+    pub(super) fn earlier_calls(&self, id: RecordId) -> impl Iterator<Item = RecordId> {
+        let actor = self.tasks.get(&id).and_then(|task| task.actor);
+        let calls =
+            actor.into_iter().flat_map(|actor| self.tasks.iter().filter(move |(_, it)| it.actor == Some(actor)));
+        calls.map(|(&other, _)| other).filter(move |other| other.owner == id.owner && other.serial < id.serial)
+    }
+
+    fn run_mut(&mut self, id: RecordId, worker: OwnerId) -> &mut Run {
+        self.task_mut(id).runs.iter_mut().rfind(|run| run.worker == worker).expect("this worker has taken it up")
+    }
+
+    fn task_mut(&mut self, id: RecordId) -> &mut Task {
+        self.tasks.get_mut(&id).expect("the task was submitted")
+    }
+}
