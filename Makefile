@@ -4,6 +4,7 @@
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
+# make fuzz    feeds mutated inputs to every decoder for MINUTES
 # make check-attacks   attacks real nodes without the key; needs root
 # make check-libraries runs queries in Modin and Daft, in an environment of their own
 # make format  rewrites what the format checks would refuse
@@ -22,7 +23,7 @@ MINUTES ?= 60
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries soak demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -55,6 +56,9 @@ check-promises: build
 
 soak: build
 	PYTHONPATH=tests $(BIN)/python -m check.soak run --minutes $(MINUTES) --seed $(SEED)
+
+fuzz:
+	FUZZ_SECONDS=$$(( $(MINUTES) * 60 )) cargo test --profile checked --package treadle-net --test fuzz -- --test-threads 16 --show-output
 
 check-attacks: build
 	PYTHONPATH=tests $(BIN)/pytest --numprocesses $(TEST_JOBS) check/attack

@@ -90,7 +90,7 @@ impl Contents {
     /// Returns the total size of the pieces in a range of indices.
     pub fn bytes_within(&self, indices: Range<u32>) -> u64 {
         let bytes_before = |index| self.rank(index).checked_sub(1).map_or(0, |last| self.ends[last]);
-        bytes_before(indices.end) - bytes_before(indices.start)
+        bytes_before(indices.end).saturating_sub(bytes_before(indices.start))
     }
 
     /// Returns how many of the pieces have an index below `index`.
@@ -110,7 +110,7 @@ impl Contents {
     }
 
     pub fn find(&self, index: u32) -> Option<Range<u64>> {
-        self.within(index..index + 1).next().map(|(_, place)| place)
+        self.within(index..index.saturating_add(1)).next().map(|(_, place)| place)
     }
 
     /// Returns the index and the byte range of each piece in a range of indices.
@@ -130,10 +130,13 @@ impl Contents {
         (contents, start..end)
     }
 
+    /// An index of `u32::MAX` is invalid, because no range of indices could include it.
     fn is_valid(&self) -> bool {
         let indices_are_valid = match &self.indices {
-            Indices::From(first) => u64::from(*first) + (self.count() as u64) < u64::from(u32::MAX),
-            Indices::Listed(indices) => indices.len() == self.count() && indices.is_sorted_by(|a, b| a < b),
+            Indices::From(first) => u64::from(*first) + self.count() as u64 <= u64::from(u32::MAX),
+            Indices::Listed(indices) => {
+                indices.len() == self.count() && indices.is_sorted_by(|a, b| a < b) && indices.last() != Some(&u32::MAX)
+            }
         };
         indices_are_valid && self.ends.is_sorted()
     }
