@@ -137,6 +137,12 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [strict-check](strict-check.md) | The black-box check allows only the promised exceptions. | One loose excuse had been used 468 times in a run that passed. |
 | [unlisted-excuses](unlisted-excuses.md) | Every excuse that the promises do not list is removed. | Six of them had hidden bugs. |
 
+## The code
+
+| Entry | Decision | What settled it |
+|---|---|---|
+| [libraries](libraries.md) | Three libraries replace code of ours, and the other candidates were refused. | `file-rotate` panics when an old log is deleted, and `parking_lot` hung 3 of 232 forked children. |
+
 ## Logs of runs
 
 | Log | What it holds |
@@ -156,6 +162,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 
 ## Words that the entries use
+
+The [glossary](../docs/glossary.md) defines the words of the design. This table adds those of the measurements.
 
 | Word | Meaning |
 |---|---|

@@ -14,7 +14,7 @@ use std::{io, ops::Range, process, slice};
 
 use bytes::Bytes;
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{Advice, ProtFlags};
+use rustix::mm::Advice;
 use rustix::param::page_size;
 
 use super::mapping::{Mapping, advise, pointer};
@@ -39,7 +39,7 @@ pub(super) struct ArenaMapping {
 
 impl ArenaMapping {
     fn open(file: &OwnedFd) -> io::Result<Arc<Self>> {
-        let mapping = Mapping::of_file(file.as_fd(), 0, CAPACITY, ProtFlags::READ | ProtFlags::WRITE)?;
+        let mapping = Mapping::writable(file.as_fd(), CAPACITY)?;
         Ok(Arc::new(Self { mapping, process: process::id() }))
     }
 

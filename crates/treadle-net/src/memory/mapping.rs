@@ -4,35 +4,31 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::{io, ptr};
 
-use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::mm::{self, Advice};
 
 #[derive(Debug)]
 pub(super) struct Mapping {
     pub addresses: Range<usize>,
+    _unmapped_when_dropped: MmapRaw,
 }
 
 impl Mapping {
     pub fn anonymous(len: usize) -> io::Result<Self> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses the address, so nothing that exists is replaced.
-        Ok(Self::at(unsafe { mm::mmap_anonymous(ptr::null_mut(), len, access, MapFlags::PRIVATE)? }.cast(), len))
+        Ok(Self::of(MmapOptions::new().len(len).map_anon()?.into()))
     }
 
-    pub fn of_file(file: BorrowedFd<'_>, offset: u64, len: usize, access: ProtFlags) -> io::Result<Self> {
-        // SAFETY: the kernel chooses the address, so nothing that exists is replaced.
-        Ok(Self::at(unsafe { mm::mmap(ptr::null_mut(), len, access, MapFlags::SHARED, file, offset)? }.cast(), len))
+    pub fn read_only(file: BorrowedFd<'_>, offset: u64, len: usize) -> io::Result<Self> {
+        MmapOptions::new().offset(offset).len(len).map_raw_read_only(&file).map(Self::of)
     }
 
-    fn at(start: *mut u8, len: usize) -> Self {
-        let start = start.expose_provenance();
-        Self { addresses: start..start + len }
+    pub fn writable(file: BorrowedFd<'_>, len: usize) -> io::Result<Self> {
+        MmapOptions::new().len(len).map_raw(&file).map(Self::of)
     }
-}
 
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: this value mapped the range, and every borrower of the range keeps this value alive.
-        let _ = unsafe { mm::munmap(pointer(self.addresses.start).cast(), self.addresses.len()) };
+    fn of(map: MmapRaw) -> Self {
+        let start = map.as_mut_ptr().expose_provenance();
+        Self { addresses: start..start + map.len(), _unmapped_when_dropped: map }
     }
 }
 

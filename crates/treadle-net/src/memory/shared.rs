@@ -7,7 +7,6 @@ use std::{io, slice, thread};
 
 use bytes::Bytes;
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::ProtFlags;
 use rustix::param::page_size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -72,7 +71,7 @@ pub(crate) fn map(file: OwnedFd, offset: u64, len: usize, to_pass_on: bool) -> i
     check_length(&file, offset.saturating_add(len as u64))?;
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
-    let mapping = Mapping::of_file(file.as_fd(), offset, lead + len, ProtFlags::READ)?;
+    let mapping = Mapping::read_only(file.as_fd(), offset, lead + len)?;
     let location = (to_pass_on && has_room()).then(|| FileLocation { file: Arc::new(file), offset });
     Ok(View::publish(Arc::new(mapping), location).slice(lead..))
 }
@@ -90,7 +89,7 @@ impl WritableMemfd {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = has_room().then(|| fs::memfd_create("treadle", flags))?.ok()?;
         fs::ftruncate(&file, len as u64).ok()?;
-        let mapping = Mapping::of_file(file.as_fd(), 0, len, ProtFlags::READ | ProtFlags::WRITE).ok()?;
+        let mapping = Mapping::writable(file.as_fd(), len).ok()?;
         // With these seals, the mapping above is the only way to change the file.
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::FUTURE_WRITE).ok()?;
         Some(Self { file, mapping: Arc::new(mapping), is_cached_when_frozen: false })

@@ -2,8 +2,6 @@
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::fs;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -22,28 +20,21 @@ pub struct Process {
 impl Process {
     /// Returns `None` if the process has ended, even if it has not been reaped yet.
     pub fn running(pid: u32) -> Option<Self> {
-        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?.parse().ok()?);
+        let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()?;
         // The main thread shows as a zombie while the others are still closing files.
-        let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
-        (!ended).then_some(Self { pid, started })
+        let ended = matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1;
+        (!ended).then_some(Self { pid, started: stat.starttime })
     }
 
     /// Finds every other process that started with the environment variable `variable` set to one of `values`.
     pub fn marked(variable: &str, values: &HashSet<&Path>) -> Vec<Self> {
-        let prefix = format!("{variable}=");
-        let is_mark = |pair: &[u8]| {
-            pair.strip_prefix(prefix.as_bytes())
-                .is_some_and(|value| values.contains(Path::new(OsStr::from_bytes(value))))
+        let has_mark = |process: &procfs::process::Process| {
+            let environment = process.environ().unwrap_or_default();
+            environment.get(OsStr::new(variable)).is_some_and(|value| values.contains(Path::new(value)))
         };
-        let has_mark = |pid: &u32| {
-            fs::read(format!("/proc/{pid}/environ")).is_ok_and(|pairs| pairs.split(|&byte| byte == 0).any(is_mark))
-        };
-        let names = fs::read_dir("/proc").into_iter().flatten().flatten().map(|folder| folder.file_name());
-        let pids = names.filter_map(|name| name.to_str()?.parse().ok());
-        pids.filter(|&pid| pid != std::process::id()).filter(has_mark).filter_map(Self::running).collect()
+        let marked = procfs::process::all_processes().into_iter().flatten().flatten().filter(has_mark);
+        let others = marked.map(|process| process.pid as u32).filter(|&pid| pid != std::process::id());
+        others.filter_map(Self::running).collect()
     }
 
     fn is_running(self) -> bool {

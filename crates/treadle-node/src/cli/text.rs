@@ -1,6 +1,7 @@
 //! Formats tables, durations and amounts for a terminal.
 
-use std::fmt::Write;
+use comfy_table::Table;
+use comfy_table::presets::NOTHING;
 
 /// Escapes control characters. Other users write job names and logs, and must not be able to send commands to the
 /// reader's terminal.
@@ -16,17 +17,13 @@ pub fn escape_controls(text: &str) -> String {
     shown
 }
 
+/// Lays out a table without borders. Columns are aligned by display width, so wide characters do not shift them.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
     let rows = rows.into_iter().map(|cells| cells.map(|cell| escape_controls(&cell)));
-    let lines: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|column| lines.iter().map(|cells| cells[column].chars().count()).max().unwrap_or(0));
-    let pad = |cells: &[String; N]| {
-        let mut line = String::new();
-        cells.iter().zip(widths).for_each(|(cell, width)| _ = write!(line, "{cell:width$}  "));
-        line.trim_end().to_owned()
-    };
-    lines.iter().map(pad).collect::<Vec<_>>().join("\n")
+    table.load_style(NOTHING).set_header(headings).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
 }
 
 pub fn duration(seconds: u64) -> String {
@@ -39,4 +36,15 @@ pub fn duration(seconds: u64) -> String {
 
 pub fn amount(amount: f64) -> String {
     ((amount * 100.0).round() / 100.0).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_line_up_whatever_the_width_of_their_characters() {
+        let rows = [["集計", "1"], ["a\nb", ""], ["report", "2"]].map(|cells| cells.map(String::from));
+        assert_eq!(table(["NAME", "N"], rows), "NAME    N\n集計    1\na\\nb\nreport  2");
+    }
 }

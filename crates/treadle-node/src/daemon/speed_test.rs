@@ -18,9 +18,6 @@ use treadle_core::protocol::timing::{SPEED_TEST_LASTS, SPEED_TEST_LOADS_FOR, SPE
 
 use super::inbox::Inbox;
 
-/// The unit of the times in `/proc/PID/stat`, on every architecture that Treadle runs on.
-const CLOCK_TICK: Duration = Duration::from_millis(10);
-
 pub struct SpeedTest {
     /// The number of CPUs that the node's workers and its daemon could keep busy, if the machine has that many.
     cpus: u32,
@@ -92,10 +89,8 @@ fn cpu_times_of_descendants() -> HashMap<u32, Duration> {
 }
 
 fn reaped_cpu_time(pid: u32) -> Option<Duration> {
-    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    let stat = String::from_utf8_lossy(&stat);
-    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(13).take(2);
-    Some(CLOCK_TICK * user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).fold(0, u32::saturating_add))
+    let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()?;
+    Some(Duration::from_secs_f64((stat.cutime + stat.cstime).max(0) as f64 / procfs::ticks_per_second() as f64))
 }
 
 fn process_cpu_time(pid: u32) -> Option<Duration> {
