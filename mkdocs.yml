@@ -11,6 +11,7 @@ nav:
   - Known bugs: known-bugs.md
   - Coming from Ray: ray.md
   - API reference: api.md
+  - Glossary: glossary.md
 
 theme:
   name: material
