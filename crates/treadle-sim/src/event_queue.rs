@@ -1,4 +1,4 @@
-//! The only clock: what happens next, and when.
+//! The simulated clock and its queue of future events. Time moves only when the next event is taken from the queue.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use treadle_core::protocol::time::Time;
 pub struct EventQueue<T> {
     now: Time,
     added: u64,
-    /// Ties go to whatever was added first.
+    /// Events that are due at the same time are taken in the order in which they were added.
     entries: BTreeMap<(Time, u64), T>,
 }
 
@@ -31,7 +31,7 @@ impl<T> EventQueue<T> {
         self.at(self.now + delay, entry);
     }
 
-    /// Moves the clock to the next entry.
+    /// Removes the earliest event, and moves the clock to its time.
     pub fn advance(&mut self) -> Option<T> {
         let ((time, _), entry) = self.entries.pop_first()?;
         self.now = time;
@@ -39,7 +39,7 @@ impl<T> EventQueue<T> {
     }
 }
 
-/// When a process next gets a turn. It may be asked for many times over, and only the earliest counts.
+/// The time at which a node or a process next runs. Of several requested wake-ups, only the earliest is kept.
 #[derive(Debug, Default)]
 pub struct WakeTimer {
     set_for: Option<Time>,
@@ -47,18 +47,18 @@ pub struct WakeTimer {
 }
 
 impl WakeTimer {
-    /// The time to put on the agenda, unless a turn is coming by then anyway.
+    /// Requests a wake-up. Returns the time to put on the event queue, or `None` if a wake-up is already due by then.
     pub fn set(&mut self, time: Time) -> Option<Time> {
         let time = time.max(self.paused_until);
         self.set_for.is_none_or(|set_for| time < set_for).then(|| *self.set_for.insert(time))
     }
 
-    /// Whether this entry on the agenda is the one that counts.
+    /// Returns whether the wake-up is due, and clears it if so. Superseded entries on the event queue get `false`.
     pub fn fires(&mut self, now: Time) -> bool {
         self.set_for.take_if(|set_for| *set_for <= now).is_some()
     }
 
-    /// The caller must set the alarm again.
+    /// Cancels the pending wake-up and delays later ones until `until`. The caller must then call `set` again.
     pub fn pause(&mut self, until: Time) {
         self.paused_until = self.paused_until.max(until);
         self.set_for = None;

@@ -1,4 +1,4 @@
-//! Runs seeds on every core, or replays one.
+//! The simulator's command line, which searches many seeds in parallel, replays one, or runs a lockstep measurement.
 
 #![expect(clippy::disallowed_types, reason = "a search is timed from outside its runs")]
 
@@ -20,7 +20,7 @@ enum Command {
         count: u64,
         #[arg(long, default_value_t = 0)]
         from: u64,
-        /// Skips the seeds that have any other weather.
+        /// Runs only the seeds that have this fault profile.
         #[arg(long)]
         fault_profile: Option<FaultProfile>,
         /// Stops at the lowest seed that fails, and prints its trace.
@@ -29,7 +29,7 @@ enum Command {
     },
     /// Prints everything that happens under one seed.
     Replay { seed: u64 },
-    /// Measures what it costs this many nodes to join and to sit idle, as JSON. 10,000 need about 18 GiB.
+    /// Measures what this many nodes cost to join and to sit idle, as JSON. 10,000 nodes need about 18 GiB.
     Grow { nodes: usize },
     /// Runs the main job on this many nodes, and counts its messages and links, as JSON.
     Shuffle {
@@ -51,7 +51,7 @@ fn main() -> ExitCode {
             true
         }
         Command::Search { count, from, fault_profile, first } => {
-            // A failing seed's panic is its verdict, and is printed as that.
+            // The search prints each panic as its seed's verdict, so the default panic message is not wanted.
             std::panic::set_hook(Box::new(|_| {}));
             let runs = runs(from..from + count, fault_profile);
             if first { replay_first_failure(runs) } else { summarise(runs) }
@@ -82,7 +82,7 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     let (began, count) = (Instant::now(), runs.len());
     let mut total = RunStats::default();
     let mut failures: BTreeMap<String, Vec<(u64, Vec<Fault>, String)>> = BTreeMap::new();
-    // For the runs that met only one kind of fault: how many failed, and how many there were.
+    // Among the runs that met only one kind of fault, this counts the failed runs and all runs for each kind.
     let mut by_fault: BTreeMap<Fault, (usize, usize)> = BTreeMap::new();
     for run in runs.collect::<Vec<_>>() {
         if let [only] = run.faults[..] {
@@ -117,7 +117,7 @@ fn summarise(runs: impl IndexedParallelIterator<Item = Run>) -> bool {
     failures.is_empty()
 }
 
-/// A verdict says what went wrong, and after a colon, to whom.
+/// Returns the part of a failure message before the first colon, which says what went wrong but not to whom.
 fn headline(why: &str) -> &str {
     why.split_once(": ").map_or(why, |(headline, _)| headline)
 }

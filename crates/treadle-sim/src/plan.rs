@@ -1,35 +1,38 @@
-//! What a seed decides before anything runs. Each seed leaves out about half of all features and kinds of fault,
-//! so that those which remain meet each other often.
+//! Turns a seed into the plan of a run: the cluster, the API features that programs use, and the faults.
+//!
+//! Each seed leaves out about half of the features and kinds of fault, so that those which remain interact often. This
+//! is known as swarm testing. The higher ranges of seeds are biased towards situations that ordinary seeds seldom
+//! reach.
 
 use treadle_core::protocol::replica_locations::ONE_ROW_UP_TO;
 
 use crate::rng::Rng;
 
-/// From here on, every seed passes refs from hand to hand, and kills their holders while others are out of touch.
-/// Ordinary seeds meet that too seldom.
+/// Seeds in this range pass refs from process to process, and kill the borrowers while other processes are unreachable.
 const DYING_BORROWERS_FROM: u64 = 1_000_000_000;
-/// From here on, every seed has enough nodes for a small grid, and sends through its crossings as a large cluster does.
+/// Seeds in this range have enough nodes for a small grid, and send messages through relays as a large cluster does.
 const RELAYS_FROM: u64 = 2_000_000_000;
-/// From here on, every seed has the faults of real networks and operations: packet loss, partial partitions, remote
-/// drivers whose links drop, machines of several nodes, frozen workers, I/O errors and rolling restarts.
+/// Seeds in this range have the faults of real networks and operations: packet loss, partial partitions, remote drivers
+/// whose links drop, machines of several nodes, frozen workers, I/O errors and rolling restarts.
 const OPERATIONAL_FAULTS_FROM: u64 = 3_000_000_000;
-/// From here on, every seed has one silence of over an hour, in a small cluster so that it is cheap to run.
+/// Seeds in this range have one silence of over an hour. Their clusters are small, so that the hour is cheap to
+/// simulate.
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
-/// From here on, every seed has slow machines or slow links, alone or among other faults.
+/// Seeds in this range have slow machines or slow links, alone or among other faults.
 const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
 
-/// How much goes wrong.
+/// How many faults a seed has, and how close together they come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultProfile {
-    /// Nothing.
+    /// No fault is injected.
     NoFaults,
-    /// Only what must cause no error: short pauses, broken links, joins and drains.
+    /// Only faults that must cause no error are injected: short pauses, broken links, joins and drains.
     Harmless,
-    /// One failure.
+    /// One failure is injected.
     OneFailure,
-    /// Failures far enough apart for copies to be repaired in between.
+    /// Several failures are injected, far enough apart for replicas to be repaired in between.
     SpacedFailures,
-    /// Anything, at any time.
+    /// Faults of any kind are injected at any time, and may overlap.
     Overlapping,
 }
 
@@ -49,10 +52,12 @@ impl FaultProfile {
     }
 }
 
+/// A kind of fault. `World::apply_fault` chooses its victim and its duration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     ResetLinks,
     ShortPause,
+    /// Every node and process is paused together, for at most 10 s.
     PauseEveryone,
     MemoryPressure,
     Join,
@@ -60,16 +65,20 @@ pub enum Fault {
     KillWorker,
     KillDriver,
     KillNode,
+    /// One machine dies without closing its connections, and comes back later.
     PowerOff,
     LongPause,
+    /// One site is partitioned from all the others.
     IsolateSite,
+    /// Two random sets of sites are partitioned from each other. Sites in neither set still reach both.
     Partition,
+    /// One node's spill files are corrupted, as are the next few replicas that are pushed to it.
     FlipByte,
     FillDisk,
     StallDisk,
-    /// One site from one other, so that the rest still reach both.
+    /// Two sites are partitioned from each other, while the rest still reach both.
     PartitionPair,
-    /// Every worker that is keeping a borrowed ref alive for somebody else.
+    /// Every worker that is keeping a borrowed ref alive for another process is killed.
     KillForwardingBorrowers,
     /// One site drops every packet over 1,500 bytes, so heartbeats pass and a link stalls at its first large frame.
     DropLargePackets,
@@ -77,9 +86,10 @@ pub enum Fault {
     DropRandomPackets,
     /// One site drops TCP and passes UDP.
     DropTcp,
-    /// A remote driver's link is closed although the driver lives, and it may be unable to call for a while.
+    /// A remote driver's link is closed although the driver lives, and the driver may be unable to reconnect for a
+    /// while.
     DropDriverLink,
-    /// Every node of one machine is cut off from the other machines.
+    /// Every node of one machine is partitioned from the other machines.
     IsolateMachine,
     /// One worker is stopped, while its node runs on.
     FreezeWorker,
@@ -97,11 +107,11 @@ pub enum Fault {
     PauseDriverForAnHour,
     /// A machine is powered off and never comes back.
     PowerOffForGood,
-    /// One node runs for only 10 ms in every 100. The next fault may strike meanwhile, since this one must cause no error.
+    /// One node runs for only 10 ms in every 100. That must cause no error, so the next fault may overlap with it.
     SlowNode,
-    /// The same for every node at once.
+    /// Every node runs for only 10 ms in every 100.
     SlowEveryNode,
-    /// What one node sends to other nodes, and they to it, takes most of a second longer. Nothing is lost.
+    /// Frames between one node and the other nodes take about half a second longer. No frame is lost.
     SlowLink,
 }
 
@@ -152,13 +162,13 @@ pub struct Features {
     pub forwards_refs: bool,
     pub actors: bool,
     pub fan_outs: bool,
-    /// Many values are large enough to be shared, and passed from reader to reader.
+    /// Many values are large enough that readers fetch them from each other.
     pub huge_values: bool,
     pub streams: bool,
     pub cancels: bool,
     pub exceptions: bool,
     pub long_tasks: bool,
-    /// `max_retries=0`, `copies=1`, `max_calls`, timeouts and placement.
+    /// Programs use `max_retries=0`, `copies=1`, `max_calls`, timeouts and node affinity.
     pub options: bool,
 }
 
@@ -167,24 +177,25 @@ pub struct Plan {
     pub fault_profile: FaultProfile,
     pub nodes: u32,
     pub machines: u32,
-    /// A cluster of more nodes than this has several rows, and so crossings.
+    /// A cluster of more nodes than this has a grid of several rows, and so uses relays.
     pub one_row_up_to: usize,
     pub most_cpus: u32,
     pub store_bytes: u64,
-    /// On loopback, a refused connection proves a death.
+    /// Whether all nodes are on loopback, where a refused connection proves that a node has died.
     pub loopback: bool,
     pub slowest_hop_micros: u64,
-    /// Whether some wires are far slower than the rest throughout, so that others routinely overtake them.
+    /// Whether some wires are far slower than the rest for the whole run, so that frames on other wires overtake
+    /// theirs.
     pub has_slow_wires: bool,
     pub drivers: u32,
     /// One driver in this many is on a site that has no node.
     pub remote_one_in: u32,
     /// Whether remote drivers can reach the cluster only through a TCP forwarder, which picks any node that answers.
     pub forwarded: bool,
-    /// For each of a driver's threads.
+    /// How many steps each thread of a driver takes.
     pub steps: u32,
     pub features: Features,
-    /// The last strikes first.
+    /// The faults that have yet to be injected. They are taken from the end of the list.
     pub faults: Vec<Fault>,
 }
 
@@ -216,7 +227,7 @@ impl Plan {
         if self.fault_profile == FaultProfile::OneFailure {
             self.faults = vec![rng.of(Fault::OPERATIONAL)];
         } else {
-            // About half of the ordinary faults stay, so that the two kinds meet.
+            // About half of the ordinary faults stay, so that ordinary and operational faults interact.
             let kinds = [rng.of(Fault::OPERATIONAL), rng.of(Fault::OPERATIONAL)];
             self.faults.iter_mut().step_by(2).for_each(|fault| *fault = rng.of(kinds));
         }

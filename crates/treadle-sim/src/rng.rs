@@ -1,4 +1,4 @@
-//! The only source of randomness.
+//! The seeded random number generator, which is the simulator's only source of randomness.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -35,7 +35,7 @@ impl Rng {
         choices[self.within(0..N as u32) as usize]
     }
 
-    /// Up to `most` different choices, in their order.
+    /// Returns a random subset of at most `most` choices, in their original order.
     pub fn some<T>(&mut self, mut choices: Vec<T>, most: u32) -> Vec<T> {
         let count = self.within(0..most + 1) as usize;
         while choices.len() > count {
@@ -44,7 +44,7 @@ impl Rng {
         choices
     }
 
-    /// Between two numbers of microseconds, with every order of magnitude about as likely as any other.
+    /// Draws a duration from a range of microseconds, with every order of magnitude about equally likely.
     pub fn micros(&mut self, range: Range<u64>) -> Duration {
         let doublings = self.within(0..(range.end / range.start).ilog2() + 1);
         let ceiling = (range.end >> doublings).max(range.start + 1);

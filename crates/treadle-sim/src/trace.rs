@@ -1,4 +1,4 @@
-//! A record of everything that happened, which costs nothing unless it is wanted.
+//! The log of a run's events that `replay` prints. When tracing is off, nothing is formatted.
 
 use std::fmt::{Arguments, Write as _};
 

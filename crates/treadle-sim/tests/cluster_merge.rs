@@ -1,4 +1,5 @@
-//! Finding the cluster again when everyone who was known has died. Seeds meet this only by luck, so it is staged here.
+//! Checks that nodes and drivers find the cluster again after every node that they knew has died. Seeds seldom reach
+//! this.
 
 mod support;
 
@@ -14,7 +15,8 @@ use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
-/// Nodes 0 and 1 have never met. 1 calls 0 in search of the dead node 2, and only afterwards does 0 hear of `known`.
+/// Returns whether nodes 0 and 1, which have never met, become one cluster. Node 1 reaches node 0 while dialling the
+/// dead node 2, and only afterwards does node 0 hear of the node `known`.
 fn merge_after_a_misdirected_dial(known: u16) -> bool {
     let mut nodes = [0, 1].map(|number| Node::new(Member::clone(&member(number)), 0, Time(0)));
     nodes[0].handle(Time(0), Event::MisdirectedDial { caller: member(1), wanted: member(2).id });

@@ -1,4 +1,4 @@
-//! Partitions and disappearances that last for hours, staged on a few nodes with one driver.
+//! Hand-written scenarios in which a partition or a disappearance lasts for hours, on a few nodes with one driver.
 
 mod support;
 
@@ -22,7 +22,7 @@ const HOURS: Duration = FORGET_AFTER.saturating_mul(3);
 /// How many times frames are exchanged within one tick.
 const HOPS_PER_TICK: usize = 4;
 
-/// The driver is attached to the first node, and cannot move.
+/// A few nodes and one driver. The driver is attached to the first node, and cannot move.
 struct Cluster {
     members: Vec<Arc<Member>>,
     nodes: Vec<Node>,
@@ -30,7 +30,7 @@ struct Cluster {
     driver_is_paused: bool,
     /// These nodes reach each other, and none of the rest.
     isolated: Vec<usize>,
-    /// Who has heard from whom since the partition last changed.
+    /// The sender and receiver of each link that has carried a frame since the partition last changed.
     links: BTreeSet<(usize, usize)>,
     warnings: Vec<String>,
     now: Time,

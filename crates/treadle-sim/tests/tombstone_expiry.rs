@@ -1,4 +1,5 @@
-//! What a node keeps of the dead after hours. No seed runs for so long with so much dying, so it is staged here.
+//! Checks what a node still keeps about dead nodes and processes after hours. No seed runs for so long with so many
+//! deaths.
 
 mod support;
 
@@ -14,7 +15,7 @@ use treadle_core::protocol::timing::FORGET_AFTER;
 
 const HOURS: Duration = FORGET_AFTER.saturating_mul(2);
 
-/// Node 0, hours after these events.
+/// Returns node 0 as it is hours after these events.
 fn long_after(events: impl IntoIterator<Item = Event>) -> Node {
     let mut node = Node::new(Member::clone(&member(0)), 0, Time(0));
     events.into_iter().for_each(|event| node.handle(Time(0), event));
@@ -52,7 +53,8 @@ fn only_its_tombstone_is_left_of_a_dead_node_that_a_living_driver_dealt_with() {
     assert_eq!(mentions(&node, other), 1);
 }
 
-/// If it were taken back, its channels would go on from where they were and the node's from nothing, and it would hang.
+/// If the driver were taken back, its channels would continue their sequence numbers while the node's restarted at
+/// zero, and the driver would hang.
 #[test]
 fn a_driver_that_slept_for_hours_is_still_told_that_its_job_has_ended() {
     let driver = OwnerId::driver(member(0).id, 0);

@@ -1,4 +1,4 @@
-//! Tasks that are blocked by a transient loss, and the deadline after which their waiters are told.
+//! Scenarios in which tasks are blocked by a transient loss. They check the deadline by which the waiters are told.
 
 use std::iter;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ impl LockstepCluster {
         self.hosts[DRIVER].driver(self.now).status(record)
     }
 
-    /// A driver with nothing attached to it, which therefore gives up on its node.
+    /// Returns a driver that is not attached to any host, and that therefore gives up on its node.
     fn detached_driver(&self) -> Owner {
         let id = JobId { driver: OwnerId::driver(self.members[DRIVER].id, 0) };
         let job = Job { id, origin: Default::default(), setup: Default::default() };
@@ -126,7 +126,7 @@ fn blocked_tasks_are_dropped_after_an_hour_unless_somebody_holds_their_results()
     assert_eq!((driver.census().owned_records, driver.census().backlog_bytes), (0, 0));
 }
 
-/// The node drops every call after one whose input it cannot read, and says so only in its report on that one.
+/// If the actor's node cannot read a call's input, it drops every later call, and says so only in that call's report.
 #[test]
 fn calls_go_on_though_the_one_before_them_was_cancelled_while_its_report_could_not_come() {
     let mut cluster = LockstepCluster::start(4);

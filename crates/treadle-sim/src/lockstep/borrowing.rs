@@ -1,4 +1,5 @@
-//! Every machine reads a value from an owner on every other, as when a shuffle's maps `put` their pieces.
+//! Scenarios in which every machine borrows a value from an owner on every other, as when a shuffle's maps `put` their
+//! pieces.
 
 use std::time::Duration;
 
@@ -15,13 +16,14 @@ use super::{LockstepCluster, STEP, TIME_LIMIT};
 
 const SIDE: usize = 10;
 const NODES: usize = SIDE * SIDE;
-/// A row and a column, and about six neighbours. The first node also keeps the links of those that joined through it.
+/// A node's expected peers: its row and column, and about six gossip neighbours. The first node also keeps the links of
+/// the nodes that joined through it, which adds two to the mean.
 const GRID_PEERS: f64 = (2 * (SIDE - 1) + 6 + 2) as f64;
-/// Enough to be worth a link.
+/// A value of this size is fetched over a direct link, and not through a relay.
 const LARGE_BYTES: usize = 2 << 20;
 
 impl LockstepCluster {
-    /// Each host's driver puts its own number.
+    /// Starts a cluster in which each host's driver has put the host's index.
     fn with_a_value_on_each() -> (Self, Vec<Span>) {
         let mut cluster = Self::start(NODES);
         let put =
@@ -31,14 +33,15 @@ impl LockstepCluster {
         (cluster, values)
     }
 
-    /// The host's driver puts its number so many times over, with no second copy.
+    /// Has the host's driver put a value of this size, with no second replica. Every byte is the host's index.
     fn store(&mut self, host: usize, bytes: usize) -> Span {
         let value = self.hosts[host].driver(self.now).put(vec![host as u8; bytes].into(), Vec::new(), false).span();
         self.run_for(10 * STEP);
         value
     }
 
-    /// Each reader gets the values of the owners that `reads` allows it. Returns how long that took, and how many failed.
+    /// Has each reader get the values of the owners that `reads` selects. Returns the time taken and the number of
+    /// failed gets.
     fn borrow(&mut self, values: &[Span], reads: impl Fn(usize, usize) -> bool) -> (Duration, usize) {
         let (started, mut open, mut failed) = (self.now, Vec::new(), 0);
         for reader in 0..NODES {
@@ -161,7 +164,7 @@ fn a_node_that_falls_behind_for_a_few_seconds_is_not_then_dialled_by_everyone() 
     assert!(cluster.hosts[45].linked.len() < NODES / 2, "{}", cluster.hosts[45].linked.len());
 }
 
-/// The reader's trouble is over each time before its crossings notice, so nobody tells it that they are open again.
+/// Each outage of the reader ends before its relays notice, so no relay tells the reader that its route works again.
 #[test]
 fn short_outages_do_not_add_up_to_a_reason_to_dial_everyone() {
     let (mut cluster, values) = LockstepCluster::with_a_value_on_each();
@@ -186,7 +189,7 @@ fn readers_that_wait_for_one_slow_owner_leave_the_others_alone() {
     cluster.run_for(Duration::from_secs(1));
     let before = frames(&cluster);
     cluster.run_for(Duration::from_secs(11));
-    // To ask after each lender once, or to register with it, takes a question and an answer over two hops.
+    // Probing an owner once, or registering a borrow with it, takes a request and a reply over two hops each.
     let rounds = (frames(&cluster) - before) / (4 * NODES) as f64;
     assert!(rounds < 2.5, "{rounds}");
 }
@@ -226,7 +229,7 @@ fn a_waiter_has_many_owners_watched_from_the_start() {
     assert!(matches!(answer, Some(Answer::Failed(object, _)) if object == values[55].first()), "{answer:?}");
 }
 
-/// A reader that fetches from the owner's node has a link to it, and then no relay stands in for its heartbeats.
+/// A reader that fetches from the owner's node has a direct link to it, so no relay reports on that node's health.
 #[test]
 fn an_owner_whose_node_once_fell_behind_is_not_suspected_ever_after() {
     let (mut cluster, values) = LockstepCluster::with_a_value_on_each();

@@ -1,4 +1,5 @@
-//! Floods of brief tasks in a crowd: how many nodes and packets they take, and what a wrong guess at them costs.
+//! Scenarios with floods of brief tasks. They check how many nodes and packets a flood uses, and what it costs to
+//! mistake long tasks for brief ones.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use super::{LockstepCluster, STEP, TIME_LIMIT};
 const NODES: usize = 256;
 
 impl LockstepCluster {
-    /// Returns how long they took. The driver is on the first host, and the tasks are always of one function.
+    /// Runs tasks of one function from a driver on the first host, and returns how long they took.
     fn flood(&mut self, tasks: usize, task_takes: Duration) -> Duration {
         self.hosts.iter_mut().for_each(|host| host.task_takes = task_takes);
         self.hosts[0].driver(self.now);

@@ -1,4 +1,4 @@
-//! What it costs to join a crowd, and to sit idle in it.
+//! Measures what nodes cost as they join a large cluster, and as they sit idle in it.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use super::{Host, LockstepCluster};
 const SETTLE_FOR: Duration = Duration::from_secs(5);
 const IDLE_FOR: Duration = Duration::from_secs(12);
 
-/// Bytes are those of encoded frames, with no headers of TLS, TCP or IP.
+/// The cost of a cluster of one size. Bytes are those of encoded frames, without the headers of TLS, TCP or IP.
 #[derive(Debug, Serialize)]
 pub struct Growth {
     pub nodes: usize,
@@ -67,7 +67,8 @@ mod tests {
         assert!(many < 3 * few / 2, "{few} bytes a node, and then {many}");
     }
 
-    /// Each join moves the grid's places, so a node that was a crossing a moment ago may now be far.
+    /// Each join shifts the positions in the grid, so a node that was a relay a moment ago may no longer be in the same
+    /// row.
     #[test]
     fn a_cluster_that_grows_slowly_needs_links_only_between_neighbours() {
         let mut cluster = LockstepCluster::start(100);

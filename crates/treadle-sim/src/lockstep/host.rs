@@ -1,4 +1,4 @@
-//! One machine of the crowd: a node, the processes attached to it, and counts of what it sends.
+//! One host of a lockstep cluster: a node, the processes attached to it, and counts of what the node sends.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,10 +22,10 @@ pub struct Host {
     pub inbox: Vec<Event>,
     pub outbox: Vec<(NodeId, Frame)>,
     pub has_joined: bool,
-    /// Until then it runs, but nothing reaches it or leaves it.
+    /// Until this time the host runs, but the frames to and from it are held back.
     pub unreachable_until: Time,
     pub watched: Vec<NodeId>,
-    /// Those that it has dialled, or that have reached it.
+    /// The nodes that this node has dialled, or that have dialled it.
     pub linked: BTreeSet<NodeId>,
     pub frames: usize,
     pub bytes: usize,
@@ -39,7 +39,7 @@ pub struct Host {
 
 struct Process {
     owner: Owner,
-    /// When it will end, and what it is.
+    /// The task that the process is running, after the time at which the task will end.
     running: Option<(Time, Assignment)>,
 }
 
@@ -65,7 +65,7 @@ impl Host {
         }
     }
 
-    /// Starts it, if this is the first that is asked of it.
+    /// Returns this host's driver, which is started on first use.
     pub fn driver(&mut self, now: Time) -> &mut Owner {
         let id = OwnerId::driver(self.member.id, 0);
         if !self.processes.contains_key(&id) {
@@ -75,7 +75,7 @@ impl Host {
         &mut self.processes.get_mut(&id).expect("it has been started").owner
     }
 
-    /// A worker that is given no tasks, so that a test can act as one. Starts it likewise.
+    /// Returns a worker that is given no tasks, so that a test can act as one. The worker is started on first use.
     #[cfg(test)]
     pub fn worker(&mut self, now: Time) -> &mut Owner {
         let id = OwnerId::worker(self.member.id, 1000);
@@ -120,7 +120,7 @@ impl Host {
             }
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),
-            other => unreachable!("nothing exits, leaves or spills in a crowd: {other:?}"),
+            other => unreachable!("nothing exits, leaves or spills in a lockstep cluster: {other:?}"),
         }
     }
 }

@@ -1,5 +1,11 @@
-//! Hundreds or thousands of the real [`Node`]s in lockstep, so that they can be stepped on several cores. The seeded
-//! world checks promises on a few nodes; this counts what it costs to be one of very many.
+//! Runs hundreds or thousands of real [`Node`]s in lockstep, so that each step can use several cores.
+//!
+//! The seeded world checks the promises on a few nodes. This simulator has no random faults and no oracle. It counts
+//! the messages and links of a large cluster, and runs hand-written scenarios that make their own assertions.
+//!
+//! - `host` is one node with its processes.
+//! - `growth` and `shuffle` are the measurements behind the `grow` and `shuffle` commands.
+//! - The other modules contain only scenarios.
 
 #[cfg(test)]
 mod blocked_tasks;
@@ -30,7 +36,7 @@ pub use self::growth::{Growth, grow};
 use self::host::Host;
 pub use self::shuffle::{Shuffled, shuffle};
 
-/// Every frame takes this long.
+/// The length of one step, which is also the latency of every frame.
 const STEP: Duration = Duration::from_millis(5);
 const STARTS_PER_STEP: usize = 5;
 const STEPS_PER_HEARTBEAT: usize = (HEARTBEAT_INTERVAL.as_millis() / STEP.as_millis()) as usize;
@@ -43,17 +49,19 @@ struct LockstepCluster {
     nodes_per_machine: usize,
     members: Vec<Arc<Member>>,
     hosts: Vec<Host>,
-    /// What waits for one of its ends to come back: from, to, and the frame.
+    /// The frames that wait for their sender or receiver to be reachable again, each after its sender and receiver.
     held_up: Vec<(usize, NodeId, Frame)>,
-    /// These hear and reach only the first few machines, among which is the driver's.
+    /// The hosts that can exchange frames only with the first `REACHED_BY_ALL` hosts, which include the driver's.
     partly_isolated: Vec<usize>,
-    /// Says which two cannot reach each other, in either order. What they send each other is lost.
+    /// Says whether two hosts are partitioned. It is tried in both orders, and frames between such hosts are lost.
     partition: Option<fn(usize, usize) -> bool>,
     now: Time,
     steps: usize,
-    /// Weighing every rumour would take longer than all the rest, so until this is set only the first node's are.
+    /// Whether every host's bytes are counted. Encoding all gossip is slow, so by default only the first host's bytes
+    /// are.
     count_all_bytes: bool,
-    /// How often a link of the first host has carried anything in a step, in either direction.
+    /// The number of steps in which a link of the first host carried a frame, summed over its links and both
+    /// directions.
     first_hosts_writes: usize,
 }
 
@@ -62,14 +70,14 @@ impl LockstepCluster {
         Self::start_on_machines_of(1, nodes)
     }
 
-    /// They all join through the first, a thousand a second. Returns when all know all.
+    /// Starts nodes at a thousand a second, all joining through the first. Returns when every node knows every other.
     fn start_on_machines_of(nodes_per_machine: usize, nodes: usize) -> Self {
         let mut cluster = Self { nodes_per_machine, ..Self::default() };
         while cluster.hosts.len() < nodes
             || !cluster.steps.is_multiple_of(STEPS_PER_MEMBERSHIP_CHECK)
             || !cluster.membership_is_complete()
         {
-            assert!(cluster.now - Time(0) < TIME_LIMIT, "the roster has not spread");
+            assert!(cluster.now - Time(0) < TIME_LIMIT, "the membership has not spread");
             (0..STARTS_PER_STEP.min(nodes - cluster.hosts.len())).for_each(|_| cluster.start_node());
             cluster.step();
         }
@@ -157,7 +165,7 @@ impl LockstepCluster {
     }
 }
 
-/// Where a node is in `hosts`.
+/// Returns a node's index in `hosts`.
 fn place(node: NodeId, nodes_per_machine: usize) -> usize {
     let nth = node.bits() - NodeId::new(node.machine(), 0).bits();
     node.machine() as usize * nodes_per_machine + nth as usize

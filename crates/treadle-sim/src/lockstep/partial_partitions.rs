@@ -1,4 +1,5 @@
-//! Readers are cut from every holder of an object, while its owner's node reaches both sides.
+//! Scenarios in which readers are partitioned from every holder of an object, while the owner's node reaches both
+//! sides.
 
 use std::iter;
 use std::ops::Range;
@@ -19,17 +20,17 @@ use super::{LockstepCluster, STEP, TIME_LIMIT};
 
 const OWNER: usize = 0;
 const MAKER: usize = 1;
-/// These join once the object is saved, so none of them holds it.
+/// The readers join after the object is saved, so none of them has a replica.
 const READERS: Range<usize> = 3..24;
-/// From the two nodes that are neither the owner's nor a reader's.
+/// Partitions the readers from the two nodes that are neither the owner's nor a reader's.
 const PARTITIONED: fn(usize, usize) -> bool = |one, other| READERS.contains(&one) && [MAKER, 2].contains(&other);
-/// In a grid of ten by ten, no two of these share a row or a column.
+/// In a grid of ten by ten, no two of the three `FAR_` hosts share a row or a column.
 const FAR_OWNER: usize = 45;
 const FAR_READER: usize = 22;
 const FAR_MAKER: usize = 68;
 
 impl LockstepCluster {
-    /// Each reader's driver has borrowed all of the result.
+    /// Starts a cluster in which each reader's driver has borrowed every piece of one task's result.
     fn with_a_borrowed_result(template: Template, padding: usize) -> (Self, Span) {
         let (mut cluster, pieces) = (Self::start(READERS.start), template.returns.pieces());
         let template = cluster.pin_to(template, MAKER);
@@ -84,7 +85,7 @@ impl LockstepCluster {
         self.hosts[host].driver(self.now).status(task)
     }
 
-    /// Every reader must get every piece. Returns how long that took. `before_step` is called before each step.
+    /// Has every reader get every piece, and returns how long that took. `before_step` is called before each step.
     fn read_everywhere(&mut self, span: Span, mut before_step: impl FnMut(&mut Self)) -> Duration {
         let ask = |reader: usize| match self.hosts[reader].driver(self.now).get(&[span], None) {
             Step::Pending(operation) => (reader, operation),
@@ -107,7 +108,7 @@ impl LockstepCluster {
         self.now - started
     }
 
-    /// The last reader's driver gives the object to tasks on the first reader's node. All must end alike.
+    /// Has the last reader's driver pass the object to tasks on the first reader's node. Returns their common status.
     fn pass_to_tasks(&mut self, span: Span, tasks: usize) -> Status {
         let (submitter, template) = (READERS.end - 1, self.pin_to(template(1), READERS.start));
         self.hosts[READERS.start].task_takes = Duration::ZERO;
@@ -260,7 +261,7 @@ fn the_owners_node_is_asked_for_a_little_at_a_time() {
     }
 }
 
-/// The crossings reach both sides, but a holder sends what is large over a link of its own.
+/// The relays reach both sides, but a holder sends a large object over a direct link.
 #[test]
 fn a_large_read_goes_around_a_partition_from_far_holders_as_soon_as_from_near_ones() {
     let (mut cluster, spans) = LockstepCluster::with_a_far_borrowed_result();
@@ -271,7 +272,7 @@ fn a_large_read_goes_around_a_partition_from_far_holders_as_soon_as_from_near_on
     cluster.read_around_the_partition(&spans);
 }
 
-/// Its own node is busy, so it tries one stranger after another.
+/// The owner's own node is busy, so the owner tries one node after another that it has never reached.
 #[test]
 fn an_owner_whose_node_is_isolated_does_not_spend_its_retries_on_nodes_that_it_never_reached() {
     let (mut cluster, owner) = (LockstepCluster::start(72), 58);
@@ -291,7 +292,7 @@ fn an_owner_whose_node_is_isolated_does_not_spend_its_retries_on_nodes_that_it_n
     }
 }
 
-/// So many are late together that it waits long for the first holder, and will not even dial the second.
+/// So many peers are late at once that the reader waits long for the first holder, and does not dial the second.
 #[test]
 fn a_reader_that_is_partitioned_from_nearly_all_does_not_time_each_holder_afresh() {
     let (mut cluster, spans) = LockstepCluster::with_a_far_borrowed_result();
@@ -305,7 +306,7 @@ fn a_reader_that_is_partitioned_from_nearly_all_does_not_time_each_holder_afresh
     cluster.read_around_the_partition(&spans);
 }
 
-/// Those that vanished stay watched for an hour, and so outnumber the few that are in use.
+/// The nodes that vanished stay watched for an hour, and so outnumber the few peers that are in use.
 #[test]
 fn a_short_partition_brings_no_reads_to_the_owners_node_though_many_vanished_earlier() {
     const READER: usize = READERS.start;

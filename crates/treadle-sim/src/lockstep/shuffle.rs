@@ -1,4 +1,4 @@
-//! The main job in a crowd, and how many nodes each has had to talk to by its end.
+//! Runs the main job, an all-to-all shuffle, on a lockstep cluster, and counts its messages and each node's peers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +14,9 @@ use treadle_core::protocol::task::{Function, Kind, Returns, Strategy, Template};
 
 use super::{LockstepCluster, STEP, TIME_LIMIT};
 
-/// Small, to save memory, but enough that a reducer is placed by its inputs.
+/// Pieces are small to save memory, but large enough that a reducer is placed by where its inputs are.
 const PIECE_BYTES: usize = 128;
-/// For nearly this long the driver's node goes on using the links of those that joined through it, and not the crossings.
+/// For nearly this long, the driver's node uses direct links to the nodes that joined through it, instead of relays.
 const SETTLE_FOR: Duration = Duration::from_secs(31);
 
 #[derive(Debug, Serialize)]
@@ -27,9 +27,9 @@ pub struct Shuffled {
     pub owner_messages: u64,
     pub backups: u64,
     pub peers: f64,
-    /// Of any node but the first, which keeps the links of all that joined through it.
+    /// The most peers of any node but the first, which keeps the links of all the nodes that joined through it.
     pub most_peers: usize,
-    /// How many nodes the driver's was sending heartbeats to, at the most.
+    /// The most nodes to which the driver's node was sending heartbeats at any time.
     pub drivers_heartbeats: usize,
 }
 
@@ -39,7 +39,8 @@ pub fn shuffle(nodes: usize, size: u32) -> Shuffled {
     cluster.shuffle(size, |_| {})
 }
 
-/// A map makes each piece out of its index. A reducer adds up those of its inputs. Any arguments are added as padding.
+/// Runs a task. A map makes each piece from its index, and a reducer adds up its inputs. Arguments are added as
+/// padding.
 pub fn perform(task: &Assignment) -> Ending {
     let numbers: Vec<u64> = match task.template.returns.pieces() {
         1 => vec![task.inputs.iter().map(number_in).sum()],
@@ -58,7 +59,7 @@ pub fn perform(task: &Assignment) -> Ending {
 }
 
 pub fn number_in(piece: &Bytes) -> u64 {
-    let (_, body) = piece::Header::split(piece).expect("nothing spoils a piece here");
+    let (_, body) = piece::Header::split(piece).expect("nothing corrupts a piece here");
     u64::from_le_bytes(*body.first_chunk().expect("every piece is as long"))
 }
 
@@ -107,7 +108,7 @@ pub fn submit_as(
 }
 
 impl LockstepCluster {
-    /// The driver is on the first host. `before_step` is called before each step.
+    /// Runs the shuffle from a driver on the first host, and calls `before_step` before each step.
     fn shuffle(&mut self, size: u32, before_step: impl Fn(&mut Self)) -> Shuffled {
         self.hosts[0].driver(self.now);
         self.run_for(10 * STEP);
@@ -150,7 +151,8 @@ mod tests {
 
     const NODES: usize = 256;
     const SIZE: u32 = 1280;
-    /// A row and a column, about six neighbours, and the driver's node, whose own links add one to the mean.
+    /// A node's expected peers: its row and column, about six gossip neighbours, and the driver's node. The links of
+    /// the driver's node add one more to the mean.
     const GRID_PEERS: f64 = 2.0 * 15.0 + 6.0 + 2.0;
 
     /// Whether host 100 has asked all of its column for their pieces.
@@ -221,7 +223,8 @@ mod tests {
         assert!(shuffled.backups > 0 && shuffled.peers <= GRID_PEERS * 1.25, "{shuffled:?}");
     }
 
-    /// It starts with a link to everyone, for all joined through it. Those very links may be what makes it slow.
+    /// The driver's node starts with a link to every node, because all joined through it. Those links may be why it is
+    /// slow.
     #[test]
     fn a_driver_that_is_slow_now_and_then_still_goes_over_to_the_relays() {
         let mut cluster = LockstepCluster::start(100);
@@ -234,7 +237,8 @@ mod tests {
         assert!(cluster.hosts[0].watched.len() < 50, "{}", cluster.hosts[0].watched.len());
     }
 
-    /// Writers wait for it once, and readers once. A writer must not wait again, for another node of the same machine.
+    /// Writers wait for the machine once, and readers once. A writer must not wait again for another node of that
+    /// machine.
     #[test]
     fn a_machine_that_is_isolated_is_waited_for_twice_at_the_most() {
         let mut cluster = LockstepCluster::start_on_machines_of(4, NODES);
@@ -261,7 +265,8 @@ mod tests {
         assert!(shuffled.backups > 0, "{shuffled:?}");
     }
 
-    /// They are in one row and in one column, so some stripes have both copies on them, and some readers start there.
+    /// The four nodes are in one row and one column, so some stripes have both replicas on them, and some readers run
+    /// there.
     #[test]
     fn nodes_that_only_the_driver_and_a_few_others_can_reach_cost_no_error() {
         let shuffled = LockstepCluster::start(NODES).shuffle(SIZE, |cluster| {

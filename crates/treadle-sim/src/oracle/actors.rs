@@ -1,4 +1,5 @@
-//! An actor has one instance at a time, which takes each caller's calls in order, but for those that may be passed.
+//! Checks that an actor has one instance at a time, and that the instance runs each caller's calls in order. A call
+//! whose template says `may_be_passed` may be overtaken while it waits for its inputs.
 
 use treadle_core::protocol::ids::{Attempt, OwnerId, RecordId};
 use treadle_core::protocol::time::Time;
@@ -8,17 +9,18 @@ use super::Oracle;
 
 #[derive(Debug, Default)]
 pub(super) struct Actor {
-    /// The workers that have run its constructor.
+    /// The workers that have run the actor's constructor.
     instances: Vec<OwnerId>,
-    /// The latest attempt at it. One that was written off may yet run its constructor, but never a call.
+    /// The latest attempt at the constructor, and its worker. An earlier attempt that was given up on may still run the
+    /// constructor, but must never run a call.
     current: Option<(Attempt, OwnerId)>,
     /// The calls that the current instance has taken.
     taken: Set<RecordId>,
-    /// The rank of each caller's latest call on the latest instance.
+    /// The submission index of each caller's latest call on the current instance.
     latest_calls: Map<OwnerId, usize>,
-    /// A program killed it, or asked it to exit.
+    /// Whether a program killed the actor, or asked it to exit.
     pub killed_by_program: bool,
-    /// It has a name, which does not keep it alive, and its creator has dropped the handle that did.
+    /// Whether the actor has a name and its creator has dropped the first handle. A name does not keep an actor alive.
     pub named_handle_dropped: bool,
 }
 
@@ -47,7 +49,8 @@ impl Oracle {
         let actor = self.actors.entry(id).or_default();
         let latest = actor.current.map(|(_, worker)| worker);
         assert!(latest == Some(worker), "two instances of an actor: {worker:?} ran {call:?} after {latest:?} began");
-        // A call that is retried after this instance ran it, or after it raised, has had its turn.
+        // The order is not checked for a retry of a call that this instance has run, that has raised, or that was
+        // interrupted.
         if actor.taken.insert(call) && task.raises == 0 && task.interrupted_by.is_empty() {
             let earlier = actor.latest_calls.get(&call.owner).copied();
             let may_be_late = task.template.may_be_passed && !task.inputs.is_empty();

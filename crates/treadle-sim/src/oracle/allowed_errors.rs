@@ -1,7 +1,7 @@
 //! The complete list of reasons for which a program may be given an error although it did nothing wrong.
 //!
-//! Each variant is one clause of the list of exceptions in `docs/promises.md`. The ledger accepts an error only by
-//! naming one of them, and counts how often each is used, so that an exception that hides too much shows in a search.
+//! Each variant is one clause of the list of exceptions in `docs/promises.md`. The oracle accepts an error only by
+//! naming one of them. It also counts how often each is used, so that a search shows a clause that hides too much.
 
 use std::fmt;
 use std::ops::AddAssign;
@@ -18,11 +18,11 @@ pub enum AllowedError {
     JobEnded,
     /// Lost for good (d): the owner died, and no living caller had acknowledged the record.
     OwnerDiedWithoutHeir,
-    /// Not final: a partition, packet loss or a pause keeps the owner out of the reader's reach.
+    /// Not final: a partition, packet loss or a pause keeps the reader from reaching the owner.
     OwnerOutOfReach,
     /// Not final: a partition, packet loss, a pause or a failing disk keeps every copy out of reach.
     CopiesOutOfReach,
-    /// Not final: the object is being computed again, and that is slow.
+    /// Not final: the object is being computed again, and the rerun is slow.
     SlowRerun,
     /// A task with no retry left failed, because its process died or was given up on, or its code met a lost error.
     NoRetryLeft,
@@ -59,7 +59,7 @@ impl AllowedError {
     }
 }
 
-/// How many errors each exception has excused.
+/// How many errors were accepted for each reason.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct AllowedErrorCounts([u64; AllowedError::ALL.len()]);
 

@@ -1,7 +1,7 @@
-//! Nobody waits for ever, and nobody waits more than 30 s for what a fault has put out of reach.
+//! Checks that no waiter hangs, and that none waits more than 30 s for something that a fault has made unreachable.
 //!
-//! The 30 s run from that fault, or from the start of the wait if that came later. Other faults do not restart them,
-//! and only a pause of the waiter's own process stops them.
+//! The 30 s run from that fault, or from the start of the wait if that came later. Other faults do not restart the 30
+//! s, and only a pause of the waiter's own process stops the clock.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::Oracle;
 use super::reachability::{Outage, Period};
 use super::tasks::{Run, Task};
 
-/// A thread that is blocked on its owner.
+/// A thread that is blocked in `get`, `wait` or a similar call.
 #[derive(Clone, Debug)]
 pub struct Waiter {
     pub since: Time,
@@ -39,7 +39,7 @@ impl Oracle {
         let blocked = waiter.objects.iter().find(|object| waiter.needs_all && is_blocked(object));
         assert!(blocked.is_none(), "a waiter was not told of a loss in 30 s: {reader:?} {blocked:?} {waiter:?}");
 
-        // With several objects, a second fault may have struck one that was still being read.
+        // If the waiter has several objects, a second fault may have hit one that was still being read.
         let is_ready = |&object: &ObjectId| {
             self.was_saved(object.record, period.from) || self.ready_since(object).is_some_and(|at| at < period.from)
         };
@@ -56,9 +56,10 @@ impl Oracle {
         assert!(!has_stalled || has_lost_nothing(), "no progress: {reader:?} {waiter:?}");
     }
 
-    /// A waiter has just been told that this one of its objects is lost.
+    /// Checks the deadline of a waiter that has just been told that `object` is lost.
     pub(super) fn check_was_told_in_time(&self, reader: OwnerId, waiter: &Waiter, object: ObjectId) {
-        // While it waited for other objects, a fault may have struck the owner of this one, which had been readable.
+        // While the reader waited for other objects, a fault may have hit the owner of this one, which had been
+        // readable.
         let is_in_reach = |&time: &Time| {
             !self.obstructed(reader.into(), object.record.owner.into(), time)
                 && !self.is_unreadable(reader, object, time)
@@ -70,7 +71,7 @@ impl Oracle {
         self.check_not_overdue(reader, &Waiter { since, objects: vec![object], needs_all: true });
     }
 
-    /// The shortest period up to now in which this process has run for 30 s.
+    /// Returns the shortest period up to now in which this process has run for 30 s.
     fn last_thirty_seconds_of(&self, process: OwnerId) -> Period {
         let mut period = Period { from: self.now.earlier_by(PROMISED_LIMIT), until: self.now };
         loop {
@@ -87,7 +88,7 @@ impl Oracle {
         }
     }
 
-    /// Whether an object was not yet ready, and its owner, its actor or something that its task needed was cut off.
+    /// Whether an object was not yet ready, and its owner, its actor or something that its task needed was unreachable.
     fn cannot_be_made(&self, waiter: OwnerId, object: ObjectId, time: Time, visited: &mut Set<RecordId>) -> bool {
         let record = object.record;
         let is_ready = self.was_saved(record, self.now) || self.ready_since(object).is_some();
@@ -105,7 +106,8 @@ impl Oracle {
             })
     }
 
-    /// Nothing while a worker may be running the task. Otherwise its inputs and, if it is parked, what interrupted it.
+    /// Returns the objects for which a task is waiting: its inputs, and any object whose loss interrupted its last run.
+    /// The list is empty while a worker may be running the task.
     fn needed_to_go_on(&self, task: &Task, time: Time) -> Vec<ObjectId> {
         let runs = || task.runs.iter().filter(|run| run.since <= time);
         let interruption = |run: &Run| run.interruption.filter(|&(asked, _)| asked <= time).map(|(_, object)| object);
@@ -115,7 +117,8 @@ impl Oracle {
         task.inputs.iter().copied().chain(runs().next_back().and_then(interruption)).collect()
     }
 
-    /// Whether the actor's process was frozen, or its owner or its node was cut off from the caller or from each other.
+    /// Whether the actor's process was frozen, or any two of the caller, the actor's owner and its node were
+    /// disconnected.
     fn actor_is_unreachable(&self, caller: OwnerId, actor: RecordId, time: Time) -> bool {
         let (caller, owner) = (Endpoint::from(caller), Endpoint::from(actor.owner));
         let host = self.tasks.get(&actor).and_then(|task| task.attempts.iter().rfind(|it| it.sent_at <= time));
@@ -127,7 +130,7 @@ impl Oracle {
                 || host.is_some_and(|host| is_unreachable(host.node.into())))
     }
 
-    /// Damage is found only by a read, so this counts only replicas that went with their nodes or are cut off.
+    /// Whether every replica was on a dead or disconnected node. Corruption does not count, since only a read finds it.
     fn has_no_replica_in_reach(&self, process: OwnerId, object: ObjectId, time: Time) -> bool {
         let is_unreachable = |node: Endpoint| self.disconnected(process.into(), node, time);
         let replicas = self.replicas(object, time).filter(|_| self.was_saved(object.record, time));
@@ -142,7 +145,8 @@ impl Oracle {
         }
     }
 
-    /// The unfinished tasks that a waiter waits for, directly or through other tasks, with the actors that they call.
+    /// Returns the unfinished tasks that a waiter waits for, directly or through other tasks, and the actors that they
+    /// call.
     fn awaited_tasks(&self, waiter: &Waiter, period: Period) -> Set<RecordId> {
         let is_open =
             |id: RecordId| !self.was_saved(id, period.from) && self.failed_at(id).is_none_or(|at| at > period.from);
@@ -160,7 +164,8 @@ impl Oracle {
         found
     }
 
-    /// A task that no node can run yet has lost nothing. A call is never such a task, though its constructor may be.
+    /// Whether no node could run the task at some moment of the period. Such a task has lost nothing, so it has no
+    /// deadline. This is never true of an actor's call, though it may be true of the constructor.
     pub(super) fn cannot_run_yet(&self, id: RecordId, period: Period) -> bool {
         let (task, owner) = (&self.tasks[&id], Endpoint::from(id.owner));
         let cannot_run = |time| {
@@ -173,7 +178,7 @@ impl Oracle {
         task.template.kind != Kind::Method && self.moments(period).any(cannot_run)
     }
 
-    /// Whether another node has long had the address of this one, which proves that it is dead.
+    /// Whether another node has long been listening at this node's address, which proves that this node is dead.
     fn death_is_known(&self, node: NodeId) -> bool {
         let (life, long_ago) = (&self.lives[&node.into()], self.now.earlier_by(PROMISED_LIMIT * 2));
         let mut others = self.nodes.iter().map(|&other| &self.lives[&other.into()]);

@@ -1,4 +1,4 @@
-//! What is printed when nothing excuses an error. None of this decides whether a seed passes.
+//! Writes the failure message for an error that is not allowed. Nothing here decides whether a seed passes.
 
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::ids::ObjectId;
@@ -8,8 +8,12 @@ use super::errors::ErrorSeen;
 
 pub(super) const POSSIBLY_DANGLING: &str = "a ref that came out of a rerun's arguments or a dead owner's value";
 
+fn variant_name(value: impl std::fmt::Debug) -> String {
+    format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
 impl Oracle {
-    /// One line that says what went wrong, and then the history of the object and of the likeliest culprit.
+    /// Returns one line that says what went wrong, followed by the history of the object and of the likeliest cause.
     pub(super) fn diagnose(&self, error: &ErrorSeen) -> String {
         let ErrorSeen { reader, object, failure } = error;
         let culprit = match **failure {
@@ -24,13 +28,12 @@ impl Oracle {
         text
     }
 
-    /// A headline under which a search can group the seeds that failed alike.
+    /// Returns a headline under which a search can group the seeds that failed in the same way.
     fn describe(&self, ErrorSeen { reader, object, failure }: &ErrorSeen) -> String {
         let Failure::Lost { object: named, cause } = **failure else {
-            let kind: String = format!("{failure:?}").chars().take_while(char::is_ascii_alphabetic).collect();
-            return format!("no allowed error explains {kind}");
+            return format!("no allowed error explains {}", variant_name(failure));
         };
-        let kind: String = format!("{cause:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+        let kind = variant_name(cause);
         let is_lost = |index| self.is_unreadable(*reader, named.record.object(index), self.now);
         let has_lost_sibling = |index| !is_lost(named.index) && is_lost(index);
         let pieces = self.tasks.get(&named.record).map_or(1, |task| task.template.returns.pieces());
@@ -50,9 +53,9 @@ impl Oracle {
         format!("no allowed error explains {kind} for {circumstance}")
     }
 
-    /// What the ledger knows of an object, for whoever has to work out why a seed failed.
+    /// Returns what the oracle knows of an object, for the person who has to work out why a seed failed.
     fn truth_about(&self, object: ObjectId) -> String {
-        let replicas = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        let replicas = self.piece_history(object, self.now);
         let task = self
             .tasks
             .get(&object.record.task())

@@ -1,4 +1,5 @@
-//! Faults cost time, never a right answer: every error must be the program's own doing, or fall under an [`AllowedError`].
+//! Checks every error that a program is given. The program must have caused the error, or it must be an
+//! [`AllowedError`].
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use super::reachability::{HEALING_TIME, Period};
 use super::tasks::Task;
 use super::{End, Oracle};
 
-/// An error that a program has been given, which is judged once the world has looked at the stores and owners.
+/// An error that a program has been given. The oracle judges it after the world has inspected the stores and owners.
 #[derive(Debug)]
 pub(super) struct ErrorSeen {
     pub reader: OwnerId,
@@ -24,7 +25,7 @@ pub(super) struct ErrorSeen {
 
 #[derive(Clone, Copy, Debug)]
 enum Justification {
-    /// The program raised, cancelled, set a timeout, killed an actor or tied a task to a node that is gone.
+    /// The program raised, cancelled, set a timeout, killed an actor or pinned a task to a node that is gone.
     ProgramAskedForIt,
     Allowed(AllowedError),
 }
@@ -49,7 +50,7 @@ impl Oracle {
         }
     }
 
-    /// An owner has freed an object to which `borrower` still had a ref.
+    /// Checks that an owner was allowed to free an object to which `borrower` still had a ref.
     pub fn check_may_have_been_freed(&self, borrower: OwnerId, object: ObjectId) {
         let which = if self.possibly_dangling.contains(&object.record) { POSSIBLY_DANGLING } else { "a ref" };
         assert!(
@@ -83,7 +84,8 @@ impl Oracle {
                 let raiser: RecordId = wire::from_bytes(error).expect("an exception arrives as it was raised");
                 let (id, task) = tasks.find(|&(id, _)| id == raiser)?;
                 if task.raises == 0 {
-                    // All that it raised was an error that is not final, which is not its outcome while it may be retried.
+                    // The task only let a transient error escape. That error may be its outcome only if the task cannot
+                    // be retried.
                     let is_last = !self.has_retry_left(id) || self.cancels_of(id).next().is_some();
                     return (is_last && !task.interrupted_by.is_empty()).then_some(Allowed(AllowedError::NoRetryLeft));
                 }
@@ -118,14 +120,15 @@ impl Oracle {
             }
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
-                // What was rightly freed may be reported by what followed: its copies went, or its owner was retired.
+                // An object that was rightly freed may be reported as having no replica, or as having an owner that has
+                // retired.
                 let was_retired =
                     self.lives[&named.record.owner.into()].ended.is_some_and(|(_, end)| end == End::Requested);
                 let freed = || {
                     (matches!(cause, Loss::Freed | Loss::NoCopy) || was_retired)
                         .then(|| self.justify_freeing(reader, named))?
                 };
-                // An error that calls itself final needs an exception that is final.
+                // An error that claims to be final is accepted only for a reason that is final.
                 self.justify_loss(Reader::Process(reader), object, Period::leading_to(self.now))
                     .filter(|allowed_error| allowed_error.is_final() || !cause.is_final())
                     .map(Allowed)
@@ -147,7 +150,8 @@ impl Oracle {
         attempts.into_iter().any(|attempt| self.had_too_little_room(attempt.node.into(), self.life_of(id)))
     }
 
-    /// A node that is only silent may come back, so a task that is tied to it has lost nothing.
+    /// Whether the task is pinned to a node that has ended or is draining. A silent node may return, so it does not
+    /// count.
     fn lost_its_node(&self, task: &Task) -> bool {
         let Strategy::OnNode { node, soft: false } = task.template.strategy else { return false };
         let life = &self.lives[&node.into()];

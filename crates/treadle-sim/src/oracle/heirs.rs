@@ -1,4 +1,5 @@
-//! Which callers have acknowledged the record of a ref that a task returned, so that it must outlive its owner.
+//! Works out the heirs of an object. An heir is a caller that has acknowledged the record of a ref that a task returned
+//! to it. While an heir lives, the object must outlive the worker that created it.
 
 use treadle_core::protocol::ids::{ObjectId, OwnerId};
 use treadle_core::protocol::time::Time;
@@ -14,7 +15,8 @@ pub(super) struct ReturnedRef {
     worker: OwnerId,
     /// Whether the ref's object was saved before the task returned, so that its record went with the result.
     was_saved: bool,
-    /// When a reader first got this result with the ref inside, which shows that the caller had acknowledged it.
+    /// When a reader first got this result with the ref inside, which shows that the caller had acknowledged the
+    /// record.
     read_at: Option<Time>,
 }
 
@@ -32,24 +34,26 @@ impl Oracle {
         let all = self.returned.get_mut(&object).into_iter().flatten();
         let all = all.filter(|returned| accepted_worker.is_none_or(|worker| worker == returned.worker));
         let alike: Vec<_> = all.filter(|returned| returned.result == result && returned.stamp == stamp).collect();
-        // Attempts that are deterministic have the same stamp, so a small result does not say which worker's was accepted.
+        // Deterministic attempts have the same stamp, so a small result does not show which worker's attempt was
+        // accepted.
         if alike.iter().all(|returned| returned.worker == alike[0].worker) {
             alike.into_iter().for_each(|returned| _ = returned.read_at.get_or_insert(self.now));
         }
     }
 
-    /// The callers, living or dead, to which the object's creator returned it.
+    /// Returns the callers, living or dead, to which the object's creator returned a ref to the object.
     pub(super) fn callers_given(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
         self.returned.get(&object).into_iter().flatten().map(|returned| returned.result.record.owner)
     }
 
-    /// The living callers that had certainly acknowledged the record before its owner died.
+    /// Returns the living callers that had certainly acknowledged the object's record before its owner died.
     pub(super) fn heirs(&self, object: ObjectId) -> impl Iterator<Item = OwnerId> {
         let creator = object.record.owner;
         let died = self.lives[&creator.into()].ended.map_or(self.now, |(time, _)| time);
         let is_acknowledged = move |returned: &&ReturnedRef| {
             let caller = returned.result.record.owner;
-            // A record that was saved after the result needs a message of its own, a clear way for it, and a node for a copy.
+            // A record that was saved after the task returned is sent in a message of its own. That needs a working
+            // path to the caller, and a second node to take a replica.
             let last = Period { from: died.earlier_by(HEALING_TIME * 2), until: died.earlier_by(HEALING_TIME / 1000) };
             let is_alone = |time| self.nodes.len() > 1 && self.nodes_with_room(creator.into(), time).count() < 2;
             let is_clear = |period: Period| {

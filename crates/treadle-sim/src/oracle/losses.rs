@@ -1,4 +1,5 @@
-//! Whether a lost error is allowed, judged by what really happened to the object and not by the cause that it names.
+//! Decides whether a lost error is allowed. The decision rests on what really happened to the object, and not on the
+//! cause that the error names.
 
 use std::time::Duration;
 
@@ -13,10 +14,10 @@ use super::replicas::Replica;
 use super::tasks::{Dispatch, Run};
 use super::{End, Oracle};
 
-/// The world looks at owners once a second, so it may see a failure this much after it was recorded.
+/// The world inspects owners once a second, so it may see a failure this long after the owner recorded it.
 const SEEN_LATE_BY: Duration = Duration::from_secs(1);
 
-/// Who was trying to read an object.
+/// The process or the task that was trying to read an object.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Reader {
     Process(OwnerId),
@@ -25,7 +26,8 @@ pub(super) enum Reader {
 }
 
 impl Oracle {
-    /// The exception that allows `reader` to be told, at the end of `period`, that `object` is lost.
+    /// Returns the reason, if there is one, for which `reader` may be told at the end of `period` that `object` is
+    /// lost.
     pub(super) fn justify_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<AllowedError> {
         self.search_for_loss(reader, object, period, &mut Set::default())
     }
@@ -52,7 +54,8 @@ impl Oracle {
             .max_by_key(|it| it.is_final())
     }
 
-    /// An actor's process is the only copy of its state, and it takes calls only while its node reaches its owner.
+    /// An actor's process has the only copy of its state, and runs calls only while its node can reach the actor's
+    /// owner.
     fn justify_silent_actor(&self, reader: Reader, actor: RecordId, period: Period) -> Option<AllowedError> {
         if self.actor_died_for_good(actor) {
             return Some(AllowedError::ActorStateHasNoCopy);
@@ -67,17 +70,15 @@ impl Oracle {
         self.moments(period).any(is_silent).then_some(AllowedError::CopiesOutOfReach)
     }
 
-    /// Until a worker takes a constructor up, the ledger does not know which of its node's workers was given it.
+    /// Whether the constructor may have been given to a frozen worker. Until a worker starts the constructor, the
+    /// oracle does not know which of the node's workers was given it.
     fn may_wait_for_frozen_worker(&self, actor: RecordId, attempt: &Dispatch, time: Time) -> bool {
         let was_received = self.tasks[&actor].runs.iter().any(|run| attempt.sent_at <= run.since && run.since <= time);
-        let is_idle = |worker: OwnerId| {
-            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker == worker);
-            !runs.any(|run| run.since <= time && run.until.is_none_or(|until| time < until))
-        };
+        let is_idle = |worker: OwnerId| !self.runs().any(|run| run.worker == worker && run.was_open_at(time));
         !was_received && self.frozen_workers(attempt.node, time).any(is_idle)
     }
 
-    /// The exception under which a task could not run because one of its inputs was lost.
+    /// Returns the reason, if there is one, for which a task may fail to run because one of its inputs was lost.
     pub(super) fn justify_lost_input(&self, task: RecordId) -> Option<AllowedError> {
         self.search_inputs(task, Period::leading_to(self.now), &mut Set::default())
     }
@@ -94,12 +95,14 @@ impl Oracle {
             Some(at) => Period { from: Period::leading_to(at).from.earlier_by(SEEN_LATE_BY), until: at },
             None => self.life_of(id),
         };
-        // An input that is only out of reach blocks a task, even one with no retry. Only a final loss becomes its outcome.
+        // An input that is only unreachable blocks a task, even a task with no retry. Only a final loss becomes its
+        // outcome.
         let by_input = [search(period), search(when_it_failed).filter(|it| it.is_final())]
             .into_iter()
             .flatten()
             .max_by_key(|it| it.is_final());
-        // These hold a task up only for as long as they are themselves held up, and never become its outcome.
+        // An earlier call, or an object whose loss interrupted the task, delays the task only while it is itself
+        // unavailable. Its loss never becomes the task's outcome.
         let mut others = self.earlier_calls(id).map(|call| call.object(0)).chain(task.interrupted_by.iter().copied());
         by_input.or_else(|| others.find_map(|it| self.search_for_loss(Reader::Task(id), it, period, visited)))
     }
@@ -112,7 +115,8 @@ impl Oracle {
         destroyed.filter(|_| !self.can_surely_be_recomputed(object.record))
     }
 
-    /// A worker that owns live futures is never retired, so that is no excuse, unless it left them to an heir that died.
+    /// Whether the object's owner has died and no heir is alive. A worker that owns live objects must not be retired,
+    /// so a retirement counts only if the worker left the object to a caller that then died.
     pub(super) fn owner_died_without_heir(&self, object: ObjectId) -> bool {
         let died = |owner: OwnerId| self.lives[&owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
         let owner = object.record.owner;
@@ -123,7 +127,8 @@ impl Oracle {
     fn justify_transient_loss(&self, reader: Reader, object: ObjectId, period: Period) -> Option<AllowedError> {
         let at = |time| {
             let owners: Vec<Endpoint> = self.owners(object, time).map(Endpoint::from).collect();
-            // An owner that moves as a partition heals is out of reach until the links to its new node are dialled again.
+            // An owner that moves as a partition heals is unreachable until the links to its new node have been dialled
+            // again.
             let new_hosts: Vec<Endpoint> = self
                 .owners(object, time)
                 .filter_map(|owner| self.moved_to(owner, period))
@@ -140,7 +145,7 @@ impl Oracle {
             if readers.iter().any(is_unreachable) {
                 return Some(AllowedError::OwnerOutOfReach);
             }
-            // It is the owner that says where the replicas are, so its reach counts as well as the reader's.
+            // The owner says where the replicas are, so the owner's reachability counts as well as the reader's.
             let replicas = self.replicas(object, time)?;
             let reaches_none =
                 |&endpoint: &Endpoint| replicas.iter().all(|it| self.is_out_of_reach(endpoint, it, time));
@@ -157,8 +162,9 @@ impl Oracle {
             || replica.on_disk && !self.could_read_its_disk(replica.node, time)
     }
 
-    /// The object's creator while it lived. If it has since ended, also its callers and the job's driver, provided that
-    /// it returned the ref or handed its records over as it retired.
+    /// Returns the living processes that may have owned the object at this time. That is its creator and, if the
+    /// creator has since ended, the callers to which it returned the ref and their driver. The job's driver also counts
+    /// if the creator handed its records over as it retired.
     fn owners(&self, object: ObjectId, time: Time) -> impl Iterator<Item = OwnerId> {
         let creator = object.record.owner;
         let end = self.lives[&creator.into()].ended.map(|(_, end)| end);
@@ -168,7 +174,8 @@ impl Oracle {
         heirs.chain(by_handover).chain([creator]).filter(move |&owner| self.was_alive(owner.into(), time))
     }
 
-    /// A process or an attempt takes its node's verdicts. So a node that it came to later in `period` counts too.
+    /// Returns the endpoints that take part in a read. A process or an attempt adopts its node's view of which peers
+    /// are healthy, so a node to which it moved later in `period` counts too.
     fn endpoints_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Endpoint> {
         let (process, sent_to) = match reader {
             Reader::Process(process) => (process, Vec::new()),
@@ -189,10 +196,10 @@ impl Oracle {
         Some(self.node_of(process, period.until)).filter(|&node| node != self.node_of(process, period.from))
     }
 
-    /// Whether the object was to be made again, and that work was under way or had a reason to wait.
+    /// Whether the object had to be recomputed, and the rerun was under way or had a reason to wait.
     fn may_be_rerunning(&self, object: ObjectId, time: Time) -> bool {
         let record = object.record;
-        // An input that was simply freed, once its task had failed, has no replica either, and is not being made again.
+        // An input that was freed after its task had failed has no replica either, but is not being recomputed.
         let is_wanted = |task: &super::Task| {
             self.was_destroyed(object) || task.attempts.last().is_some_and(|last| self.was_saved(record, last.sent_at))
         };
@@ -202,8 +209,8 @@ impl Oracle {
             && self.ancestry(object).into_iter().any(|it| self.holds_up_a_rerun(record.owner, it, time))
     }
 
-    /// For an object in a rerun's ancestry: whether it was out of reach, or had no replica and its own task had been
-    /// sent out again, could run nowhere, or found every node busy.
+    /// Whether an object in a rerun's lineage explains a delay. It does if it was unreachable. It also does if it had
+    /// no replica, and its own task had been sent out again, could run nowhere, or found every node busy.
     fn holds_up_a_rerun(&self, owner: OwnerId, object: ObjectId, time: Time) -> bool {
         let id = object.record.task();
         if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != owner {
@@ -212,8 +219,9 @@ impl Oracle {
         let Some(task) = self.tasks.get(&id) else { return false };
         let saved_at = self.last_saved_at(object.record, time);
         let is_busy = |node: NodeId| {
-            let is_running = |run: &Run| run.since <= time && run.until.is_none_or(|until| time <= until);
-            let mut runs = self.tasks.values().flat_map(|task| &task.runs).filter(|run| run.worker.home == node);
+            // A run that ends at this very moment has not yet freed its slot.
+            let is_running = |run: &Run| run.was_open_at(time) || run.until == Some(time);
+            let mut runs = self.runs().filter(|run| run.worker.home == node);
             runs.any(|run| is_running(run) && self.was_alive(run.worker.into(), time))
         };
         task.attempts.iter().any(|attempt| saved_at < Some(attempt.sent_at))
@@ -221,7 +229,7 @@ impl Oracle {
             || self.nodes_with_room(owner.into(), time).all(is_busy)
     }
 
-    /// Whether the task is known to give the same bytes again, from inputs of which that is true too.
+    /// Whether the task, and every task in its lineage, may be run again and is known to give the same bytes.
     fn can_surely_be_recomputed(&self, record: RecordId) -> bool {
         let is_repeatable = |id: RecordId| {
             let Some(task) = self.tasks.get(&id) else { return false };

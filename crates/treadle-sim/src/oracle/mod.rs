@@ -1,10 +1,14 @@
-//! What really happened, which no party can see. Programs report all that they do and are told, and the ledger holds
-//! it against the promises.
+//! The test oracle, which records what really happened and checks what programs observe against the promises.
+//!
+//! Programs report everything that they do and are told, and the world reports every fault and the contents of every
+//! store. No node or process can read the oracle, so the oracle never has to trust what one of them believes. A check
+//! that fails panics. Leaks are left to `world/phases.rs`.
 //!
 //! - `tasks`, `objects` and `actors` record what programs did, and check that all readers get the right bytes.
-//! - `reach`, `replicas`, `heirs` and `silences` record what the faults really did.
-//! - `errors`, `losses` and `retries` accept an error only under one of the `allowed_errors`.
+//! - `reachability`, `replicas`, `heirs` and `silences` record what the faults really did.
+//! - `errors`, `losses` and `retries` accept an error only if it is one of the `allowed_errors`.
 //! - `deadlines` checks that every waiter is answered in time.
+//! - `diagnosis` writes the message for an error that is not allowed.
 
 mod actors;
 mod allowed_errors;
@@ -48,27 +52,29 @@ use crate::world::Site;
 pub struct Oracle {
     pub now: Time,
     pub stats: RunStats,
-    /// Set when programs are to drop every ref that they keep.
+    /// Whether the run has reached the phase in which programs drop every ref that they hold.
     pub is_releasing_refs: bool,
     /// When a program last did something, or will wake from a sleep.
     pub last_activity: Time,
-    /// Objects that someone has just been told are saved. Their owners must think so too.
+    /// The objects that a program has just been told are saved. The world checks that their owners agree.
     pub to_confirm: Vec<ObjectId>,
-    /// Refs that a process has held until just now. Their owners must not have freed them.
+    /// The refs that a process has just released. The world checks that their owners had not already freed them.
     pub just_released: Vec<ObjectId>,
-    /// The objects for which a reader has been given an error that is not final. The run may not end on one.
+    /// The objects for which a reader has been given a transient error. Drivers read them again before the run ends.
     pub to_read_again: Set<ObjectId>,
-    /// Set while nodes are restarted one by one, each only after the last has said that it is ready.
+    /// Whether the node that is now ending is part of a rolling restart, in which each node waits for the last to be
+    /// ready.
     pub is_restarting_in_turn: bool,
-    /// Each object for which a running task was waiting when the world last looked, with that task.
+    /// Each running task, with each object for which it was waiting at the world's last inspection.
     pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
     lives: Map<Endpoint, Life>,
     nodes: Vec<NodeId>,
     tasks: Map<RecordId, Task>,
     puts: Map<ObjectId, Put>,
-    /// Under a put's own id, or the id of the first object of a task's record.
+    /// The values that were made. The key is a put's own id, or the id of the first object of a task's record.
     made: Map<ObjectId, Made>,
-    /// Refs that a rerun, or a dead owner's value, has handed to a program. This excuses nothing, but names a failure.
+    /// The refs that a program got from a rerun's arguments or a dead owner's value. They only change a failure's
+    /// message.
     possibly_dangling: Set<RecordId>,
     actors: Map<RecordId, Actor>,
     records: Map<RecordId, RecordHistory>,
@@ -77,38 +83,42 @@ pub struct Oracle {
     borrowers: Map<RecordId, Set<OwnerId>>,
     errors_to_judge: Vec<ErrorSeen>,
     outages: Vec<(Period, Outage)>,
-    /// When a fault ended a worker, and on which node.
+    /// The time and the node of each worker's death by a fault.
     crashes: Vec<(Time, NodeId)>,
-    /// When each driver that is in a long silence will have been silent for an hour.
+    /// For each driver in a long silence, the time at which it will have been silent for an hour.
     jobs_end_at: Map<OwnerId, Time>,
-    /// Every moment at which anything in the history changed. Between two of them, every question has one answer.
+    /// Every moment at which the history changed. A predicate over the history is constant between two such moments.
     changes: BTreeSet<Time>,
     last_fault: Time,
+    /// The time by which every fault that has been injected will have ended.
     faults_end_at: Time,
 }
 
+/// The lifetime of one node or process.
 #[derive(Debug)]
 struct Life {
     site: Site,
     born: Time,
     joined: Option<Time>,
     draining_since: Option<Time>,
-    /// For a driver, each node that it has moved to.
+    /// For a driver, each node to which it has moved, with the time of the move.
     attachments: Vec<(Time, NodeId)>,
     driver: Option<OwnerId>,
     ended: Option<(Time, End)>,
 }
 
+/// Why a node or a process ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
+    /// An injected fault killed it.
     Fault,
-    /// A program asked for it, knowing that what the process owned would go too.
+    /// A program had it killed, or its drain timed out, so the objects that it owned may be lost with it.
     Forced,
-    /// The runtime chose to, so nobody may miss it.
+    /// It ended in an orderly way, as an idle worker or a drained node does, so its end must cause no error.
     Requested,
 }
 
-/// How much a run checked.
+/// Counts of what a run did and checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RunStats {
     pub steps: u64,
@@ -171,7 +181,7 @@ impl Oracle {
         self.crashes.push((self.now, node));
     }
 
-    /// Any fault, harmful or not, which lasts until this time.
+    /// Records that a fault, harmful or not, has been injected and lasts until this time.
     pub fn fault_injected(&mut self, until: Time) {
         self.stats.faults += 1;
         self.last_fault = self.now;
@@ -182,7 +192,7 @@ impl Oracle {
         self.now - self.faults_end_at
     }
 
-    /// How long it is until every fault that has struck has ended.
+    /// Returns how long it is until every injected fault has ended.
     pub fn faults_last_for(&self) -> Duration {
         self.faults_end_at - self.now
     }
@@ -210,7 +220,7 @@ impl Oracle {
     }
 
     pub fn check_dead(&self, endpoint: Endpoint) {
-        assert!(!self.is_alive(endpoint), "a living party was taken for dead: {endpoint:?}");
+        assert!(!self.is_alive(endpoint), "a living node or process was taken for dead: {endpoint:?}");
     }
 
     pub fn is_alive(&self, endpoint: Endpoint) -> bool {
@@ -229,7 +239,7 @@ impl Oracle {
         self.lives[&endpoint].site
     }
 
-    /// Living and dead.
+    /// Returns every node that has ever started, whether or not it is still alive.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().copied()
     }

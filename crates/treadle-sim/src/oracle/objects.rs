@@ -1,4 +1,4 @@
-//! Readers get bytes that were really made for the object they asked for, and they all get the same.
+//! Checks that a reader gets bytes that were really made for the object it asked for, and that all readers agree.
 
 use std::sync::Arc;
 
@@ -10,13 +10,14 @@ use super::errors::ErrorSeen;
 use super::{Oracle, Waiter};
 use crate::python::Value;
 
+/// What the attempts at one task, or one put, have made, and what readers have been told of it.
 #[derive(Debug, Default)]
 pub(super) struct Made {
-    /// One for each attempt that made different bytes.
+    /// One stamp for each attempt that made different bytes.
     stamps: Vec<u64>,
     has_refs: bool,
     outcome: Option<AgreedOutcome>,
-    /// When a reader was first told the verdict.
+    /// When a reader was first told the outcome.
     told_at: Option<Time>,
 }
 
@@ -26,10 +27,10 @@ pub(super) struct Put {
     pub second_copy: bool,
 }
 
-/// What some reader has been told, and so all must be.
+/// The outcome that one reader has been told, and that every other reader must therefore be told.
 #[derive(Debug, PartialEq, Eq)]
 enum AgreedOutcome {
-    /// With its stamp, once anyone has read it.
+    /// The object is saved. The stamp of its value is known once any reader has read it.
     Saved(Option<u64>),
     Failed(Arc<Failure>),
 }
@@ -96,12 +97,12 @@ impl Oracle {
         }
     }
 
-    /// When someone was first told that it is ready.
+    /// Returns when any program was first told that the object is ready.
     pub(super) fn ready_since(&self, object: ObjectId) -> Option<Time> {
         self.made.get(&self.origin(object))?.told_at
     }
 
-    /// Whether nothing that it leads to can still be waiting for a task to run.
+    /// Whether the object is ready and contains no refs, so that reading it cannot lead to a wait for any task.
     pub fn is_settled(&self, object: ObjectId) -> bool {
         self.made.get(&self.origin(object)).is_some_and(|made| made.outcome.is_some() && !made.has_refs)
     }

@@ -1,8 +1,8 @@
-//! Who could really reach whom, at any moment of the run.
+//! Records the outages, and works out which endpoints could really reach each other at any moment of the run.
 //!
-//! There are two questions, and a wide gap between them. An error is excused only if a fault *obstructs* the direct
-//! way, which packet loss and a partial partition do. An error is demanded only if the two are *disconnected*, so that
-//! no route at all is left. This module knows nothing of what any party believes.
+//! There are two tests, with a wide gap between them. An error is allowed only if a fault *obstructs* the direct path,
+//! as packet loss and a partial partition do. An error is required only if two endpoints are *disconnected*, so that no
+//! route at all is left. This module knows nothing of what any node or process believes.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use treadle_core::protocol::timing::TICK;
 use super::Oracle;
 use crate::world::{Site, Sites};
 
-/// After a fault ends, errors that it caused may go on for this long, while links are dialled again.
+/// After a fault ends, the errors that it caused may go on for this long, while links are dialled again.
 pub const HEALING_TIME: Duration = Duration::from_secs(5);
 
 /// A fault that destroys nothing, and ends by itself.
@@ -22,7 +22,7 @@ pub enum Outage {
     Pause(Vec<Endpoint>),
     /// No connection works between the two sets, because packets are dropped in one direction or both.
     Partition(Sites, Sites),
-    /// Some packets to and from these sites are dropped, so their connections stall or crawl.
+    /// Some packets to and from these sites are dropped, so their connections stall or become very slow.
     PacketLoss(Sites),
     /// A driver has lost its link and cannot make another.
     DriverOffline(OwnerId),
@@ -30,6 +30,12 @@ pub enum Outage {
     DiskFull(NodeId),
     /// A disk has stalled or gives errors, for reads and writes alike.
     DiskFailing(NodeId),
+}
+
+impl Outage {
+    pub(super) fn is_disk_fault(&self) -> bool {
+        matches!(self, Self::DiskFull(_) | Self::DiskFailing(_))
+    }
 }
 
 /// A stretch of time, with both ends included.
@@ -40,7 +46,7 @@ pub struct Period {
 }
 
 impl Period {
-    /// The time in which a fault must have been at work to explain something that happened at `time`.
+    /// Returns the period in which a fault must have been active to explain something that happened at `time`.
     pub fn leading_to(time: Time) -> Self {
         Self { from: time.earlier_by(HEALING_TIME), until: time }
     }
@@ -54,13 +60,13 @@ impl Oracle {
         self.note_long_silences(period);
     }
 
-    /// The ends of a period, and each moment in between at which something may have changed.
+    /// Returns the ends of a period, and each moment in between at which the history may have changed.
     pub(super) fn moments(&self, period: Period) -> impl Iterator<Item = Time> {
         let later = self.changes.range(period.from..).copied().take_while(move |&time| time <= period.until);
         std::iter::once(period.from).chain(later).chain([period.until])
     }
 
-    /// For how much of a period a condition held.
+    /// Returns for how much of a period a condition held.
     pub(super) fn time_while(&self, period: Period, holds: impl Fn(Time) -> bool) -> Duration {
         let ends = self.moments(period).skip(1);
         self.moments(period).zip(ends).filter(|&(start, _)| holds(start)).map(|(start, end)| end - start).sum()
@@ -107,7 +113,7 @@ impl Oracle {
         has_joined && life.draining_since.is_none_or(|since| time < since) && self.was_running(node.into(), time)
     }
 
-    /// The nodes that could have taken a copy from this party.
+    /// Returns the nodes that could have accepted a replica from this endpoint.
     pub(super) fn nodes_with_room(&self, from: Endpoint, time: Time) -> impl Iterator<Item = NodeId> {
         let has_disk = move |node| {
             !self
@@ -138,8 +144,8 @@ impl Oracle {
         self.outages_at(time).any(|outage| matches!(*outage, Outage::DriverOffline(its) if its == driver))
     }
 
-    /// The nodes through which a party may have been speaking. A driver is expected to leave a node that is dead,
-    /// paused, beyond its reach, cut off from all the others or losing packets, and may then have chosen any other.
+    /// Returns the nodes through which an endpoint may have been sending. A driver is expected to leave a node that is
+    /// dead, paused, unreachable, isolated from all other nodes or losing packets, and may then have chosen any other.
     fn gateways(&self, endpoint: Endpoint, time: Time) -> Vec<NodeId> {
         let running = |node: NodeId| self.was_running(node.into(), time);
         let driver = match endpoint {
@@ -170,8 +176,8 @@ impl Oracle {
         if choices.contains(&attached) { vec![attached] } else { choices }
     }
 
-    /// Whether every node that a driver could reach is at an address that was first used too late for the driver to have heard of it. A driver
-    /// learns addresses only from its node, and is expected to have learnt one within a tick.
+    /// Whether every node that a driver could reach is at an address that came into use too late for the driver to have
+    /// heard of it. A driver learns addresses only from its node, and is expected to learn one within a tick.
     fn could_reach_only_unknown_addresses(&self, driver: OwnerId, time: Time) -> bool {
         let site = self.site_of(driver.into());
         let had_its_node = |moment| self.first_hops_from(site, moment).any(|it| it == self.node_of(driver, moment));
@@ -183,7 +189,7 @@ impl Oracle {
         })
     }
 
-    /// The node to which a process was last attached.
+    /// Returns the node to which a process was last attached.
     pub(super) fn node_of(&self, process: OwnerId, time: Time) -> NodeId {
         let mut attachments = self.lives[&process.into()].attachments.iter();
         attachments.rfind(|(since, _)| *since <= time).map_or(process.home, |&(_, node)| node)
@@ -195,7 +201,7 @@ impl Oracle {
         gateways.is_empty() || !gateways.iter().all(is_sound)
     }
 
-    /// Whether a fault, or the death of either party, was in the direct way between the two.
+    /// Whether a fault blocked the direct path between two endpoints, or either of them was dead.
     pub(super) fn obstructed(&self, one: Endpoint, other: Endpoint, time: Time) -> bool {
         if one == other {
             return false;
@@ -213,7 +219,7 @@ impl Oracle {
             || has_lossy_link(other, &theirs)
     }
 
-    /// Whether no route was left between two parties, through however many nodes.
+    /// Whether no route at all was left between two endpoints, through any number of nodes.
     pub(super) fn disconnected(&self, one: Endpoint, other: Endpoint, time: Time) -> bool {
         if one == other {
             return false;
@@ -228,7 +234,7 @@ impl Oracle {
         !self.first_hops(other, time).iter().any(|node| reached.contains(node))
     }
 
-    /// Every node with which a party could have exchanged anything at all.
+    /// Returns every node with which an endpoint could have exchanged any frame.
     pub(super) fn first_hops(&self, endpoint: Endpoint, time: Time) -> Vec<NodeId> {
         match endpoint {
             Endpoint::Owner(driver)

@@ -1,7 +1,8 @@
-//! Which nodes really had an intact replica of each piece, and whether the loss of the last one was excusable.
+//! Records which nodes really had an intact replica of each piece, decides whether the loss of the last one was
+//! allowed, and checks that lost replicas are repaired.
 //!
-//! The world looks into every store once a second, and just before and after anything is destroyed. A replica that the
-//! runtime itself deleted was not destroyed by a fault, so nothing excuses a loss that follows from that.
+//! The world inspects every store once a second, and just before and after a fault destroys anything. A replica that
+//! the runtime itself deleted was not destroyed by a fault, so a loss that follows from the deletion is never allowed.
 
 use std::time::Duration;
 
@@ -14,30 +15,30 @@ use super::allowed_errors::AllowedError;
 use super::reachability::Period;
 use super::{End, Oracle};
 
-/// A repair is due 30 s after a replica is destroyed, plus the time to copy, which is short for values as small as ours.
+/// A repair is due 30 s after a replica is destroyed, plus the time to copy, which is short for the simulator's values.
 pub const REPAIR_TIME: Duration = Duration::from_secs(32);
 
 /// One replica of one piece, as the world finds it in a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replica {
     pub node: NodeId,
-    /// False if the owner does not know of it, as when a repair has made it and the owner has yet to hear.
+    /// Whether the owner knows of the replica. It may not yet have heard of one that a repair has made.
     pub listed: bool,
     pub on_disk: bool,
     pub intact: bool,
 }
 
-/// Every replica in the cluster, by version and index.
+/// Every replica in the cluster, by attempt and piece index.
 pub type Inventory = Map<(AttemptId, u32), Vec<Replica>>;
 
 #[derive(Debug, Default)]
 pub(super) struct PieceHistory {
-    /// The intact replicas, each time that they changed.
+    /// The set of intact replicas after each change, with the time of the change.
     intact: Vec<(Time, Vec<Replica>)>,
     /// When a replica was last destroyed, or was last seen to be damaged without its node having noticed.
     weakened_at: Option<Time>,
     was_damaged: bool,
-    /// Set when a fault took the last replica, to the exception that allows it if there is one.
+    /// This is set when a fault destroys the last replica. The inner value is the reason that allows the loss, if any.
     destroyed: Option<Option<AllowedError>>,
 }
 
@@ -47,12 +48,12 @@ pub(super) struct RecordHistory {
     pub saved_at: Option<Time>,
     pub failed_at: Option<Time>,
     pub failure_is_a_loss: bool,
-    /// Each attempt that the owner has accepted and that lies in the stores, and since when.
+    /// Each stored attempt that the owner has accepted, with the time at which the world first saw that.
     accepted: Vec<(Time, AttemptId)>,
 }
 
 impl Oracle {
-    /// The records whose owners the world should look at.
+    /// Returns the records whose owners the world should inspect.
     pub fn records(&self) -> Vec<RecordId> {
         self.records.keys().copied().collect()
     }
@@ -108,7 +109,8 @@ impl Oracle {
         }
     }
 
-    /// `holders` had the last intact replicas. It is empty if the only replicas left were damaged as they arrived.
+    /// Returns the reason, if there is one, that allows the destruction of a piece's last intact replicas, which were
+    /// on `holders`. That list is empty if the only replicas left were corrupted as they arrived.
     fn justify_destruction(
         &self,
         history: &PieceHistory,
@@ -117,7 +119,8 @@ impl Oracle {
     ) -> Option<AllowedError> {
         let lately =
             Period { from: self.now.earlier_by(REPAIR_TIME), until: self.now.earlier_by(Duration::from_micros(1)) };
-        // Replicas that went together were on one machine, so it is another machine that they needed.
+        // Replicas that were destroyed together were on one machine, so only a node on another machine could have
+        // helped.
         let is_elsewhere =
             |node: NodeId| !holders.contains(&node) && (holders.len() == 1 || node.machine() != holders[0].machine());
         let was_stuck = |holder: NodeId, time| {
@@ -134,13 +137,14 @@ impl Oracle {
         }
     }
 
-    /// Once no fault has been at work for long enough, an object that its owner holds must have two replicas again, on
-    /// two machines if there are two, and the owner must know of them. This needs no second fault to show a missed repair.
+    /// Checks that an object has been repaired, once no fault has been active for long enough. An object that its owner
+    /// holds must then have two replicas, on two machines if there are two, and the owner must know of them. This finds
+    /// a missed repair without needing a second fault.
     pub fn check_is_repaired(&self, process: OwnerId, object: ObjectId) {
         let is_due = self.time_since_faults_ended() > REPAIR_TIME
             && process == object.record.owner
             && !self.job_has_ended(process);
-        let Some(history) = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece)) else {
+        let Some(history) = self.piece_history(object, self.now) else {
             return;
         };
         let has_settled = history.intact.last().is_some_and(|(since, _)| self.now - *since > REPAIR_TIME);
@@ -172,7 +176,7 @@ impl Oracle {
         self.records.get(&record).and_then(|history| history.saved_at).is_some_and(|saved| saved <= time)
     }
 
-    /// When the owner last accepted an attempt, up to this time.
+    /// Returns when the owner last accepted an attempt, up to this time.
     pub(super) fn last_saved_at(&self, record: RecordId, time: Time) -> Option<Time> {
         let history = self.records.get(&record)?;
         history.accepted.iter().map(|(since, _)| *since).chain(history.saved_at).filter(|&at| at <= time).max()
@@ -188,26 +192,31 @@ impl Oracle {
         Some((*attempt_id, object.index))
     }
 
-    /// The intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the stores.
+    pub(super) fn piece_history(&self, object: ObjectId, time: Time) -> Option<&PieceHistory> {
+        self.pieces.get(&self.accepted_piece(object, time)?)
+    }
+
+    /// Returns the intact replicas of the attempt that the owner had accepted, or `None` if the object is not in the
+    /// stores.
     pub(super) fn replicas(&self, object: ObjectId, time: Time) -> Option<&[Replica]> {
         let Some(history) = self.pieces.get(&self.accepted_piece(object, time)?) else { return Some(&[]) };
         let then = history.intact.iter().rev().find(|(since, _)| *since <= time).or(history.intact.first());
         Some(then.map_or(&[], |(_, replicas)| replicas))
     }
 
-    /// The exception under which a fault destroyed the last replica, if one did and was allowed to.
+    /// Returns the reason that allowed a fault to destroy the last replica, if a fault did and there is such a reason.
     pub(super) fn allowed_destruction(&self, object: ObjectId, time: Time) -> Option<AllowedError> {
-        self.pieces.get(&self.accepted_piece(object, time)?)?.destroyed?
+        self.piece_history(object, time)?.destroyed?
     }
 
     pub(super) fn was_ever_damaged(&self, object: ObjectId) -> bool {
-        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        let history = self.piece_history(object, self.now);
         history.is_some_and(|history| history.was_damaged)
     }
 
-    /// Whether a fault has destroyed the last replica, or else the runtime deleted it or it is still there.
+    /// Whether a fault has destroyed the last replica. This is false if the runtime itself deleted the replica.
     pub(super) fn was_destroyed(&self, object: ObjectId) -> bool {
-        let history = self.accepted_piece(object, self.now).and_then(|piece| self.pieces.get(&piece));
+        let history = self.piece_history(object, self.now);
         history.is_some_and(|history| history.destroyed.is_some())
     }
 }

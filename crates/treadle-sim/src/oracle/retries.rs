@@ -1,6 +1,6 @@
-//! How many of a task's attempts the faults can really have cost, and so whether it had a retry left.
+//! Counts how many of a task's attempts the faults can really have cost, and so whether the task had a retry left.
 //!
-//! An attempt counts only if a fault struck the node to which it was sent, while the task was open.
+//! An attempt counts only if a fault hit the node to which it was sent, while the task was unfinished.
 
 use std::time::Duration;
 
@@ -12,11 +12,12 @@ use super::reachability::{HEALING_TIME, Outage, Period};
 use super::tasks::Dispatch;
 use super::{End, Oracle};
 
-/// A silence of 10 s must cause no error. The time to heal is part of the silence.
+/// The shortest outage after which a node may be given up on. A silence of 10 s must cause no error, and the time that
+/// links take to heal is part of the silence.
 const LEAST_TO_GIVE_UP: Duration = Duration::from_secs(10).saturating_sub(HEALING_TIME);
 
 impl Oracle {
-    /// From a task's submission until its owner recorded a failure, or else until now.
+    /// Returns the period from just before a task's submission until its owner recorded a failure, or else until now.
     pub(super) fn life_of(&self, id: RecordId) -> Period {
         let from = self.tasks[&id].submitted_at.earlier_by(HEALING_TIME);
         Period { from, until: self.failed_at(id).unwrap_or(self.now) }
@@ -30,7 +31,8 @@ impl Oracle {
         self.attempts_spent(id) > self.tasks[&id].template.retries
     }
 
-    /// The most attempts that may count against a task's retries. Neither a drain nor an input out of reach is one.
+    /// Returns the most attempts that may count against a task's retries. An attempt does not count if its input was
+    /// unreachable, or if it is a function's and was moved by a drain.
     pub(super) fn attempts_spent(&self, id: RecordId) -> u32 {
         let (task, until) = (&self.tasks[&id], self.life_of(id).until);
         let is_spent = |attempt: &Dispatch| {
@@ -42,7 +44,8 @@ impl Oracle {
                 || self.had_too_little_room(attempt.node.into(), period)
                 || task.actor.is_some_and(|actor| self.call_met_a_fault(id, actor))
         };
-        // A machine fails as one, so a function's retry that is sent to a node that has already died costs nothing more.
+        // All nodes of a machine fail together, so a function's retry that is sent to an already dead node costs
+        // nothing more.
         let came_too_late =
             |it: &&Dispatch| task.template.kind == Kind::Function && !self.was_alive(it.node.into(), it.sent_at);
         let later = task.attempts.iter().filter(|it| is_spent(it)).skip(1).filter(|it| !came_too_late(it));
@@ -65,7 +68,8 @@ impl Oracle {
 
     /// Whether this node, or one of its workers, was silent to the observer for long enough to be given up on.
     pub(super) fn may_have_been_given_up_on(&self, observer: OwnerId, node: NodeId, period: Period) -> bool {
-        // A process takes its node's verdicts, even those from before it came to that node or while it was paused.
+        // A process adopts its node's health reports, even those from before it attached to that node or while it was
+        // paused.
         let its_nodes: Set<NodeId> = self.moments(period).map(|time| self.node_of(observer, time)).collect();
         let is_silent = |time| {
             let is_partitioned_from =
@@ -80,15 +84,15 @@ impl Oracle {
                 >= LEAST_TO_GIVE_UP
     }
 
-    /// Whether a disk was full or failing, and fewer than two nodes within reach had a sound one.
+    /// Whether a disk was full or failing, and fewer than two reachable nodes had a working disk.
     pub(super) fn had_too_little_room(&self, endpoint: Endpoint, period: Period) -> bool {
         self.moments(period).any(|time| {
-            let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
-            self.outages_at(time).any(is_a_disk) && self.nodes_with_room(endpoint, time).count() < 2
+            self.outages_at(time).any(Outage::is_disk_fault) && self.nodes_with_room(endpoint, time).count() < 2
         })
     }
 
-    /// Whether an instance of the actor died, or was out of its caller's or owner's reach, while this call was open.
+    /// Whether an instance of the actor died, or was unreachable by its caller or owner, while this call was
+    /// unfinished.
     pub(super) fn call_met_a_fault(&self, call: RecordId, actor: RecordId) -> bool {
         let period = self.life_of(call);
         let hosts = self.tasks.get(&actor).into_iter().flat_map(|task| &task.attempts).map(|attempt| attempt.node);

@@ -1,4 +1,5 @@
-//! The two things that an hour of silence is allowed to cost: a silent driver's job, and a silent borrower's refs.
+//! Decides when an hour of silence has passed. After an hour, a silent driver's job may be ended, and the objects that
+//! a silent borrower holds may be freed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,10 +8,10 @@ use treadle_core::Set;
 use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId};
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
-use super::reachability::{HEALING_TIME, Outage, Period};
+use super::reachability::{HEALING_TIME, Period};
 use super::{End, Life, Oracle};
 
-/// The promises say an hour. Nobody can tell exactly when a silence began, so this is a little less.
+/// The promises say an hour. No node can tell exactly when a silence began, so this is a little less.
 const AN_HOUR: Duration = Duration::from_secs(3570);
 
 impl Oracle {
@@ -29,14 +30,15 @@ impl Oracle {
         }
     }
 
-    /// Nothing is promised to what is left of a job once its driver has exited, or been silent for an hour.
+    /// Whether the driver of this process's job has exited or been silent for an hour. Nothing is promised to the job
+    /// then.
     pub(super) fn job_has_ended(&self, owner: OwnerId) -> bool {
         let Some(driver) = self.lives[&owner.into()].driver else { return false };
         let was_silent = self.jobs_end_at.get(&driver).is_some_and(|&end| end <= self.now);
         !self.is_alive(driver.into()) || was_silent
     }
 
-    /// A driver that is alive has been told that its job was ended.
+    /// Checks that the job of a living driver, which has just been told that its job was ended, was allowed to end.
     pub fn driver_told_job_ended(&mut self, driver: OwnerId) {
         assert!(
             self.job_has_ended(driver),
@@ -45,15 +47,15 @@ impl Oracle {
         self.ended(driver.into(), End::Fault);
     }
 
-    /// Whether no fault has killed or silenced anything, so that nobody had a reason to give up on anybody.
+    /// Whether no fault has killed or silenced anything, so that no node had a reason to give up on a peer.
     pub fn all_have_been_in_touch(&self) -> bool {
-        let is_a_disk = |outage: &Outage| matches!(outage, Outage::DiskFull(_) | Outage::DiskFailing(_));
         let was_hit =
             |life: &Life| life.draining_since.is_some() || life.ended.is_some_and(|(_, end)| end == End::Fault);
-        self.outages.iter().all(|(_, outage)| is_a_disk(outage)) && !self.lives.values().any(was_hit)
+        self.outages.iter().all(|(_, outage)| outage.is_disk_fault()) && !self.lives.values().any(was_hit)
     }
 
-    /// The drivers that have ended with no node there to see it, or whose node may have gone before it could tell others.
+    /// Returns the drivers that ended with no node there to see it, or whose node may have died before telling the
+    /// others.
     pub fn drivers_that_ended_unseen(&self) -> impl Iterator<Item = OwnerId> {
         let is_unseen = |&driver: &OwnerId| {
             let Some((at, end)) = self.lives[&driver.into()].ended else { return false };
@@ -67,7 +69,7 @@ impl Oracle {
         drivers.into_iter().filter(is_unseen)
     }
 
-    /// The drivers of the jobs in which a worker of one of these nodes had made an actor, or had passed on a ref.
+    /// Returns the drivers of the jobs in which a worker of one of these nodes had created an actor or passed on a ref.
     pub fn jobs_that_depend_on(&self, nodes: &[NodeId]) -> Set<OwnerId> {
         let shared = self.borrowers.keys().chain(self.returned.keys().map(|object| &object.record));
         let owners = shared.chain(self.actors.keys()).map(|record| record.owner);
@@ -78,7 +80,7 @@ impl Oracle {
         self.borrowers.entry(object.record).or_default().insert(borrower);
     }
 
-    /// Whether this holder, or a process from which it may have had the ref, was out of the owner's reach for an hour.
+    /// Whether this borrower, or a process from which it may have got the ref, could not reach the owner for an hour.
     pub(super) fn borrower_was_silent_for_an_hour(&self, borrower: OwnerId, object: ObjectId) -> bool {
         let long = self.outages.iter().map(|(period, _)| *period).filter(|it| it.until - it.from >= AN_HOUR);
         let record_owners = || self.callers_given(object).chain([object.record.owner]);

@@ -1,4 +1,4 @@
-//! What was submitted, how often it ran, and what it depends on.
+//! Records each task's submission, attempts and dependencies, and checks that no task runs more often than it may.
 
 use std::sync::Arc;
 
@@ -15,38 +15,45 @@ use crate::python::{Call, CallEnd};
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub inputs: Vec<ObjectId>,
-    /// For a method.
+    /// The actor that is called, if the task is a method call.
     pub actor: Option<RecordId>,
     pub parent: Option<RecordId>,
-    /// How many tasks were submitted before it, by anyone.
+    /// How many tasks were submitted before this one, by any process.
     pub submission_index: usize,
     pub submitted_at: Time,
     pub attempts: Vec<Dispatch>,
-    /// Each time that a worker has been given it, with its inputs.
+    /// One entry for each time that a worker has been given the task with its inputs.
     pub runs: Vec<Run>,
-    /// Whether every attempt gives the same bytes. This and the next are known once it has been taken up.
+    /// Whether every attempt gives the same bytes. This is known only once a worker has received the task.
     pub is_pure: bool,
-    /// Whether what it raises may be retried.
+    /// Whether the task's exception may be retried. This is known only once a worker has received the task.
     pub is_flaky: bool,
     pub starts: u32,
     pub raises: u32,
-    /// For each attempt whose code let an error that was not final escape, the object that it had asked for.
+    /// For each attempt whose code let a transient error escape, the object that the attempt had asked for.
     pub interrupted_by: Vec<ObjectId>,
-    /// For a stream that has run to its end or raised, how many items it yielded first.
+    /// For a stream that has run to its end or raised, how many items it yielded.
     pub items: Option<u32>,
     pub cancel: Option<Cancel>,
 }
 
-/// An attempt that a worker has taken up.
+/// An attempt that a worker has received.
 #[derive(Debug)]
 pub(super) struct Run {
     pub attempt: Attempt,
     pub worker: OwnerId,
     pub since: Time,
-    /// When its code ended, unless it is still running or its worker died first.
+    /// When the task's code ended. This is `None` if the code is still running, or if its worker died first.
     pub until: Option<Time>,
-    /// If an error that was not final ended it, when it had asked, and for what.
+    /// If a transient error ended the run, when the task had asked for the object, and which object that was.
     pub interruption: Option<(Time, ObjectId)>,
+}
+
+impl Run {
+    /// Whether the run had begun by this time, and had not yet ended.
+    pub fn was_open_at(&self, time: Time) -> bool {
+        self.since <= time && self.until.is_none_or(|until| time < until)
+    }
 }
 
 /// An attempt that an owner has sent to a node.
@@ -94,7 +101,7 @@ impl Oracle {
         self.records.entry(id).or_default();
     }
 
-    /// A packet may be sent more than once, so the same attempt may be reported again.
+    /// Records that an attempt was sent. A packet may be retransmitted, so the same attempt may be reported again.
     pub fn dispatched(&mut self, id: RecordId, attempt: Attempt, node: NodeId) {
         let sent_at = self.now;
         let attempts = &mut self.task_mut(id).attempts;
@@ -103,7 +110,7 @@ impl Oracle {
         }
     }
 
-    /// Returns the objects that the task should have been given.
+    /// Records that a worker has received an attempt, and returns the inputs that the worker should have been given.
     pub fn attempt_received(&mut self, id: RecordId, attempt: Attempt, worker: OwnerId, call: &Call) -> Vec<ObjectId> {
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
         task.runs.push(Run { attempt, worker, since: self.now, until: None, interruption: None });
@@ -118,12 +125,12 @@ impl Oracle {
         inputs
     }
 
-    /// Its inputs were sound, and the user's code begins.
+    /// Records that the task's inputs passed their checksums, and that the user's code is starting.
     pub fn started(&mut self, id: RecordId) {
         self.stats.tasks_started += 1;
         let task = self.task_mut(id);
         task.starts += 1;
-        // Backups and reruns use up no retries, but only a function that has some gets either.
+        // Speculative attempts and reruns use up no retries, but only a function that has retries gets either.
         let free = if task.template.retries > 0 { task.interrupted_by.len() as u32 } else { 0 };
         let unlimited = task.template.kind == Kind::Function && task.template.retries > 0;
         assert!(
@@ -132,17 +139,19 @@ impl Oracle {
         );
     }
 
-    /// Whether the task has finished before. Its owner has held nothing for it since, so its refs may have been freed.
+    /// Whether the task has finished before. Its owner has pinned nothing for it since, so its refs may have been
+    /// freed.
     pub fn is_rerun(&self, id: RecordId) -> bool {
         self.made.contains_key(&id.object(0))
     }
 
-    /// A rerun has taken up these refs, and may pass them on.
+    /// Records that a program has got these refs from a source that did not keep their objects alive.
     pub fn possibly_dangling(&mut self, objects: impl IntoIterator<Item = ObjectId>) {
         self.possibly_dangling.extend(objects.into_iter().map(|object| object.record));
     }
 
-    /// A small value can outlive its owner in a borrower's memory, but nothing then keeps the refs inside it alive.
+    /// Whether the refs inside this value may be dangling. A small value can outlive its owner in a borrower's memory,
+    /// but nothing then keeps the objects that it refers to alive.
     pub fn may_hold_dangling_refs(&self, object: ObjectId) -> bool {
         let has_released = |(at, end): (Time, End)| end != End::Fault || self.now - at >= DEAD_BORROWER_GRACE;
         self.is_possibly_dangling(object) || self.lives[&object.record.owner.into()].ended.is_some_and(has_released)
@@ -184,21 +193,22 @@ impl Oracle {
         self.tasks.get(&one.task()).is_some_and(|one| one.submission_index < self.tasks[&other].submission_index)
     }
 
-    /// Every request to cancel this task, or recursively to cancel one that led to it.
+    /// Returns every request to cancel this task, and every recursive request to cancel one of its ancestors.
     pub(super) fn cancels_of(&self, id: RecordId) -> impl Iterator<Item = Cancel> {
         let ancestors = std::iter::successors(self.tasks[&id].parent, |parent| self.tasks[parent].parent);
         let inherited = ancestors.filter_map(|parent| self.tasks[&parent].cancel).filter(|cancel| cancel.recursive);
         self.tasks[&id].cancel.into_iter().chain(inherited)
     }
 
-    /// A kill can land just before its task starts or just after it ends, so there is no asking what was running.
+    /// Whether any task has a timeout or was cancelled by force. The kill can land just before its task starts or just
+    /// after it ends, so the oracle does not ask what the killed worker was running.
     pub fn some_task_may_be_killed(&self) -> bool {
         self.tasks
             .values()
             .any(|task| task.template.timeout.is_some() || task.cancel.is_some_and(|cancel| cancel.force))
     }
 
-    /// The object and all that it was computed from, actors included.
+    /// Returns the object and everything from which it was computed, including actors.
     pub(super) fn ancestry(&self, object: ObjectId) -> Vec<ObjectId> {
         let (mut found, mut seen, mut next) = (vec![object], Set::default(), 0);
         while let Some(object) = found.get(next) {
@@ -211,7 +221,8 @@ impl Oracle {
         found
     }
 
-    /// The object's ancestry, with that of each call that must run first and of each object that interrupted a task.
+    /// Returns the object's ancestry, and that of each call that must run first and each object that interrupted a
+    /// task.
     pub(super) fn waited_for_by(&self, object: ObjectId) -> Vec<ObjectId> {
         let (mut found, mut next) = (self.ancestry(object), 0);
         while let Some(id) = found.get(next).map(|object| object.record.task()) {
@@ -226,7 +237,7 @@ impl Oracle {
         found
     }
 
-    /// The calls that must run before this one, because one caller's calls to one actor keep their order.
+    /// Returns the calls that must run before this one, because one caller's calls to one actor keep their order.
     pub(super) fn earlier_calls(&self, id: RecordId) -> impl Iterator<Item = RecordId> {
         let actor = self.tasks.get(&id).and_then(|task| task.actor);
         let calls =
@@ -234,8 +245,13 @@ impl Oracle {
         calls.map(|(&other, _)| other).filter(move |other| other.owner == id.owner && other.serial < id.serial)
     }
 
+    /// Returns every run of every task.
+    pub(super) fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.tasks.values().flat_map(|task| &task.runs)
+    }
+
     fn run_mut(&mut self, id: RecordId, worker: OwnerId) -> &mut Run {
-        self.task_mut(id).runs.iter_mut().rfind(|run| run.worker == worker).expect("this worker has taken it up")
+        self.task_mut(id).runs.iter_mut().rfind(|run| run.worker == worker).expect("this worker has received the task")
     }
 
     fn task_mut(&mut self, id: RecordId) -> &mut Task {

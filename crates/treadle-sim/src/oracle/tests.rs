@@ -1,5 +1,5 @@
-//! Staged histories that show where the ledger's rules fail. Most tests pair one that is refused with one much like it
-//! that is accepted.
+//! Hand-written histories that show that the oracle's rules can fail. Most tests pair a history that is refused with a
+//! similar one that is accepted.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use super::{End, Inventory, Oracle, Outage, Replica, Waiter};
 use crate::python::{Call, CallEnd};
 use crate::world::{Site, Sites};
 
-/// Four nodes, each on a machine of its own and with one worker. The driver is beside the first.
+/// An oracle for four nodes, each on its own machine and with one worker. The driver is on the first node's machine.
 struct Fixture {
     oracle: Oracle,
     last_serial: u64,
@@ -64,7 +64,7 @@ impl Fixture {
         self
     }
 
-    /// The fault lasts for the rest of the test.
+    /// Injects a fault that lasts for the rest of the test.
     fn inject(&mut self, outage: Outage) {
         self.oracle.outage(outage, Duration::from_secs(1000));
         self.oracle.fault_injected(self.oracle.now + Duration::from_secs(1000));
@@ -75,7 +75,7 @@ impl Fixture {
         self.oracle.process_ended(worker(nth), End::Fault);
     }
 
-    /// The task has one retry.
+    /// Submits a task that has one retry.
     fn submit(&mut self, owner: OwnerId, kind: Kind, strategy: Strategy, actor: Option<RecordId>) -> RecordId {
         self.last_serial += 1;
         let id = RecordId { owner, serial: self.last_serial, item: 0 };
@@ -111,7 +111,7 @@ impl Fixture {
         self.oracle.attempt_received(id, attempt, worker(nth), &call);
     }
 
-    /// A result of the driver's, with replicas on nodes 1 and 2. Its task gives other bytes each time.
+    /// Returns a result that the driver owns, with replicas on nodes 1 and 2. Its task is not deterministic.
     fn stored_result(&mut self) -> ObjectId {
         let id = self.function(driver());
         self.run(id, 1);
@@ -123,14 +123,14 @@ impl Fixture {
         id.object(0)
     }
 
-    /// Each is given as its node, and whether the owner lists it.
+    /// Reports the object's replicas to the oracle. Each replica is given as its node, and whether the owner lists it.
     fn find_replicas(&mut self, object: ObjectId, replicas: &[(u16, bool)]) {
         let replica = |&(nth, listed): &(u16, bool)| Replica { node: node(nth), listed, on_disk: false, intact: true };
         let piece = self.oracle.accepted_piece(object, self.oracle.now).expect("it is stored");
         self.oracle.take_inventory(Inventory::from_iter([(piece, replicas.iter().map(replica).collect())]));
     }
 
-    /// Whether the driver is overdue, having waited from the start, while other programs have been busy.
+    /// Whether the driver is overdue if it has waited from the start, while other programs have been busy.
     fn is_overdue(&mut self, object: ObjectId) -> bool {
         self.oracle.active_until(self.oracle.now);
         self.has_stalled(object)
@@ -140,7 +140,7 @@ impl Fixture {
         catch_unwind(AssertUnwindSafe(|| self.oracle.check_not_overdue(driver(), &waiter(object)))).is_err()
     }
 
-    /// Whether the driver may be given this error now, having only just asked.
+    /// Whether the driver may be given this error now, if it has only just asked for the object.
     fn allows(&mut self, object: ObjectId, failure: Failure) -> bool {
         let waiter = Waiter { since: self.oracle.now, ..waiter(object) };
         self.oracle.saw_failure(driver(), &waiter, object, &Arc::new(failure));

@@ -1,4 +1,4 @@
-//! Creating, naming, calling and killing actors.
+//! The steps of a program that create, name, call and kill actors.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use super::reads::Request;
 use super::script::Script;
 use super::value::Ref;
 
-/// A resource that each actor holds one of, and each node has plenty of: it shows whether actors give back what they
+/// A resource of which each actor holds one unit, and each node has plenty. It shows whether actors give back what they
 /// held, without starving tasks of CPUs.
 pub const ACTOR_RESOURCE: &str = "actor";
 
@@ -32,7 +32,7 @@ impl Script {
         NamedActor { actor, description: Default::default() }
     }
 
-    /// Goes on once the job's driver has said who has a name.
+    /// Continues after the job's driver has said which actor has a name.
     pub(super) fn name_resolved(&mut self, cx: &mut Context, claim: Option<RecordId>, holder: Option<NamedActor>) {
         match (holder, claim) {
             (Some(holder), _) => {
@@ -48,7 +48,8 @@ impl Script {
         template.demand = Resources::from_amounts([(ACTOR_RESOURCE, 1.0)]);
         template.strategy = cx.rng.of([Strategy::Default, Strategy::Spread]);
         let template = Arc::new(template);
-        // Any task can find an actor by name, even one whose result the constructor would be waiting for or holding.
+        // Any task can find a named actor, including a task that the constructor waits for. A named actor is therefore
+        // given only settled objects, so that the program cannot deadlock itself.
         let mut inputs = cx.rng.some(self.objects(cx), 1);
         inputs.retain(|&input| !named || cx.oracle.is_settled(input));
         let mut refs = self.draw_refs(cx);
@@ -66,7 +67,8 @@ impl Script {
             let streams = cx.features.streams && cx.rng.one_in(6);
             let returns = if streams { Returns::Stream } else { Returns::Fixed(cx.rng.of([1, 1, 2])) };
             let template = draw_template(cx, Kind::Method, returns);
-            // A worker's next task queues its calls behind these, and may be what their inputs are waiting for.
+            // A worker's next task queues its calls behind these, and may be the task that makes their inputs. A worker
+            // therefore passes only settled inputs, so that the program cannot deadlock itself.
             let mut inputs = cx.rng.some(self.objects(cx), 1);
             inputs.retain(|&input| cx.owner.id().is_driver() || cx.oracle.is_settled(input));
             self.call(cx, &template, Target::Actor(actor), inputs);

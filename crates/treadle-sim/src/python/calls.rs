@@ -1,4 +1,4 @@
-//! Making objects: tasks, shuffles, streams and puts.
+//! The steps of a program that create objects: tasks, shuffles, streams and puts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ impl Script {
         let returns = cx.rng.of([1, 1, 1, 2, 5]);
         let template = draw_template(cx, Kind::Function, Returns::Fixed(returns));
         let mut inputs = cx.rng.some(self.objects(cx), 3);
-        // Sometimes a chain, whose middle nobody holds.
+        // This sometimes submits a chain of tasks, and may drop the refs to the middle of the chain.
         for _ in 0..cx.rng.of([1, 1, 1, 3]) {
             let previous = std::mem::take(&mut inputs);
             let is_link = |held: Ref| previous.contains(&held.object());
@@ -44,7 +44,7 @@ impl Script {
         self.refs.release_if(cx, |cx, held| maps.contains(&held.object().record) && !cx.rng.one_in(8));
     }
 
-    /// Enough brief tasks to travel in handfuls, often all on one object.
+    /// Submits enough brief tasks for them to be dispatched in batches. Often they all read one object.
     pub(super) fn fan_out(&mut self, cx: &mut Context) {
         let mut template = Arc::unwrap_or_clone(draw_template(cx, Kind::Function, Returns::Fixed(1)));
         template.function = BRIEF;
@@ -61,7 +61,7 @@ impl Script {
         self.call(cx, &template, function_for(&template), inputs);
     }
 
-    /// Submits a function or a method, and keeps what it returns.
+    /// Submits a function or a method call, and keeps the refs that it returns.
     pub(super) fn call(
         &mut self,
         cx: &mut Context,
@@ -144,12 +144,12 @@ impl Script {
         self.refs.adopt(Ref::Object(object));
     }
 
-    /// Refs to pickle inside something else.
+    /// Draws some refs to pickle inside a value or a task's arguments.
     pub(super) fn draw_refs(&self, cx: &mut Context) -> Vec<Ref> {
         if cx.features.nested_refs { cx.rng.some(self.usable(cx), 3) } else { Vec::new() }
     }
 
-    /// Often drops refs as soon as they have been passed on, so that the receiver's is the only one left.
+    /// Half of the time, drops the refs that this step has passed on, so that the receiver has the only ones left.
     pub(super) fn hand_over(&mut self, cx: &mut Context) {
         let passed_on = std::mem::take(&mut self.passed_on);
         if cx.rng.one_in(2) {

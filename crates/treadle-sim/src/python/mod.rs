@@ -1,5 +1,12 @@
-//! What users' programs do with an owner, chosen at random. A thread looks at a ticket only after it is woken, so a
-//! lost wake-up is a hang here just as it would be in Python.
+//! Simulates users' Python programs, which make random calls on an `Owner` and report every result to the oracle.
+//!
+//! A thread looks at a pending operation only after it is woken, so a lost wake-up is a hang here, as it would be in
+//! Python.
+//!
+//! - `script` is one thread, and chooses its next step.
+//! - `calls`, `actors` and `reads` are the steps: submissions and puts, actor operations, and blocking calls.
+//! - `task` is a worker's side of a task.
+//! - `refs` and `value` stand in for Python's variables and pickles.
 
 mod actors;
 mod calls;
@@ -25,7 +32,7 @@ use crate::plan::Features;
 use crate::rng::Rng;
 use crate::trace::Trace;
 
-/// All that a program can touch.
+/// Everything that a program can use during one turn.
 pub struct Context<'a> {
     pub owner: &'a mut Owner,
     pub permit: &'a mut Permit,
@@ -34,7 +41,7 @@ pub struct Context<'a> {
     pub trace: &'a mut Trace,
     pub features: Features,
     pub now: Time,
-    /// The same moment on this machine's clock.
+    /// The current time on this machine's own clock.
     pub local: Time,
 }
 
@@ -106,7 +113,7 @@ impl Interpreter {
         }
     }
 
-    /// When a thread can go on without being woken.
+    /// Returns the earliest time at which a thread can go on without being woken.
     pub fn next_due(&self) -> Option<Time> {
         self.threads.iter().filter_map(Script::due).chain(self.wants_task().then_some(Time(0))).min()
     }
@@ -127,7 +134,7 @@ impl Interpreter {
         self.told_to_exit = true;
     }
 
-    /// Has each thread get those of its refs that are wanted.
+    /// Makes each thread `get` those of its objects for which `wanted` is true.
     pub fn reread(&mut self, wanted: impl Fn(ObjectId) -> bool) {
         self.threads.iter_mut().for_each(|thread| thread.reread(&wanted));
     }
@@ -144,7 +151,7 @@ impl Interpreter {
         self.threads.iter().all(Script::is_idle)
     }
 
-    /// Each object for which a running task is waiting, with that task.
+    /// Returns each running task, with each object for which it is waiting.
     pub fn awaited_by_tasks(&self) -> impl Iterator<Item = (RecordId, ObjectId)> {
         let blocked = self.threads.iter().filter_map(|thread| Some((thread.task()?, thread.waiter()?)));
         blocked.flat_map(|(task, waiter)| waiter.objects.iter().map(move |&object| (task, object)))

@@ -1,4 +1,5 @@
-//! Everything that blocks: get, wait, feeds, streams and names. Each answer goes to the ledger.
+//! The steps of a program that block: `get`, `wait`, `as_completed`, reading a stream and looking up a name. Each
+//! answer is reported to the oracle.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use super::script::Script;
 use super::value::{Ref, Value, spans};
 use crate::oracle::Waiter;
 
+/// The kind of call in which a thread is blocked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
     Get {
@@ -22,16 +24,16 @@ pub enum Request {
     Wait {
         needed: usize,
     },
-    /// Whether this stream has the item that it was last asked for.
+    /// Waits until this stream has the item that the thread last asked for.
     Item {
         stream: RecordId,
     },
-    /// For each object in turn, as `as_completed` does.
+    /// Waits for each object in the order of completion, as `as_completed` does.
     Feed,
     Name {
         claim: Option<RecordId>,
     },
-    /// For a task's inputs again, after one failed its checksum.
+    /// Reads a task's inputs again, after one of them failed its checksum.
     Inputs,
     Membership,
     Reports,
@@ -124,9 +126,9 @@ impl Script {
         let answer = match blocked.request {
             Request::Feed => return self.read_feed(cx),
             Request::Wait { .. } | Request::Item { .. } => None,
-            _ => Some(cx.owner.take_answer(blocked.operation).expect("a ticket is woken when it has its answer")),
+            _ => Some(cx.owner.take_answer(blocked.operation).expect("an operation is woken when it has its answer")),
         };
-        let Blocked { request, waiter, timeout, .. } = self.stop_waiting(cx).expect("it was blocked");
+        let Blocked { request, waiter, timeout, .. } = self.stop_waiting(cx).expect("the thread was blocked");
         cx.oracle.active_until(cx.now);
         match answer {
             Some(answer) => self.take(cx, request, waiter, answer),
@@ -169,7 +171,7 @@ impl Script {
                 cx.saw_failure(&waiter, object, &failure);
                 self.may_raise(cx, waiter.since, object, &failure);
             }
-            (request, answer) => panic!("an answer does not fit its question: {request:?} {answer:?}"),
+            (request, answer) => panic!("an answer does not fit its request: {request:?} {answer:?}"),
         }
     }
 
@@ -192,7 +194,7 @@ impl Script {
         Some(objects.iter().zip(values).map(unpickle).collect())
     }
 
-    /// A ticket, unless the wait is over.
+    /// Calls `wait`, and returns the pending operation unless the wait is already over.
     fn wait(&mut self, cx: &mut Context, request: Request, waiter: &Waiter) -> Option<OperationId> {
         let needed = if let Request::Wait { needed } = request { needed } else { 1 };
         match cx.owner.wait(&spans(waiter.objects.iter().copied()), needed) {
@@ -267,7 +269,7 @@ impl Script {
 
 impl Context<'_> {
     fn saw_failure(&mut self, waiter: &Waiter, object: ObjectId, failure: &Arc<Failure>) {
-        // The program may free the object before the world next looks at this owner.
+        // The program may free the object before the world next inspects this owner, so the outcome is reported now.
         let is_ours = object.record.owner == self.owner.id();
         if let Some(outcome) = self.owner.recorded_outcome(object.record).filter(|_| is_ours) {
             self.oracle.owner_has_recorded(object.record, &outcome);

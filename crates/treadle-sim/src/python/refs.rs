@@ -1,4 +1,4 @@
-//! The refs that a thread or an actor has in its variables, each of which is one count with the owner.
+//! The refs that a thread or an actor has in its variables. Each is one unit of the owner's reference count.
 
 use treadle_core::owner::{Hints, Status};
 use treadle_core::protocol::ids::{ObjectId, RecordId};
@@ -10,7 +10,7 @@ use super::value::{Ref, spans_of};
 struct Variable {
     held: Ref,
     seen_ready: bool,
-    /// The first handle to an actor that others can find by name.
+    /// Whether this is the first handle to a named actor, which is the handle that keeps the actor alive.
     sustains_name: bool,
 }
 
@@ -18,7 +18,7 @@ struct Variable {
 pub struct Refs(Vec<Variable>);
 
 impl Refs {
-    /// Takes over a count that the caller has.
+    /// Keeps a ref that the caller has already counted with the owner.
     pub fn adopt(&mut self, held: Ref) {
         self.0.push(Variable { held, seen_ready: false, sustains_name: false });
     }
@@ -38,7 +38,7 @@ impl Refs {
         }
     }
 
-    /// Hands the caller the count that was adopted last.
+    /// Removes the latest variable that holds this ref. The caller becomes responsible for releasing the ref.
     pub fn give_away(&mut self, held: Ref) {
         let place = self.0.iter().rposition(|variable| variable.held == held);
         self.0.remove(place.expect("the thread holds it"));

@@ -1,4 +1,4 @@
-//! One thread: a number of random steps, any of which may block.
+//! One simulated thread, which takes a fixed number of random steps. Any step may block.
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
@@ -21,13 +21,13 @@ pub enum Role {
 pub struct Script {
     pub role: Role,
     pub(super) refs: Refs,
-    /// The generators that it is reading.
+    /// The generators that the thread is reading.
     pub(super) streams: Vec<RecordId>,
-    /// The next item of each generator whose `next` raised an error that was not final. The program never sees the ref.
+    /// The next item of each generator whose `next` raised a transient error. The program has not seen these refs.
     pub(super) upcoming: Vec<ObjectId>,
     pub(super) blocked: Option<Blocked>,
     pub(super) asleep_until: Option<Time>,
-    /// The refs that this step has pickled into something else.
+    /// The refs that the current step has pickled into a value or a task's arguments.
     pub(super) passed_on: Vec<Ref>,
     steps_left: u32,
     to_reread: Vec<ObjectId>,
@@ -65,7 +65,7 @@ impl Script {
         }
     }
 
-    /// Does the next thing, if there is one.
+    /// Takes the thread's next action, and returns false if it has none left.
     fn advance(&mut self, cx: &mut Context) -> bool {
         if self.steps_left > 0 {
             self.steps_left -= 1;
@@ -120,8 +120,8 @@ impl Script {
         }
     }
 
-    /// The refs that it may wait on or pass to what it waits on. An actor keeps to those that cannot be waiting for
-    /// the actor in turn, so that no program deadlocks by its own fault.
+    /// Returns the refs that the thread may wait on or pass on. Code under an actor uses only the refs that cannot
+    /// themselves be waiting for the actor, so that no program deadlocks by its own fault.
     pub(super) fn usable(&self, cx: &Context) -> Vec<Ref> {
         let mut refs = self.refs.all();
         if self.is_in_actor() {
@@ -140,7 +140,7 @@ impl Script {
         self.refs.all().into_iter().filter_map(actor).filter(|_| !self.is_in_actor()).collect()
     }
 
-    /// Stops where it is, as when an exception unwinds it.
+    /// Stops the thread where it is, as an exception would.
     pub(super) fn unwind(&mut self, cx: &mut Context) {
         if let Some(Blocked { request: Request::Name { claim: Some(actor) }, .. }) = self.stop_waiting(cx) {
             cx.oracle.named_handle_dropped(actor);
@@ -198,7 +198,8 @@ impl Script {
         self.running().map_or(0, |running| running.call.depth)
     }
 
-    /// Whether an actor may be waiting for this thread: it is a constructor or a method, or descends from one.
+    /// Whether an actor may be waiting for this thread, which is so if it runs a constructor, a method or a descendant
+    /// of one.
     pub(super) fn is_in_actor(&self) -> bool {
         self.running().is_some_and(|running| running.call.under_actor)
     }

@@ -1,4 +1,4 @@
-//! A worker's side of a task: its inputs, its results and, for an actor, its state.
+//! Simulates a worker's side of a task: reading its inputs, making its results and, for an actor, keeping its state.
 
 use std::sync::Arc;
 
@@ -25,12 +25,12 @@ pub struct Running {
     /// The records that this attempt has made.
     pub created: Vec<RecordId>,
     pub interrupted: bool,
-    /// An error that is not final, which its code did not catch.
+    /// A transient error that the task's code did not catch.
     uncaught: Option<Interruption>,
     actor: Option<RecordId>,
     inputs: Vec<ObjectId>,
     began: Time,
-    /// What it makes is stamped with this. `None` until it has read its inputs.
+    /// The stamp that this attempt puts on every value that it makes. It is `None` until the inputs have been read.
     stamp: Option<u64>,
     yielded: u32,
 }
@@ -112,7 +112,7 @@ impl Script {
         self.asleep_until = Some(until);
     }
 
-    /// Half of all tasks do not catch an error that is not final, as most users' code does not.
+    /// Lets a transient error end the task. Half of all tasks do not catch such an error, as most users' code does not.
     pub(super) fn may_raise(&mut self, cx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
         if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
@@ -222,7 +222,7 @@ impl Script {
     }
 }
 
-/// Some of what an actor keeps, leaving out whatever could be waiting for the caller.
+/// Draws some of the refs that an actor keeps, leaving out any whose object could be waiting for the caller.
 fn safe_to_return(cx: &mut Context, call: RecordId, instance: &Instance) -> Vec<Ref> {
     let mut kept = cx.rng.some(instance.kept.all(), 2);
     kept.retain(|held| {

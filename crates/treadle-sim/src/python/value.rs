@@ -1,4 +1,4 @@
-//! What stands in for pickled values and arguments.
+//! The simulator's stand-ins for pickled values and task arguments.
 
 use std::time::Duration;
 
@@ -41,16 +41,16 @@ pub fn spans_of(refs: &[Ref]) -> Vec<Span> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Value {
-    /// The same for all that one attempt made, and for any attempt that is deterministic.
+    /// Identifies the attempt that made the value. All deterministic attempts at one task have the same stamp.
     pub stamp: u64,
-    /// Its place among a task's returns.
+    /// The value's position among its task's return values.
     pub index: u32,
     pub refs: Vec<Ref>,
     pub hints: Hints,
 }
 
 impl Value {
-    /// `id` is given the piece's length, and says which object it is to be.
+    /// Serialises the value. The function `id` is given the piece's length, and returns the id of the object.
     pub fn to_piece(&self, padding: usize, id: impl FnOnce(usize) -> ObjectId) -> Bytes {
         let mut piece = Vec::new();
         piece::write(&mut piece, 0, &padded(self, padding));
@@ -59,13 +59,13 @@ impl Value {
         piece.into()
     }
 
-    /// `None` if its checksum fails.
+    /// Deserialises a value, or returns `None` if the piece fails its checksum.
     pub fn from_piece(piece: &[u8], object: ObjectId) -> Option<Self> {
         piece::open(piece, object).map(|(_, body)| wire::from_bytes(body).expect("a sound piece holds a value"))
     }
 }
 
-/// A task's arguments: the refs that it is given, and what it is to do.
+/// A task's arguments, which are the refs that the task is given and a description of what it is to do.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Call {
     pub refs: Vec<Ref>,
@@ -74,7 +74,7 @@ pub struct Call {
     pub under_actor: bool,
     pub steps: u32,
     pub sleep: Duration,
-    /// For all its returns together, or for each item of a stream.
+    /// The size of all the return values together, or of each item of a stream.
     pub result_bytes: usize,
     pub items: u32,
     pub deterministic: bool,
@@ -85,7 +85,7 @@ pub struct Call {
 pub enum CallEnd {
     Return,
     Raise,
-    /// Raises something retryable, on about half of its attempts.
+    /// The task raises a retryable exception on about half of its attempts.
     Flake,
     ExitActor,
 }
@@ -97,7 +97,7 @@ pub fn padded(value: &impl Serialize, padding: usize) -> Vec<u8> {
 }
 
 impl Context<'_> {
-    /// Either side of each size at which the runtime treats values differently.
+    /// Draws a value's size. The choices lie on both sides of each size at which the runtime treats values differently.
     pub(super) fn draw_size(&mut self) -> usize {
         match self.features.stored_values {
             true if self.features.huge_values && self.rng.one_in(4) => wire::SHARE_FROM_BYTES,

@@ -1,12 +1,15 @@
-//! Telling a run that goes round in circles from one that is merely long. Work has a fixed budget of happenings. Waiting
-//! out the hour for an unproved death costs heartbeats for each party that is left, so that is held to a rate instead.
-//! Audits and the like come in rounds, so a few seconds' worth may be in hand.
+//! Detects a livelock, by limiting how many events a run may take.
+//!
+//! Work has a fixed budget of events. A run that waits an hour for an unproved death also needs heartbeats for each
+//! endpoint that is left, so that wait is limited to a rate instead. Periodic work comes in bursts, so the rate is a
+//! token bucket.
 
-/// Six times the most that was seen.
+/// The events that a run may take for each node. This is six times the most that any run was seen to need.
 const WORK_PER_NODE: u64 = 1_000_000;
-/// About twice the most that was seen, over a whole wait.
+/// The rate of events allowed during the long wait. This is about twice the highest mean that was seen over a whole
+/// wait.
 const WAITING_PER_ENDPOINT_PER_SECOND: u64 = 100;
-/// Four times what the largest burst that was seen needed.
+/// The size of the token bucket, in seconds of the rate. This is four times what the largest observed burst needed.
 const BURST_SECONDS: u64 = 5;
 
 #[derive(Debug)]
@@ -21,12 +24,12 @@ impl Budget {
         Self { for_work: WORK_PER_NODE * u64::from(nodes), for_waiting: u64::MAX, is_waiting: false }
     }
 
-    /// Pays for the heartbeats and probes of a fault that lasts far longer than any work.
+    /// Adds to the budget for the heartbeats and probes of a fault that lasts far longer than any work.
     pub fn allow_for_silence(&mut self, seconds: u64, endpoints: usize) {
         self.for_work += WAITING_PER_ENDPOINT_PER_SECOND * seconds * endpoints as u64;
     }
 
-    /// Neither account ever pays for the other.
+    /// Chooses which budget pays for the next second's events. Neither budget ever pays for the other.
     pub fn begin_second(&mut self, is_waiting: bool, endpoints: usize) {
         self.is_waiting = is_waiting;
         if is_waiting {
@@ -35,7 +38,7 @@ impl Budget {
         }
     }
 
-    /// Returns whether one more happening could be afforded.
+    /// Takes one event from the current budget, and returns false if that budget is empty.
     pub fn spend(&mut self) -> bool {
         let account = if self.is_waiting { &mut self.for_waiting } else { &mut self.for_work };
         account.checked_sub(1).map(|left| *account = left).is_some()

@@ -1,4 +1,4 @@
-//! The shell around a node: its turns, heartbeats, I/O jobs and death.
+//! Simulates the daemon around a `Node`: its start, its event loop, its heartbeats, its I/O jobs and its death.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use crate::python::ACTOR_RESOURCE;
 /// How long a drain promises to wait for workers that are still needed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// A slow node runs only in the first tenth of each such period.
+/// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
 
 #[derive(Debug)]
@@ -35,11 +35,12 @@ pub struct Daemon {
     pub wake_timer: WakeTimer,
     pub joined: bool,
     pub told_to_leave: bool,
-    /// How many of the next copies that it is sent will have a byte flipped in its memory.
+    /// How many of the next replicas that are pushed to this node will have a byte flipped.
     pub replicas_to_corrupt: u32,
     pub draining_since: Option<Time>,
-    /// Until these times it runs at a tenth of its speed, and its links to other nodes lag.
+    /// Until this time the node runs at a tenth of its speed.
     pub slow_until: Time,
+    /// Until this time the node's links to other nodes are slow.
     pub slow_link_until: Time,
     pub stall_notices: Vec<(NodeId, StallNotice)>,
     inbox: VecDeque<Event>,
@@ -52,7 +53,7 @@ impl Daemon {
         self.draining_since.is_some() || self.told_to_leave
     }
 
-    /// The first moment, from `time` on, at which the machine lets it run.
+    /// Returns the first moment, from `time` on, at which a throttled machine lets the daemon run.
     fn next_chance_to_run(&self, time: Time) -> Time {
         let is_throttled = time < self.slow_until && time.0 % THROTTLE_PERIOD_MICROS >= THROTTLE_PERIOD_MICROS / 10;
         if is_throttled { Time(time.0.next_multiple_of(THROTTLE_PERIOD_MICROS)) } else { time }
@@ -64,7 +65,7 @@ impl Daemon {
 }
 
 impl World {
-    /// Starts a node, which joins through any other that it can reach.
+    /// Starts a node, which joins through any other node that it can reach.
     pub(super) fn start_node(&mut self, site: Site) {
         let now = self.now();
         let through = self.pick_node_to_join(site);
@@ -104,7 +105,7 @@ impl World {
         }
     }
 
-    /// The node that it was joining through may have died first.
+    /// Tries again to join a node to the cluster, since the node that it was joining through may have died.
     pub(super) fn join_again(&mut self, id: NodeId) {
         if let Some(site) = self.daemons.get(&id).filter(|daemon| !daemon.joined).map(|daemon| daemon.site) {
             self.pick_node_to_join(site).into_iter().for_each(|through| self.tell(id, Event::JoinThrough(through)));
@@ -121,7 +122,7 @@ impl World {
     }
 
     fn describe_node(&mut self, site: Site) -> Member {
-        // Short enough to read in a trace, different each time, and in no particular order.
+        // The id is unique, short enough to read in a trace, and not in the order in which nodes start.
         let random = u64::from(self.rng.within(0..16)) << 8 | self.oracle.nodes().count() as u64;
         let cpus = self.rng.within(0..self.plan.most_cpus) + 1;
         Member {
@@ -137,6 +138,7 @@ impl World {
         }
     }
 
+    /// Puts an event in a node's inbox, and wakes the node soon.
     pub(super) fn tell(&mut self, node: NodeId, event: Event) {
         if let Some(daemon) = self.daemons.get_mut(&node) {
             daemon.inbox.push_back(event);
@@ -145,7 +147,7 @@ impl World {
         }
     }
 
-    /// For an event that a node only notes until its next tick. This draws nothing, so seeds keep their meaning.
+    /// Hands a node an event that the node only notes until its next tick. Unlike `tell`, this draws no random number.
     pub(super) fn tell_at_once(&mut self, node: NodeId, event: Event) {
         self.note(format_args!("{node:?} <- {event:?}"));
         let daemon = self.daemons.get_mut(&node).expect("it has just answered");
@@ -267,14 +269,14 @@ impl World {
         self.tell(node, Event::IoDone { id, results });
     }
 
-    /// Its workers die with it. Its drivers do not.
+    /// Ends a node and its workers, and inspects the stores before and after. The node's drivers live on.
     pub(super) fn end_node(&mut self, id: NodeId, end: End) {
         self.observe();
         self.remove_node(id, end);
         self.observe();
     }
 
-    /// For nodes that end together, between which nothing may be observed.
+    /// Ends a node without inspecting the stores, so that the oracle can see several nodes end at the same moment.
     pub(super) fn remove_node(&mut self, id: NodeId, end: End) {
         self.note(format_args!("{id:?} ends: {end:?}"));
         self.daemons.remove(&id);

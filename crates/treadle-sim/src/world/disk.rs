@@ -1,4 +1,4 @@
-//! One node's spill folder, which can fill, stall and rot.
+//! Simulates one node's spill folder, which can fill up, stall, return errors and corrupt its files.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ pub struct Disk {
     files: BTreeMap<FileId, Bytes>,
     pub full_until: Time,
     pub stalled_until: Time,
-    /// Until then every read and write gives an error, as when the process has no free descriptor.
+    /// Until this time every read and write gives an error, as when the process has no free descriptor.
     pub failing_until: Time,
 }
 
@@ -70,13 +70,14 @@ impl Disk {
         self.files.len()
     }
 
-    /// Damages every file, since most are never read again.
+    /// Corrupts every file, because most files are never read again and one bad file would seldom be noticed.
     pub fn flip_bytes(&mut self, rng: &mut Rng) {
         self.files.values_mut().for_each(|data| flip_a_byte(data, rng));
     }
 }
 
-/// A node's memory is out of our reach, so a copy is damaged on its way in. Returns whether the event brought one.
+/// Corrupts the replica that an event pushes to a node, and returns whether there was one. The simulator cannot write
+/// to a node's memory, so this stands in for corruption there.
 pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> bool {
     let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else {
         return false;

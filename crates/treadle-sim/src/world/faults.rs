@@ -1,4 +1,4 @@
-//! Things going wrong, at moments when something is going on.
+//! Decides when each of the plan's faults is injected, chooses its victim and its duration, and applies it.
 
 use std::time::Duration;
 
@@ -14,14 +14,15 @@ use crate::oracle::{End, Outage};
 use crate::plan::{Fault, FaultProfile};
 
 const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
-/// Two pauses with less than this between them may be heard as one.
+/// The gap that is left after a fault. Two pauses with less than this between them may look like one pause to a peer.
 pub const SETTLING_GAP: Duration = Duration::from_secs(3);
-/// Failures this far apart, and a breather more, leave time for a repair in between.
+/// Failures that are this far apart, plus `SETTLING_GAP`, leave time for a repair in between.
 pub const REPAIR_TIME: Duration = Duration::from_secs(30);
 const OVER_AN_HOUR: Duration = Duration::from_secs(3700);
 
 impl World {
-    /// Called when a program takes a step, so that faults land in the middle of exchanges.
+    /// May schedule the next fault. This is called when a program takes a step, so that faults land in the middle of
+    /// exchanges.
     pub(super) fn maybe_schedule_fault(&mut self) {
         let allowed = self.next_fault_from.is_some_and(|from| from <= self.now());
         if allowed && !self.plan.faults.is_empty() && self.rng.one_in(self.plan.steps) {
@@ -37,8 +38,8 @@ impl World {
     }
 
     pub(super) fn inject_next_fault(&mut self) {
-        let fault = self.plan.faults.pop().expect("a strike is scheduled only while faults remain");
-        // A node that a driver is attached to is the more interesting to lose, so it is listed twice.
+        let fault = self.plan.faults.pop().expect("an injection is scheduled only while faults remain");
+        // The loss of a node with an attached driver tests more, so such a node is listed again for each driver.
         let hosts = self.processes.values().filter(|it| it.owner.id().is_driver()).map(|it| it.owner.node().id);
         let nodes: Vec<NodeId> =
             self.daemons.keys().copied().chain(hosts.filter(|it| self.daemons.contains_key(it))).collect();
@@ -54,7 +55,7 @@ impl World {
         self.fault_ends_after(lasts);
     }
 
-    /// Lets the next fault strike when the weather allows.
+    /// Records how long a fault lasts, and sets the earliest time for the next fault according to the fault profile.
     pub(super) fn fault_ends_after(&mut self, lasts: Duration) {
         self.oracle.fault_injected(self.now() + lasts);
         let gap = match self.plan.fault_profile {
@@ -65,7 +66,7 @@ impl World {
         self.next_fault_from = (self.multi_step_faults == 0).then_some(self.now() + gap);
     }
 
-    /// Returns how long the fault lasts.
+    /// Applies a fault at or near `node`, and returns how long the fault lasts.
     fn apply_fault(&mut self, fault: Fault, node: NodeId) -> Duration {
         let site = self.daemons[&node].site;
         let others_remain = self.daemons.iter().any(|(&id, other)| id != node && other.joined && !other.is_draining());
@@ -183,7 +184,7 @@ impl World {
         } else {
             self.end_node(node, End::Fault);
         }
-        // A death that is never proved takes a simulated hour to clear up after, so most are.
+        // A death that is never proved takes a simulated hour to clean up after, so most killed nodes are restarted.
         if self.rng.one_in(if self.plan.loopback { 2 } else { 20 }) {
             return Duration::ZERO;
         }
@@ -192,7 +193,7 @@ impl World {
         down_for
     }
 
-    /// Everything on one machine dies, and nobody is told until it is back.
+    /// Kills everything on one machine. No other machine is told until this one is back.
     fn power_off(&mut self, machine: u32, comes_back: bool) -> Duration {
         let sites = self.sites_on(machine);
         if self.daemons.values().all(|daemon| sites.contains(daemon.site) || daemon.is_draining() || !daemon.joined) {
@@ -215,7 +216,7 @@ impl World {
         down_for
     }
 
-    /// Pauses a daemon alone, a daemon with every process beside it, or a driver.
+    /// Pauses a daemon alone, a daemon with every process at its site, or a driver.
     fn pause_something(&mut self, node: NodeId, lasts: Duration) -> Duration {
         let drivers: Vec<OwnerId> = self.processes.keys().copied().filter(|id| id.is_driver()).collect();
         let endpoints = match (self.rng.within(0..3), self.rng.pick(&drivers)) {
@@ -223,7 +224,8 @@ impl World {
             (1, _) => vec![node.into()],
             _ => self.endpoints_at(self.daemons[&node].site.into()),
         };
-        // One short pause must cause no error, so the ledger is not told of it. In a storm several may add up.
+        // One short pause must cause no error, so the oracle is not told of it. Overlapping short pauses may add up,
+        // however.
         if lasts > HARMLESS_PAUSE || self.plan.fault_profile == FaultProfile::Overlapping {
             self.oracle.outage(Outage::Pause(endpoints.clone()), lasts);
         }

@@ -1,6 +1,6 @@
-//! Looking into stores, owners and packets, so that the ledger knows what is true and not only what programs are told.
+//! Inspects stores, owners and packets, so that the oracle knows what is true and not only what programs are told.
 //!
-//! Nothing here changes any party or draws a random number, so looking more often never changes how a seed goes.
+//! Nothing here changes a node or a process, or draws a random number, so inspecting more often never changes a run.
 
 use treadle_core::node::Extent;
 use treadle_core::protocol::frame::{Frame, Packet};
@@ -15,7 +15,7 @@ use crate::oracle::{Inventory, Replica};
 use crate::plan::Fault;
 
 impl World {
-    /// Tells the ledger what every owner has recorded, and which replicas every node has.
+    /// Tells the oracle what every owner has recorded, and which replicas every node has.
     pub(super) fn observe(&mut self) {
         let mut recorded_locations = Map::default();
         for record in self.oracle.records() {
@@ -52,7 +52,7 @@ impl World {
         self.oracle.take_inventory(inventory);
     }
 
-    /// Tells the ledger of the attempts that an owner is sending to a node in this frame.
+    /// Tells the oracle of the attempts that an owner is sending to a node in this frame.
     pub(super) fn observe_dispatches(&mut self, frame: &Frame) {
         let Frame::Packet(Packet {
             from: Endpoint::Owner(owner),

@@ -1,5 +1,5 @@
-//! Links as TCP gives them: in order, each at its own pace, stalled by a cut, and dropping what they hold when they
-//! break.
+//! Simulates TCP connections. Each link delivers frames in order at its own speed, stalls during a partition, and drops
+//! the frames in flight when it breaks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,9 +18,9 @@ use super::{Phase, SimEvent, Site, World};
 const LINK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most bytes of a frame that fit in a packet of 1,500.
 const SMALL_PACKET_BYTES: usize = 1400;
-/// The share of packets that a site drops at random, in percent.
+/// The percentage of packets that a lossy site drops.
 const RANDOM_LOSS_PERCENT: u32 = 30;
-/// TCP's least retransmission timeout, which doubles with each loss in a row.
+/// TCP's minimum retransmission timeout, which doubles with each consecutive loss.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One direction of one link.
@@ -44,18 +44,18 @@ impl Wire {
 #[derive(Debug)]
 pub enum Payload {
     Frame(Frame),
-    /// The sender has gone, and this is the last that the other end hears of it.
+    /// The sender has ended, and has closed the connection.
     Hangup,
 }
 
 #[derive(Debug, Default)]
 pub struct Links {
-    /// What is under way on each open wire, and when it is due.
+    /// The payloads in flight on each open wire, each with the time at which it is due.
     open: BTreeMap<Wire, VecDeque<(Time, Payload)>>,
-    /// What waits for each wire that is being dialled.
+    /// The frames that wait for each wire that is being dialled.
     dialling: BTreeMap<Wire, Vec<Frame>>,
     lags: BTreeMap<Wire, Duration>,
-    /// For each wire that is losing packets at random, when the last packet of its first frame will have got through.
+    /// For each wire that is losing packets at random, the time at which all of its first frame will have arrived.
     retransmitting: BTreeMap<Wire, Time>,
 }
 
@@ -95,7 +95,7 @@ impl World {
         }
     }
 
-    /// Closes a party's links behind whatever it has sent.
+    /// Closes an endpoint's links, after the frames that it has already sent.
     pub(super) fn hang_up(&mut self, endpoint: Endpoint) {
         for wire in self.links.wires_from(endpoint) {
             self.enqueue(wire, Payload::Hangup);
@@ -138,7 +138,7 @@ impl World {
             return;
         }
         let Some(queue) = self.links.open.get_mut(&wire) else { return };
-        // An entry on the agenda may be left over from an earlier link between the same two parties.
+        // This event may be left over from an earlier link between the same two endpoints.
         let Some(&(due, _)) = queue.front().filter(|(due, _)| *due <= now) else { return };
         if !clear && now - due > LINK_TIMEOUT {
             return self.break_link(wire);
@@ -178,7 +178,7 @@ impl World {
         }
     }
 
-    /// Whether one heartbeat gets through.
+    /// Draws whether one heartbeat datagram gets through.
     pub(super) fn passes_datagram(&mut self, from: Site, to: Site) -> bool {
         let is_lossy = self.topology.drops(Drops::RandomPackets, self.now(), from, to);
         let is_dropped = is_lossy && self.rng.within(0..100) < RANDOM_LOSS_PERCENT;
@@ -192,9 +192,9 @@ impl World {
         (encoded.head.len() + attached).div_ceil(SMALL_PACKET_BYTES)
     }
 
-    /// Whether random loss is holding up the first frame on a wire. If so, its arrival is on the agenda.
+    /// Whether random loss is delaying the first frame on a wire. If so, the frame's arrival is on the event queue.
     ///
-    /// With so much loss TCP's window stays at about two packets, and most losses cost a timeout.
+    /// With this much loss, TCP's window stays at about two packets, and most losses cost a timeout.
     fn is_retransmitting(&mut self, wire: Wire) -> bool {
         let now = self.now();
         if let Some(&through_at) = self.links.retransmitting.get(&wire) {
@@ -225,7 +225,7 @@ impl World {
         self.note(format_args!("link breaks: {wire:?}"));
         match (wire.from, wire.to) {
             (Endpoint::Node(one), Endpoint::Node(other)) => {
-                // Each end dials again at once, which is what turns a death into news.
+                // Each end dials again at once. A node learns of its peer's death from the result of that dial.
                 self.start_dialling(Wire::main(one, other));
                 self.start_dialling(Wire::main(other, one));
             }

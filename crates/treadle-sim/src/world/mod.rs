@@ -1,4 +1,13 @@
-//! Everything around the state machines, and the loop that drives it.
+//! The simulated environment of the state machines, and the main loop that takes events from the queue.
+//!
+//! The world gives each `Node` and `Owner` its inputs, carries out its effects, and reports to the oracle what really
+//! happened. It never decides whether an error was allowed.
+//!
+//! - `daemon` and `process` stand in for the I/O shells around a node and an owner.
+//! - `links`, `sampling`, `topology` and `disk` simulate the network and the disks.
+//! - `faults`, `network_faults` and `multi_step_faults` inject the plan's faults.
+//! - `inspection` tells the oracle what is in every store and owner.
+//! - `phases` moves a run towards its end and looks for leaks, and `budget` detects a livelock.
 
 mod budget;
 mod daemon;
@@ -40,7 +49,7 @@ use crate::trace::Trace;
 enum SimEvent {
     NodeTurn(NodeId),
     OwnerTurn(OwnerId),
-    /// The first frame on this wire reaches the other end, if nothing is in its way.
+    /// The first frame on this wire reaches the other end, unless a fault is blocking the wire.
     Arrive(Wire),
     Dial(Wire),
     Sample(Wire),
@@ -52,9 +61,9 @@ enum SimEvent {
     StartNode(Site),
     JoinAgain(NodeId),
     InjectFault,
-    /// The next step of a fault that takes several.
+    /// A multi-step fault takes its next step.
     Continue(MultiStepFault),
-    /// Looks for waiters that are overdue, and for the end of the present phase.
+    /// The world looks for overdue waiters, and for the end of the current phase. This happens once a second.
     Inspect,
 }
 
@@ -72,12 +81,13 @@ pub struct World {
     samplers: BTreeMap<Wire, Sampler>,
     daemons: BTreeMap<NodeId, Daemon>,
     processes: BTreeMap<OwnerId, Process>,
-    /// When the next fault may strike; never, while one is on the agenda.
+    /// The earliest time for the next fault. This is `None` while a fault is on the event queue or a multi-step one is
+    /// running.
     next_fault_from: Option<Time>,
     next_fork_fails: bool,
-    /// The faults that have struck, in order.
+    /// The faults that have been injected, in order.
     injected_faults: Vec<Fault>,
-    /// How many faults of several steps are under way.
+    /// How many multi-step faults are under way.
     multi_step_faults: u32,
 }
 
@@ -130,7 +140,7 @@ impl World {
         self.processes.iter().for_each(|(id, it)| self.trace.note(now, format_args!("{id:?} STATE {:?}", it.owner)));
     }
 
-    /// Each kind of fault that has struck, once.
+    /// Returns each kind of fault that has been injected, without repeats.
     pub fn faults_so_far(&self) -> Vec<Fault> {
         self.injected_faults.iter().copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
     }
@@ -167,12 +177,12 @@ impl World {
         self.trace.note(self.event_queue.now(), what);
     }
 
-    /// How long a process takes to notice that it has something to do.
+    /// Draws how long a process takes to notice that it has something to do.
     fn reaction_time(&mut self) -> Duration {
         self.rng.micros(5..200)
     }
 
-    /// How many of the events that are waiting a process takes in before it polls.
+    /// Draws how many of its waiting events a process handles before it polls.
     fn draw_batch(rng: &mut Rng, waiting: usize) -> usize {
         rng.of([0, 1, 2, 64, 64, 64]).min(waiting)
     }

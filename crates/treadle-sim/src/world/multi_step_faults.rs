@@ -1,4 +1,5 @@
-//! Faults that take several steps, each of which waits for the cluster as an operator would.
+//! Injects the faults that take several steps, such as a rolling restart. Each step waits for the cluster as an
+//! operator would.
 
 use std::time::Duration;
 
@@ -11,16 +12,17 @@ use super::{SimEvent, Site, World};
 use crate::oracle::End;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Once every other fault has ended, a restarted node must be ready, and a draining node gone, within this.
+/// Once every other fault has ended, a restarted node must be ready, and a draining node gone, within this time.
 const STEP_LIMIT: Duration = Duration::from_secs(150);
 
 #[derive(Debug)]
 pub enum MultiStepFault {
     /// Kills this many more nodes, with time for a repair after each.
     KillSpaced { left: u32 },
-    /// Restarts each of `left`, a breather after the node at the `awaited` site has said that it is ready.
+    /// Restarts each node of `left`, each `SETTLING_GAP` after the node at the `awaited` site has said that it is
+    /// ready.
     Restart { left: Vec<NodeId>, awaited: Option<Site>, ready_since: Option<Time> },
-    /// Starts a node and drains another, this many more times, each once the `awaited` node has left.
+    /// Starts a node and drains another, `left` more times. Each round begins once the `awaited` node has left.
     Drain { left: u32, awaited: Option<NodeId> },
 }
 
@@ -44,7 +46,7 @@ impl World {
         self.fault_ends_after(self.oracle.faults_last_for());
     }
 
-    /// The nodes that may be ended, because another that is in service would be left.
+    /// Returns the nodes that may be ended because another node would still be in service.
     fn dispensable_nodes(&self) -> Vec<NodeId> {
         let in_service = self.daemons.iter().filter(|(_, daemon)| daemon.joined && !daemon.is_draining());
         let nodes: Vec<NodeId> = in_service.map(|(&id, _)| id).collect();
@@ -77,7 +79,7 @@ impl World {
         let node = left.pop()?;
         let (site, down_for) = (self.daemons[&node].site, self.rng.millis(100..3_000));
         self.note(format_args!("FAULT restarts {node:?}"));
-        // The last restart is followed by no wait, so for whatever strikes next it is a failure like any other.
+        // Nothing waits after the last restart, so the next fault must treat that restart as an ordinary failure.
         self.oracle.is_restarting_in_turn = !left.is_empty() && self.oracle.time_since_faults_ended() > Duration::ZERO;
         self.end_node(node, End::Fault);
         self.oracle.is_restarting_in_turn = false;
@@ -86,7 +88,7 @@ impl World {
         Some((down_for, MultiStepFault::Restart { left, awaited: Some(site), ready_since: None }))
     }
 
-    /// What `treadle up` and the readiness probe wait for.
+    /// Whether the node is ready, in the sense that `treadle up` and the readiness probe wait for.
     fn is_ready(&self, daemon: &Daemon) -> bool {
         self.knows_everyone(daemon) && !daemon.node.report().is_catching_up
     }
@@ -95,7 +97,7 @@ impl World {
         if awaited.is_some_and(|node| self.daemons.contains_key(&node)) {
             return Some((POLL_INTERVAL, MultiStepFault::Drain { left, awaited }));
         }
-        // The busiest node is the one that a long task has moved to.
+        // The busiest node is chosen because a long task has probably moved there from the last drained node.
         let busiest =
             self.dispensable_nodes().into_iter().max_by_key(|id| self.daemons[id].node.report().tasks_running);
         let node = busiest.filter(|_| left > 0)?;

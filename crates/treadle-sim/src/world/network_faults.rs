@@ -1,4 +1,4 @@
-//! The faults that befall links and leave every process running: resets, partitions and packet loss.
+//! Injects the faults that affect links and leave every process running: resets, partitions and packet loss.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ impl World {
         }
     }
 
-    /// Cuts in either direction or both.
+    /// Partitions two sets of sites in one direction or both, and returns how long the partition lasts.
     pub(super) fn partition(&mut self, one: Sites, other: Sites) -> Duration {
         let lasts = self.rng.millis(1_000..120_000);
         self.partition_for(lasts, one, other)
@@ -27,7 +27,7 @@ impl World {
     pub(super) fn partition_for(&mut self, lasts: Duration, one: Sites, other: Sites) -> Duration {
         self.oracle.outage(Outage::Partition(one, other), lasts);
         let (outward, inward) = self.rng.of([(true, true), (true, true), (true, false), (false, true)]);
-        self.note(format_args!("cut for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
+        self.note(format_args!("partition for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
         for (wanted, from, to) in [(outward, one, other), (inward, other, one)] {
             if wanted {
                 self.topology.add_drop_rule(Drops::Everything, from, to, self.now() + lasts);
@@ -46,7 +46,7 @@ impl World {
         lasts
     }
 
-    /// Both ends see the link close, as they do when a forwarder drops it or a firewall resets it.
+    /// Drops a remote driver's link. Both ends see it close, as when a forwarder drops it or a firewall resets it.
     pub(super) fn drop_driver_link(&mut self) -> Duration {
         let is_remote = |id: &OwnerId| id.is_driver() && self.topology.listener(self.site_of((*id).into())).is_none();
         let remote: Vec<OwnerId> = self.processes.keys().copied().filter(is_remote).collect();

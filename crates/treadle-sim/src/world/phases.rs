@@ -1,4 +1,4 @@
-//! The phases of a run, each of which must come to an end, and the search for leaks in the last two.
+//! Moves a run through its phases, checks that each phase ends in time, and looks for leaks in the last two.
 
 use std::time::Duration;
 
@@ -16,34 +16,35 @@ use crate::oracle::HEALING_TIME;
 use crate::plan::Fault;
 
 const FORMING_LIMIT: Duration = Duration::from_secs(10);
-/// Long enough for a chain of dead holders' grace periods.
+/// The time allowed for everything to be freed, which is enough for the grace periods of a chain of dead borrowers.
 const CLEARING_LIMIT: Duration = Duration::from_secs(150);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// Until every node knows every other.
+    /// The cluster is forming. This lasts until every node knows every other.
     Forming,
-    /// Until the drivers have taken all their steps, and the faults are over.
+    /// Programs run and faults are injected, until the drivers have taken all their steps and the faults are over.
     Working,
-    /// Until the drivers have read everything that they still hold.
+    /// The drivers read every object that they still hold.
     Rereading,
-    /// Until the drivers have read again what gave them an error that was not final.
+    /// The drivers read again each object that gave a transient error.
     ReadingAgain,
-    /// Every ref has been dropped. Until nothing is kept for any of them.
+    /// Every ref has been dropped. This lasts until no node or process keeps anything for them.
     Releasing {
         since: Time,
     },
-    /// The drivers have left. Until nothing is kept for their jobs.
+    /// The drivers have exited. This lasts until no node or process keeps anything for their jobs.
     Leaving {
         since: Time,
     },
     Over,
 }
 
-/// Silence never kills, so what a vanished worker owned stays until its job ends, with all that it refers to.
+/// The dead nodes whose deaths no node can prove. Silence alone never counts as death, so what their workers owned may
+/// stay until the job ends, with everything that it refers to.
 struct UnprovedDeaths {
     nodes: Vec<NodeId>,
-    /// The drivers of the jobs whose other processes may hold or keep records for such a worker.
+    /// The drivers of the jobs whose other processes may keep records for a worker of one of those nodes.
     jobs: Set<OwnerId>,
 }
 
@@ -80,7 +81,7 @@ impl World {
         self.event_queue.after(Duration::from_secs(1), SimEvent::Inspect);
     }
 
-    /// `is_clear` lets a run get this far only if some death is unproved.
+    /// Whether the run is waiting for the one-hour timeout. `is_clear` allows that only if some death is unproved.
     fn is_waiting_out_the_hour(&self) -> bool {
         let (Phase::Releasing { since } | Phase::Leaving { since }) = self.phase else { return false };
         self.now() - since.max(self.oracle.last_activity) >= CLEARING_LIMIT
@@ -102,11 +103,11 @@ impl World {
             Phase::Working => {
                 (idle && self.oracle.time_since_faults_ended() > HEALING_TIME).then_some(Phase::Rereading)
             }
-            // An error that is not final must give way to the value, so the drivers read again until it has.
+            // A transient error must give way to the value, so the drivers read again until they have the value.
             Phase::Rereading | Phase::ReadingAgain if idle && !self.oracle.to_read_again.is_empty() => {
                 Some(Phase::ReadingAgain)
             }
-            // Some drivers end with all their refs in hand.
+            // In some runs the drivers exit without first dropping their refs.
             Phase::Rereading | Phase::ReadingAgain if idle && self.rng.one_in(4) => Some(Phase::Leaving { since: now }),
             Phase::Rereading | Phase::ReadingAgain => idle.then_some(Phase::Releasing { since: now }),
             Phase::Releasing { since } => self.is_clear(since).then_some(Phase::Leaving { since: now }),
@@ -141,16 +142,19 @@ impl World {
 
     fn check_no_false_corruption(&self) {
         for (id, daemon) in self.daemons.iter().filter(|_| !self.injected_faults.contains(&Fault::FlipByte)) {
-            assert!(daemon.node.report().counters.corrupt_copies == 0, "an intact replica was condemned: by {id:?}");
+            assert!(
+                daemon.node.report().counters.corrupt_copies == 0,
+                "an intact replica was reported as corrupt: by {id:?}"
+            );
         }
     }
 
-    /// However long a task takes, it may be started a second time only if its own machine is at fault.
+    /// However long a task takes, it may get a speculative attempt only if its own machine has a fault.
     fn check_no_needless_speculation(&self) {
         let is_no_cause =
             self.injected_faults.iter().all(|fault| matches!(fault, Fault::SlowEveryNode | Fault::SlowLink));
         for (id, process) in self.processes.iter().filter(|_| is_no_cause) {
-            assert!(process.owner.census().backups == 0, "a task was backed up without cause: by {id:?}");
+            assert!(process.owner.census().backups == 0, "a task got a speculative attempt without cause: by {id:?}");
         }
     }
 
@@ -164,7 +168,8 @@ impl World {
         daemon.joined && self.daemons.iter().all(|(&id, other)| other.is_draining() || alive(id))
     }
 
-    /// Checked only where a run has to wait out the hour anyway.
+    /// Whether a node still lists a vanished node as a member. This is checked only in runs that wait for the hour
+    /// anyway.
     fn lists_a_vanished_node(&self, daemon: &Daemon) -> bool {
         let has_vanished = |member_state: &MemberState| {
             member_state.status != MemberStatus::Dead && !self.daemons.contains_key(&member_state.member.id)
@@ -188,7 +193,8 @@ impl World {
         false
     }
 
-    /// A task that is tied to a silent node waits for it without limit, until an operator brings its machine back.
+    /// Restarts the vanished nodes as an operator would, because a task that is pinned to a silent node waits without
+    /// limit.
     fn restart_vanished_nodes(&mut self) {
         self.topology.heal_all();
         for node in self.vanished_nodes() {
@@ -200,11 +206,11 @@ impl World {
         self.oracle.active_until(self.now());
     }
 
-    /// The dead nodes whose deaths nobody can prove.
+    /// Returns the dead nodes whose deaths no node can prove.
     fn vanished_nodes(&self) -> Vec<NodeId> {
         let has_vanished = |&node: &NodeId| {
             let has_no_successor = self.topology.listener(self.site_of(node.into())) == Some(node);
-            // A node that died as it joined may be known only to a driver, and then nobody has an address to try.
+            // A node that died as it joined may be known only to a driver, and then no node has an address to try.
             let is_unheard_of = self.daemons.values().all(|daemon| daemon.node.member(node).is_none());
             !self.daemons.contains_key(&node) && (is_unheard_of || has_no_successor && !self.plan.loopback)
         };
@@ -225,7 +231,7 @@ impl World {
             let for_records =
                 owned_records + borrowed_records + census.standby_records + input_lists + loans + backlog_bytes;
             let kept = operations + if self.may_keep_records(*id, &unproved) { 0 } else { for_records };
-            // A driver may have been disowned, or have outlived every node that it knew of.
+            // A driver may have been told that its job has ended, or may have outlived every node that it knew of.
             let has_a_cluster =
                 self.oracle.is_alive((*id).into()) && self.daemons.contains_key(&process.owner.node().id);
             (kept > 0 && has_a_cluster).then(|| format!("an owner leaked: {id:?} {census:?}"))
@@ -256,9 +262,9 @@ impl World {
         match leaks.into_iter().find(|&(_, leaked)| leaked) {
             Some((what, _)) => Some(format!("a node leaked {what}: {id:?}")),
             None if daemon.is_draining() && jobs_are_over => Some(format!("a draining node never left: {id:?}")),
-            None if !self.knows_everyone(daemon) => Some(format!("a roster did not heal: {id:?}")),
+            None if !self.knows_everyone(daemon) => Some(format!("the membership did not heal: {id:?}")),
             None if jobs_are_over && self.lists_a_vanished_node(daemon) => {
-                Some(format!("a vanished node stayed on a roster: {id:?}"))
+                Some(format!("a vanished node stayed in the membership: {id:?}"))
             }
             None => None,
         }

@@ -1,4 +1,5 @@
-//! The shell around an owner: a driver or a worker, with Python on one side and a link on the other.
+//! Simulates the process around an `Owner`. It is a driver or a worker, with a program on one side and a link to its
+//! node on the other.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::event_queue::WakeTimer;
 use crate::oracle::{End, Outage};
 use crate::python::{Context, Interpreter};
 
-/// `init` returns once the driver has the roster.
+/// How long a driver waits before its first step. The real `init` returns once the driver has the membership.
 const INIT_TAKES: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
@@ -33,7 +34,7 @@ pub struct Process {
     pub wake_timer: WakeTimer,
     inbox: VecDeque<Frame>,
     moves: u32,
-    /// When a frame last reached it. It knows of no node that started later.
+    /// When a frame last reached this process. The process knows of no node that started later.
     heard_at: Time,
     /// A driver can make no new link before this time.
     pub offline_until: Time,
@@ -224,14 +225,14 @@ impl World {
         process.moves += 1;
         process.owner.reattached(now + self.topology.uptime(site), member);
         let attached = Event::Attached { owner: id, moves: process.moves };
-        // The link that it leaves is not read any more. Its node may be slow to find that out.
+        // The driver no longer reads its old link, but the node at the other end may be slow to find that out.
         self.links.disconnect(Wire::main(id, new));
         self.links.connect(Wire::main(id, new));
         self.tell(new, attached);
     }
 
-    /// A driver cannot dial an address that it has never heard of. If no node is left at any that it knows, it is cut off
-    /// from the cluster, until an operator starts a node at the address that it was given.
+    /// Starts a node at a driver's first address, as an operator would, if no node is left at any address that the
+    /// driver knows. Until then the driver is offline, because it cannot dial an address that it has never heard of.
     fn start_node_at_known_address(&mut self, driver: OwnerId) {
         let heard_at = self.processes[&driver].heard_at;
         let is_known = |site| {

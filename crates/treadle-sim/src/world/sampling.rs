@@ -1,6 +1,8 @@
-//! What a daemon learns from its kernel about the progress of its links, and the stall notices in its heartbeats.
+//! Simulates what a daemon learns from its kernel about the progress of its links, and the stall notices in its
+//! heartbeats.
 //!
-//! As in the daemon, a node hears of every bad period, and of good ones only while a test transfer is under way.
+//! As in the real daemon, a node gets a sample for every period in which a link stalled. It gets samples of good
+//! periods only while a test transfer is under way.
 
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Frame;
@@ -11,7 +13,7 @@ use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 use super::links::Wire;
 use super::{SimEvent, World};
 
-/// A wire between two nodes whose next sample is on the agenda.
+/// The state of a wire between two nodes whose next sample is on the event queue.
 #[derive(Debug, Default)]
 pub struct Sampler {
     is_under_test: bool,
@@ -19,7 +21,7 @@ pub struct Sampler {
 }
 
 impl World {
-    /// Call this when a wire is held up. It does nothing for a link to a process.
+    /// Starts to sample a wire that is stalled or under test. This does nothing for a link to a process.
     pub(super) fn start_sampling(&mut self, wire: Wire) -> Option<&mut Sampler> {
         let (Endpoint::Node(_), Endpoint::Node(_)) = (wire.from, wire.to) else { return None };
         if !self.samplers.contains_key(&wire) {
@@ -63,7 +65,7 @@ impl World {
         }
     }
 
-    /// Call this at each of the node's heartbeats.
+    /// Sends a node's stall notices. The world calls this at each of the node's heartbeats.
     pub(super) fn send_stall_notices(&mut self, from: NodeId) {
         for (to, notice) in self.daemons[&from].stall_notices.clone() {
             let Some(site) = self.daemons.get(&to).map(|daemon| daemon.site) else { continue };

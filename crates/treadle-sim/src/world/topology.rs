@@ -1,4 +1,4 @@
-//! Where things are: machines with their clocks, the addresses on them, and the cuts in between.
+//! The machines with their clocks, the addresses on them, and the rules that drop packets between addresses.
 
 use std::ops::Not;
 use std::time::Duration;
@@ -8,10 +8,11 @@ use treadle_core::protocol::time::Time;
 
 use crate::rng::Rng;
 
-/// An address, and the processes that reach a node there without crossing the network.
+/// One network address. A node may listen there, and processes at the same site reach it without crossing the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Site(pub u16);
 
+/// A set of sites.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sites(u128);
 
@@ -45,7 +46,7 @@ impl Not for Sites {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Drops {
     Everything,
-    /// Connections stall, and heartbeats pass.
+    /// TCP is dropped and UDP is not, so connections stall while heartbeats pass.
     Tcp,
     LargePackets,
     RandomPackets,
@@ -61,7 +62,7 @@ struct DropRule {
 
 #[derive(Debug)]
 pub struct Topology {
-    /// What each machine's clock showed when the world began.
+    /// What each machine's clock showed when the run began.
     uptimes: Vec<Duration>,
     /// The latest node to listen at each site, which may have died.
     listeners: Vec<Option<NodeId>>,
@@ -107,7 +108,7 @@ impl Topology {
         self.drop_rules.clear();
     }
 
-    /// When packets from one site to another will cease to be dropped in this way, if they are being dropped now.
+    /// If packets from one site to another are being dropped in this way, returns when that will stop.
     pub fn dropping_until(&self, drops: Drops, now: Time, from: Site, to: Site) -> Option<Time> {
         let applies = |rule: &&DropRule| {
             rule.drops == drops && now < rule.until && rule.from.contains(from) && rule.to.contains(to)

@@ -1,4 +1,4 @@
-//! For tests that stage a scene by hand.
+//! Helpers for the hand-written scenarios.
 
 use std::sync::Arc;
 use std::time::Duration;
