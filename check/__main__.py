@@ -1,4 +1,4 @@
-"""python -m check run | judge | drive | probe. `make check-promises` is the short way to the first."""
+"""The check's command line: `python -m check run | judge | drive | probe`. `make check-promises` calls `run`."""
 
 import argparse
 import asyncio
@@ -48,17 +48,17 @@ def main() -> None:
     runner = commands.add_parser("run", help="record clusters on this machine under faults, and judge them")
     runner.add_argument("--clusters", type=int, default=1, help="how many side by side, each with the next seed")
     runner.add_argument("--nodes", type=int, default=5, help="in each cluster, 4 or more")
-    runner.add_argument("--seconds", type=float, default=60, help="for how long faults are dealt")
+    runner.add_argument("--seconds", type=float, default=60, help="for how long faults are injected")
     runner.add_argument("--seed", type=int, default=1)
-    runner.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="deal only these: see nemesis.py")
+    runner.add_argument("--only", nargs="+", default=[], metavar="FAULT", help="inject only these: see PROMISES.md")
     runner.add_argument("--out", type=Path, help="where to keep the histories")
     judge = commands.add_parser("judge", help="judge histories that were recorded earlier")
     judge.add_argument("folders", type=Path, nargs="+")
     driver = commands.add_parser("drive", help="be one client of a running cluster, until SIGTERM")
     driver.add_argument("address")
     driver.add_argument("name")
-    driver.add_argument("--flood", action="store_true", help="do nothing but overload it; needs 1 GiB")
-    driver.add_argument("--target-host", metavar="HOST", help="lie in wait for a cut of that host, until SIGUSR1")
+    driver.add_argument("--flood", action="store_true", help="only overload the cluster; needs 1 GiB")
+    driver.add_argument("--target-host", metavar="HOST", help="expect that host to be partitioned at SIGUSR1")
     driver.add_argument("--via", metavar="HOST", help="the address is a forwarder's, which leads to that host alone")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
     prober.add_argument("hosts", nargs="+", metavar="NAME[=ADDRESS]")

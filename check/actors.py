@@ -1,16 +1,19 @@
-"""What a fault may do to an actor. Only a death ends it; a cut or a freeze makes it unavailable, started or not."""
+"""Decides which errors a fault may cause for an actor.
+
+Only a death ends an actor. A partition or a freeze only makes it unavailable, whether or not it has started.
+"""
 
 from check.history import HEAL_S, PAUSE_S, SKEW_S, Event, Fault, History, process_of
 from check.reachability import are_partitioned
 
-# A node is given up on after 15 s of silence, and still gets work in the first 2.
+# A node is given up on after 15 s of silence, and is still given work during the first 2 s.
 _GIVEN_UP_S, _TRUSTED_S = 15, 2
-# Or in the first 4, when so many peers are late together.
+# When more than 8 peers are late together, a silent node is still given work during the first 4 s.
 _MANY_PEERS, _TRUSTED_AMONG_MANY_S = 8, 4
 
 
 def may_have_died(history: History, name: str, until: float) -> bool:
-    """Whether its owner had ended or let it go or, if it cannot restart, its process may have been killed."""
+    """Whether the actor's owner had died or dropped it or, if it cannot restart, its process may have been killed."""
     actor, births = history.actors[name], history.births[name]
     owner = process_of(actor)
     harmful_faults = (
@@ -31,7 +34,7 @@ def may_have_died(history: History, name: str, until: float) -> bool:
 
 
 def call_may_fail(history: History, call: str, error: str, until: float) -> bool:
-    """Whether by that time the call may have ended with `error`: ActorDiedError or ActorUnavailableError."""
+    """Whether by `until` the call may have ended with `error`, which is ActorDiedError or ActorUnavailableError."""
     declared = history.objects[call]
     name, called = declared["actor"], declared["time"]
     actor, births = history.actors[name], history.births[name]
@@ -39,7 +42,7 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
         return False
     if error == "ActorDiedError" and (actor["restarts"] or _was_let_go(history, name, until)):
         return True
-    # One that restarts fails only the calls made before it is back. One that does not carries on unless it was killed.
+    # An actor that restarts fails only the calls made before it is back. Any other carries on unless it was killed.
     earlier = [birth["time"] for birth in births if birth["time"] < called]
     since = earlier[-1] if actor["restarts"] and earlier else actor["time"]
     owners, instances = {process_of(actor), process_of(declared)}, set(map(process_of, births))
@@ -49,7 +52,7 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
             since if actor["restarts"] or fault.destroys else called, until, lingering=HEAL_S
         ):
             continue
-        # A call that may be retried fails only when nobody can say where its actor is.
+        # A call that may be retried fails only if its caller or the actor's owner, which knows where it is, was hit.
         endpoints = owners if actor["retries"] else owners | instances
         if any(history.hits(fault, each) or history.isolates(fault, each) for each in endpoints):
             return True
@@ -61,7 +64,7 @@ def call_may_fail(history: History, call: str, error: str, until: float) -> bool
 
 
 def start_may_be_held_up(history: History, call: str, told: float) -> bool:
-    """Whether at that time the call's actor may have been waiting to start on a node that was out of reach."""
+    """Whether, at the time `told`, the call's actor may have been waiting to start on an unreachable node."""
     actor = history.actors[history.objects[call]["actor"]]
     active = (each for each in history.harmful_faults if each.overlaps(told, told, lingering=HEAL_S))
     return any(_may_hold_up_start(history, actor, each, "ActorUnavailableError", told) for each in active)
@@ -74,7 +77,11 @@ def _was_let_go(history: History, name: str, until: float) -> bool:
 
 
 def _may_hold_up_start(history: History, actor: Event, fault: Fault, error: str, told: float) -> bool:
-    """Until an actor starts, the history does not say where it was sent: to any node that still got work then."""
+    """Whether the fault may have delayed the actor's start.
+
+    Until an actor starts, the history does not say where it was sent, so it may be on any node that was still given
+    work.
+    """
     births = history.births[actor["actor"]]
     if fault.of_disks or fault.start >= (births[0]["time"] if births else told):
         return False
@@ -91,9 +98,9 @@ def _may_hold_up_start(history: History, actor: Event, fault: Fault, error: str,
 
 
 def _may_be_given_up(history: History, fault: Fault, trusted_at: float, until: float) -> bool:
-    """Whether a node that still got work at one time may have been silent for 15 s by another.
+    """Whether a node that was still given work at `trusted_at` may have been silent for 15 s by `until`.
 
-    A healthy node is heard often enough to get work, so its silence began at most that long before the fault.
+    A healthy node is heard often enough to be given work, so its silence began at most 2 s before the fault.
     """
     many = sum(len(event["nodes"]) for event in history.events["cluster"]) > _MANY_PEERS
     trusted = _TRUSTED_AMONG_MANY_S if many else _TRUSTED_S

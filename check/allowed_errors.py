@@ -1,6 +1,6 @@
-"""The only errors that the design allows, each under the name of its clause in PROMISES.md.
+"""The only errors that Treadle's promises allow, each named after its clause in PROMISES.md.
 
-Any other error breaks a promise. Adding an excuse here weakens the check.
+Any other error breaks a promise. Adding an allowed error here weakens the check.
 """
 
 import math
@@ -23,17 +23,17 @@ AS_ASKED = "no exception: the task was cancelled or timed out, as its caller ask
 ALLOWED_ERRORS = [ALL_DESTROYED, ONE_COPY, JOB_ENDED, NO_HEIR, OWNER, COPIES, LATE_HEAL, NO_RETRY, ACTOR, DYING_READER]
 ALLOWED_ERRORS += [NO_ROOM, AS_ASKED]
 
-# Those of a task that does not say.
+# The number of retries that a task has by default.
 _RETRIES = 3
 
 
 def justify_error(history: History, request: Request) -> str | None:
-    """The clause that allows the request's error. Clause (a) is named only if no other applies."""
+    """Returns the clause that allows the request's error, if any. Clause (a) is named only if no other applies."""
     if _job_has_ended(history, request):
         return JOB_ENDED
     if _reader_is_dying(history, request):
         return DYING_READER
-    # An error that names some of the objects has to be excused by those.
+    # If an error names some of the objects, the reason must apply to one of those.
     names = request.answer.get("blamed") or request.ask["names"]
     if request.tells_of_loss:
         reasons = (
@@ -45,11 +45,11 @@ def justify_error(history: History, request: Request) -> str | None:
 
 
 def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str]:
-    """The errors that may be the outcome of the task that makes an object by the end of the request, and why."""
+    """Returns the errors with which the object's task may have ended by the end of the request, with reasons."""
     declared, until = history.objects[name], request.end
     faults = [each for each in history.faults if each.overlaps(declared["time"], until, lingering=HEAL_S)]
     ways = {}
-    # Only its owner cancels a task, and notes that first, by its own clock.
+    # Only its owner cancels a task, and it records the cancellation beforehand, by its own clock.
     if history.cancelled.get(name, math.inf) < until + history.proven_lead(declared["host"], request.ask["host"]):
         ways["TaskCancelledError"] = AS_ASKED
     if declared.get("timeout"):
@@ -67,12 +67,12 @@ def ways_to_fail(history: History, name: str, request: Request) -> dict[str, str
 
 
 def _retries_taken(history: History, fault: Fault) -> int:
-    """A machine fails as one, with all its nodes and workers. Only a fault of several machines may take several."""
+    """A machine fails with all its nodes and workers, so only a fault of several machines costs several retries."""
     return max(1, len(fault.nodes & history.nodes)) if not fault.sides else 1
 
 
 def _may_cost_a_retry(history: History, fault: Fault, name: str) -> bool:
-    """Whether it may have killed an attempt of the task, or had its node given up on. A drain costs no retry."""
+    """Whether the fault may have killed an attempt of the task, or got its node given up on. A drain does not."""
     if fault.harmless or fault.of_disks or fault.kind == "drain" or history.saved_at(name) < fault.start:
         return False
     owner = process_of(history.objects[name])
@@ -96,7 +96,7 @@ def _justify_loss(history: History, request: Request, name: str, source: str) ->
     died = history.death_of(process_of(declared), declared["time"])
     if died < request.end and not history.inherited_at(source) < died:
         return NO_HEIR
-    # An error that calls itself final needs a final excuse.
+    # An error that claims to be final is allowed only for a reason that is final.
     if not request.answer.get("is_final") and (reason := out_of_reach(history, request, name, source)):
         return reason
     if "actor" in declared and "ActorUnavailableError" in request.error:
@@ -115,7 +115,7 @@ def _justify_loss(history: History, request: Request, name: str, source: str) ->
 
 
 def _sources(history: History, request: Request, name: str) -> Iterator[str]:
-    """The object, and those that its task needs if it has yet to run, or may have to run again."""
+    """Yields the object, and the objects that its task needs if the task has yet to run or may have to run again."""
     yield name
     declared = history.objects[name]
     harmful_faults = (
@@ -128,7 +128,7 @@ def _sources(history: History, request: Request, name: str) -> Iterator[str]:
 
 
 def _job_has_ended(history: History, request: Request) -> bool:
-    """A task that outlives its driver can expect nothing. The driver itself is never excused."""
+    """Whether the reader is a task that has outlived its driver. This never applies to the driver itself."""
     job = request.ask["names"][0].partition("/")[0]
     driver = history.jobs[job]
     return process_of(request.ask) != driver and history.has_died(driver, history.job_starts[job], request.end)

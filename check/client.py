@@ -1,4 +1,7 @@
-"""Treadle's API, with every request and answer written down. Objects go by names that the history can follow."""
+"""Wraps Treadle's API so that every request and its answer are recorded in the history.
+
+Each object has a name that the check chooses, so that the rules can follow it from process to process.
+"""
 
 import contextlib
 import functools
@@ -16,7 +19,7 @@ from check import recorder
 from check.clock import now
 
 SMALL, STORED, LARGE = 200, 200_000, 3_000_000
-# Far past any promised bound. It only frees the thread for more work.
+# This is far beyond any promised limit. Its only purpose is to free the thread for more work.
 _TIMEOUT_S = 150
 
 
@@ -30,7 +33,7 @@ class Named:
     ref: Any
 
 
-# Each of these is called with every object that this process is told is lost.
+# Each of these functions is called with every object that this process is told is lost.
 LOSS_LISTENERS: list[Callable[[Named], None]] = []
 
 
@@ -39,12 +42,12 @@ def digest(value: Any) -> str:
 
 
 def host_of(node: Mapping[str, Any]) -> str:
-    """Each node has a resource called `host:NAME`."""
+    """Returns the name of a node's host. The check gives each node a resource called `host:NAME`."""
     return next(str(key).removeprefix("host:") for key in node["Resources"] if key.startswith("host:"))
 
 
 def pinned(host: str | None) -> dict[str, Any]:
-    """The options that keep a task or an actor to that host, if one is given."""
+    """Returns the options that pin a task or an actor to a host, or none if no host is given."""
     return {"resources": {f"host:{host}": 0.01}} if host else {}
 
 
@@ -54,14 +57,14 @@ def cpus_by_host() -> dict[str, float]:
 
 
 def make(names: Sequence[str], size: int, salt: str, *, array: bool = False) -> list[Any]:
-    """Values that differ for each name and salt."""
+    """Makes a value for each name, which depends on the name and the salt, and records its digest."""
     blobs = [random.Random(name + salt).randbytes(size) for name in names]
     recorder.note("made", digests=dict(zip(names, map(digest, blobs), strict=True)))
     return [np.frombuffer(blob, np.uint8).copy() for blob in blobs] if array else blobs
 
 
 def look(held: Mapping[str, Any]) -> None:
-    """At values that this process got earlier."""
+    """Records the current digests of values that this process got earlier, to show that they have not changed."""
     writable = [name for name, value in held.items() if isinstance(value, np.ndarray) and value.flags.writeable]
     recorder.note("looked", digests={name: digest(value) for name, value in held.items()}, writable=writable)
 
@@ -97,7 +100,7 @@ def submit(
     timeout: float | None = None,
     host: str | None = None,
 ) -> list[Named]:
-    """One task, with a result for each name. Unless it is `pure`, each run of it gives other bytes."""
+    """Submits one task with a result for each name. Unless the task is `pure`, each run gives different bytes."""
     given = [each.name for each in inputs]
     plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
     recorder.note("declare", **plan, copies=copies, once=once, timeout=timeout)
@@ -128,7 +131,7 @@ def _generate(names: list[str], size: int) -> Iterator[Any]:
 
 
 def stream(names: list[str], size: int, keep_trying: Callable[[], bool]) -> None:
-    """Each item is recorded under the name that is due, so one that is skipped or repeated has the wrong bytes."""
+    """Reads a generator. Each item is recorded under the expected name, so a skip or a repeat shows as wrong bytes."""
     recorder.note("declare", names=names, pure=True, streamed=True)
     items: Any = _generate.options(scheduling_strategy="SPREAD").remote(names, size)
     for name in names:
@@ -147,7 +150,7 @@ def _next(items: Any, name: str) -> list[Named]:
 
 
 def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[Named]:
-    """Empty if it failed."""
+    """Puts a new value, and returns a list with its ref. The list is empty if the put failed."""
     recorder.note("declare", names=[name], copies=copies)
     [value] = make([name], size, recorder.unique(), array=array)
     with _request("put", [Named(name, None)]):
@@ -156,7 +159,10 @@ def put(name: str, size: int, copies: int = 2, *, array: bool = False) -> list[N
 
 
 def get(objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> dict[str, Any]:
-    """The values by name. Empty if it failed, unless it `raises`. The `fields` go into the history with the request."""
+    """Returns the values by name. On an error it returns nothing, unless `raises` is set.
+
+    The `fields` are recorded in the history with the request.
+    """
     with _request("get", objects, raises=raises, **fields) as reply:
         values = treadle.get([each.ref for each in objects], timeout=_TIMEOUT_S)
         named = {each.name: value for each, value in zip(objects, values, strict=True)}
@@ -166,14 +172,14 @@ def get(objects: Sequence[Named], *, raises: bool = False, **fields: Any) -> dic
 
 
 def error_of(target: Named) -> list[str]:
-    """Gets it. The class of what that raised and its bases, or nothing."""
+    """Gets the object, and returns the names of the error's class and its bases. The list is empty on success."""
     with _request("get", [target]) as reply:
         reply["digests"] = {target.name: digest(treadle.get(target.ref, timeout=_TIMEOUT_S))}
     return list(reply.get("error", []))
 
 
 def wait(objects: Sequence[Named], count: int) -> list[Named]:
-    """Waits, and then asks again about what was ready, which must still be."""
+    """Waits for `count` objects, and then polls those that were ready, which must still be ready."""
     ready = _wait("wait", objects, count, _TIMEOUT_S)
     poll(ready)
     return ready
@@ -214,7 +220,7 @@ def _request(verb: str, objects: Sequence[Named], *, raises: bool = False, **fie
             _tell_listeners([each for each in objects if each.name in reply["blamed"]] or objects)
         if raises:
             raise
-    except BaseException as interruption:  # How a task's attempt is stopped when nobody wants it any more.
+    except BaseException as interruption:  # The runtime stops an attempt that is no longer wanted in this way.
         reply["interrupted"] = type(interruption).__name__
         raise
     finally:

@@ -1,4 +1,4 @@
-"""Gives a host a wrong time of day, and gives the history the true one."""
+"""Sets a host's time of day wrong, while the history still records the true time."""
 
 import ctypes
 import struct
@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-# Asked by name, the C library answers for itself, whatever was preloaded.
+# Looking the function up in the C library by name bypasses the preloaded wrong_clock.so.
 _clock_gettime = ctypes.PyDLL("libc.so.6").clock_gettime
 
 
@@ -17,7 +17,7 @@ def now() -> float:
 
 
 class Clock:
-    """That of the processes which are started with its `environment`."""
+    """The clock of the processes that are started with this object's `environment`."""
 
     def __init__(self, file: Path) -> None:
         self._file = file

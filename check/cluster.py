@@ -1,4 +1,7 @@
-"""Nodes and drivers on one machine, each host with its own folder and, where that can be had, its own network."""
+"""Starts and stops the nodes and drivers of one cluster on this machine.
+
+Each simulated host has its own folder and clock and, where that is possible, its own network namespace and disk.
+"""
 
 import contextlib
 import json
@@ -25,7 +28,7 @@ from faultkit.processes import workers_of
 
 _TREADLE = str(Path(sys.executable).with_name("treadle"))
 _START_S = 60
-# 30 s for its tasks and actors, and as long again to move a few copies.
+# A drain has 30 s for the node's tasks and actors, and as long again to move a few copies.
 _DRAIN_S = 60
 _DISK_BYTES = 2 << 30
 # Probing between every two hosts would take about 20 cores for 72 of them.
@@ -49,7 +52,7 @@ class Machine:
     disk: Disk | None = None
     node: psutil.Popen | None = None
     driver: psutil.Popen | None = None
-    # Further nodes on the same host. They start, freeze and end together with the first.
+    # The further nodes on the same host. They start, freeze and end together with the first.
     others: list["Machine"] = field(default_factory=list)
 
     @property
@@ -70,7 +73,7 @@ class Machine:
 
     def back_up(self) -> None:
         shutil.rmtree(self.backup, ignore_errors=True)
-        # It copies all that it can: not a socket, nor a file that a running node has just deleted.
+        # The copy skips what it cannot read, such as a socket or a file that a running node has just deleted.
         with contextlib.suppress(shutil.Error):
             shutil.copytree(self.node_folder, self.backup)
 
@@ -89,9 +92,11 @@ class Machine:
 
 
 class Cluster(contextlib.ExitStack):
-    """Drivers run beside the first two nodes, and on a host with no node. One that floods runs beside the last.
+    """The hosts, nodes and drivers of one run.
 
-    With a network, the third machine has several nodes, and one more driver reaches only a forwarder to the fourth.
+    Drivers run beside the first two nodes and on a host with no node. A driver that floods runs beside the last node.
+    If there is a network, the third machine has several nodes, and one more driver can reach only a TCP forwarder to
+    the fourth.
     """
 
     def __init__(self, history: Path, nodes: int, *, networked: bool, disks: bool = False) -> None:
@@ -161,7 +166,7 @@ class Cluster(contextlib.ExitStack):
         return alive >= {node.address for node in self.every_node()}
 
     def kill_node(self, machine: Machine) -> None:
-        """Only the daemons: their workers have to notice by themselves."""
+        """Kills the machine's daemons but not their workers, which have to notice by themselves."""
         for node in machine.daemons():
             self._note_if_ended(machine, node)
         signal_all(machine.daemons(), "kill")
@@ -171,7 +176,7 @@ class Cluster(contextlib.ExitStack):
             each.node = None
 
     def power_off(self, machine: Machine) -> None:
-        """Kills its nodes, workers and driver, and no packet tells anyone. It stays silent until `power_on`."""
+        """Kills the machine's nodes, workers and driver without sending a packet. It is silent until `power_on`."""
         assert self.network
         assert machine.network_host
         self.network.unplug(machine.network_host)
@@ -190,7 +195,7 @@ class Cluster(contextlib.ExitStack):
             self.start_driver(machine)
 
     def drain_node(self, machine: Machine, timeout_s: int | None = None) -> None:
-        """By SIGTERM or, with a timeout, by `treadle drain`."""
+        """Drains the machine's nodes by SIGTERM or, if a timeout is given, by `treadle drain`."""
         if timeout_s is None:
             signal_all(machine.daemons(), "terminate")
         for each in (machine, *machine.others) if timeout_s else ():
@@ -229,7 +234,7 @@ class Cluster(contextlib.ExitStack):
             recorder.append(self.history, "nemesis", "surprise", message=message)
 
     def partition(self, near: Iterable[Machine], far: Iterable[Machine], direction: str) -> None:
-        """`direction` says which of the near side's packets are lost: in, out or both."""
+        """Partitions two sides. `direction` says which of the near side's packets are lost: in, out or both."""
         assert self.network
         inside, outside = ([each.network_host for each in side if each.network_host] for side in (near, far))
         self.network.cut(
@@ -249,7 +254,7 @@ class Cluster(contextlib.ExitStack):
             "TREADLE_KEY_FILE": str(self._folder / "key"),
             recorder.FOLDER_VARIABLE: str(self.history),
             recorder.HOST_VARIABLE: machine.name,
-            # Or importing NumPy sets a thread spinning on every core.
+            # Without this, importing NumPy starts a spinning thread on every core.
             "OPENBLAS_NUM_THREADS": "1",
             **machine.clock.environment,
         }
@@ -257,7 +262,7 @@ class Cluster(contextlib.ExitStack):
     def launch(self, machine: Machine, command: list[str], *, quiet: bool = False) -> psutil.Popen:
         environment = self._environment(machine)
         with _on_its_host(machine), open(os.devnull if quiet else self.history / f"{machine.name}.log", "a") as log:
-            # In a session of its own, because a frozen process is hung up on when the shell above it exits.
+            # The process gets its own session, because otherwise a frozen process gets SIGHUP when the shell exits.
             process = psutil.Popen(
                 command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )

@@ -1,6 +1,6 @@
-"""Whether every copy of an object may have been on the hosts that some faults hit.
+"""Decides whether every copy of an object may have been on the hosts that some faults hit.
 
-The history does not say where copies are. It says where an object was made, and the design says that one copy stays
+The history does not say where copies are. It says where an object was made, and Treadle promises that one copy stays
 there and that a second is on another machine. This module is as strict as those two facts allow.
 """
 
@@ -23,7 +23,10 @@ def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> 
 
 
 def had_one_copy(history: History, name: str, time: float) -> bool:
-    """By the user's choice, or because it was made where no second node was in reach, and no repair was due yet."""
+    """Whether the object had one copy, by the user's choice or because it was made on an isolated node.
+
+    The second reason holds only until a repair is due.
+    """
     made, makers = history.made_at(name), history.makers(name)
     return history.objects[name].get("copies") == 1 or any(
         fault.breaks_links
@@ -38,7 +41,7 @@ def had_one_copy(history: History, name: str, time: float) -> bool:
 
 
 def can_be_recomputed(history: History, name: str, time: float) -> bool:
-    """An heir gets an object's record, but the design does not say that it gets the means to run the task again."""
+    """Whether the task is deterministic and its first owner lives. An heir is not promised the task's lineage."""
     declared = history.objects[name]
     return bool(declared.get("pure")) and not history.has_died(process_of(declared), declared["time"], time)
 
@@ -46,8 +49,8 @@ def can_be_recomputed(history: History, name: str, time: float) -> bool:
 def _may_move(history: History, name: str, fault: Fault, hosts: Set[str]) -> bool:
     """Whether a fault of the node that made the object may have left its copies on other nodes.
 
-    An only copy moves in a drain, or if its node has no room for it. One of two is also replaced when it is destroyed
-    or given up on, though not on `hosts` if those were silent as well.
+    An only copy moves in a drain, or if its node has no room for it. One of two copies is also replaced when it is
+    destroyed or given up on, though the new copy is not put on `hosts` if those were silent as well.
     """
     if fault.kind == "drain" or (fault.of_disks and fault.start < history.saved_at(name)):
         return True

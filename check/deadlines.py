@@ -1,9 +1,9 @@
-"""By when a waiter must have heard.
+"""Works out the time by which a waiter must have an answer.
 
-The 30 s run from the fault that put the object out of reach, or from the request if that came later, and only the
-waiter's own pause stops them. Where the history proves which fault that was, no other fault adds any time.
+The 30 s run from the fault that made the object unreachable, or from the request if that came later. Only the waiter's
+own pause stops the clock. Where the history proves which fault that was, no other fault adds any time.
 
-A task that is merely slow has lost nothing, so the design sets no limit for it. But no scene has more than a few
+A task that is merely slow has lost nothing, so Treadle promises no limit for it. But no workload has more than a few
 seconds of work in it, so a wait of 30 s is a hang unless a queue or a fault explains it.
 """
 
@@ -27,7 +27,7 @@ def deadline(history: History, request: Request) -> float:
             return restarted_due
         if fault.overlaps(request.start, due + queued):
             due = max(due, _due_after(history, request, fault, due, restarted_due))
-    # A queue explains a slow task, but never a late word of a loss.
+    # A queue can explain a slow task, but never a late report of a loss.
     queued_due = _thirty_seconds_after(history, request, request.start) + queued
     return due if request.tells_of_loss else max(due, queued_due)
 
@@ -41,7 +41,7 @@ def _thirty_seconds_after(history: History, request: Request, start: float) -> f
 
 
 def _due_after(history: History, request: Request, fault: Fault, due: float, restarted_due: float) -> float:
-    """The deadline after a fault that is not known to have put anything out of reach."""
+    """Returns the deadline after a fault that is not known to have made anything unreachable."""
     needed = [(name, each) for name in request.ask["names"] for each in history.lineage(name)]
     overlap = fault.end - max(fault.start, request.start)
     is_pending = any(history.saved_at(name) > max(fault.start, request.start) for name in request.ask["names"])
@@ -80,7 +80,7 @@ def _may_lose(history: History, request: Request, fault: Fault, name: str, sourc
 
 
 def _surely_loses(history: History, request: Request, fault: Fault) -> bool:
-    """Whether it took from the waiter the owner, or the only copy, of something that the waiter still needed."""
+    """Whether the fault certainly took away the owner, or the only copy, of something that the waiter needed."""
     if fault.harmless or (fault.kind == "loss" and history.saved_at(request.ask["names"][0]) > request.start):
         return False
     waiting = [name for name in request.ask["names"] if history.began_at(name) > fault.takes_effect_at]
@@ -106,9 +106,9 @@ def _takes(history: History, request: Request, fault: Fault, name: str) -> bool:
 
 
 def _takes_actor(history: History, request: Request, fault: Fault, name: str) -> bool:
-    """Whether it hit the live instance of the actor that had yet to answer this call, and no restart could follow.
+    """Whether the fault hit the actor that had yet to answer this call, and no restart could follow.
 
-    Only a fault of its node or its death restarts an actor. One whose process alone is frozen stays where it is.
+    An actor is restarted only if it dies or its node has a fault. If only its process is frozen, it stays where it is.
     """
     actor = history.objects[name].get("actor")
     if not actor or history.made_at(name) < fault.takes_effect_at or (not fault.destroys and fault.end < request.start):
@@ -120,9 +120,9 @@ def _takes_actor(history: History, request: Request, fault: Fault, name: str) ->
 
 
 def _time_queued(history: History, request: Request) -> float:
-    """For how long a task that it needed had yet to start, while older tasks of that job ran to their end.
+    """Returns for how long a task that the request needed had yet to start, while older tasks of the job ran.
 
-    It is counted only until one of those may be lost, since the waiter must then be told, queue or no queue.
+    The time counts only until a needed object may have been lost, since the waiter must then be told despite the queue.
     """
     needed = {
         history.objects[each]["names"][0]: history.objects[each]

@@ -1,4 +1,4 @@
-"""One client program: runs the scenes side by side until it gets SIGTERM, then sees that every node still works."""
+"""One client program. It runs the workloads in parallel until SIGTERM, and then checks that every node still works."""
 
 import itertools
 import signal
@@ -17,18 +17,19 @@ from check.rereads import Rereads
 from check.workloads import FORWARDED_THREADS, MANY_OWNERS, STOPPING, THREADS, endless, many_owners
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# Time for a scene to end, though one of its requests takes as long as it may.
+# The time that a workload has to end, even if one of its requests takes as long as it is allowed to.
 FINISH_S = 45
-# For the scenes, then for the last reads of what was lost, and then for a task on every node.
+# The time that a driver has to exit. It ends its workloads, rereads what was lost, and runs a task on every node.
 EXIT_S = 2 * FINISH_S + 40
 _REST_S = 0.3
 _Workload = Callable[[str, Random], None]
 
 
 def drive(address: str, name: str, *, floods: bool, target_host: str | None = None, via: str | None = None) -> None:
-    """`target_host` is a host that is about to be cut off. SIGUSR1 says that it has been.
+    """Runs the driver until SIGTERM.
 
-    `via` is the host of the only node that this driver can reach, if `address` is that of a forwarder.
+    `target_host` is a host that is about to be partitioned, and SIGUSR1 says when it has been. If `address` is a
+    forwarder's, `via` is the host of the only node that this driver can reach.
     """
     signal.signal(signal.SIGTERM, lambda *_: STOPPING.set())
     signal.signal(signal.SIGUSR1, lambda *_: targeted_partition.PARTITION_MADE.set())
@@ -58,7 +59,10 @@ def _targeted_workload(target_host: str) -> _Workload:
 
 
 def _rows(via: str | None) -> Sequence[Sequence[_Workload]]:
-    """A crowd takes many processes, so in a small cluster only the driver with no node of its own gathers one."""
+    """Returns the workloads for each thread.
+
+    `many_owners` needs many processes, so in a small cluster only the driver with no node of its own runs it.
+    """
     if via:
         return FORWARDED_THREADS
     hosts = client.cpus_by_host()

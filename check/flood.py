@@ -1,4 +1,4 @@
-"""A scene for a driver of its own: it submits until it is refused, and then must hear of every task that was taken."""
+"""The overload workload. It submits tasks until it is refused, and then every accepted task must give its result."""
 
 import contextlib
 from random import Random
@@ -10,7 +10,7 @@ from check.client import SMALL, Named
 from check.history import BACKLOG_BYTES
 from check.workloads import STOPPING
 
-# Just small enough to wait with its task, and not in a store.
+# An argument of this size is just small enough to stay in the backlog with its task, and not go to a store.
 _PADDING = 90 << 10
 _BATCH, _REST_S = 200, 20
 
@@ -30,7 +30,7 @@ def flood(name: str, _rng: Random) -> None:
         recorder.note("flooded", gate=gate.name, bytes=len(taken) * _PADDING)
     finally:
         treadle.cancel(blocker)
-    # In order and a few at a time, so that no request has more than a moment's work to wait for.
+    # The tasks are read in order and in small batches, so that no request has more than a moment's work to wait for.
     for start in range(0, len(taken), _BATCH):
         batch = taken[start : start + _BATCH]
         client.wait(batch, len(batch))
@@ -41,7 +41,7 @@ def flood(name: str, _rng: Random) -> None:
 
 @treadle.remote(resources={"what no node has": 1})
 def _never() -> None:
-    """Pending until it is cancelled."""
+    """No node can run this task, so it is pending until it is cancelled."""
 
 
 @treadle.remote(num_cpus=0, max_retries=-1)

@@ -1,4 +1,4 @@
-"""Reads a history, and indexes it for the rules."""
+"""Loads a recorded history, and indexes it for the rules. README.md lists the kinds of event."""
 
 import contextlib
 import json
@@ -11,23 +11,24 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-# The longest wait, and the longest silence that must cause no error.
+# The longest allowed wait, and the longest silence that must cause no error.
 BOUND_S, PAUSE_S = 30, 10
-# A repair is due within 30 s plus the time to copy, and the load keeps only a few hundred MiB.
+# A repair is due within 30 s plus the time to copy, and the workloads keep only a few hundred MiB.
 REPAIR_S = BOUND_S + 5
-# How long after a fault has healed its source may still count as out of reach.
+# For how long after a fault has healed the hosts that it hit may still count as unreachable.
 HEAL_S = 5
 # How long a worker may outlive its node.
 DYING_S = 1
 # How long a caller has to acknowledge a record that was still pending when it was returned.
 _ACKNOWLEDGE_S = 2
-# What a process may have of unfinished tasks, and how long a submission beyond that is blocked.
+# The limit on a process's unfinished tasks, and how long a submission beyond that limit may block.
 BACKLOG_BYTES, BLOCKED_S = 768 << 20, 10
-# How far the clocks of two machines, or a fault and its record, may be apart.
+# How far apart the clocks of two machines, or a fault and its record, may be.
 SKEW_S = 0.25
 # What a busy machine may add to a timeout.
 SLOW_TO_WAKE_S = 2
-# The documents do not say how small a value is kept with its owner. The load has none between this and 64 KiB.
+# A value under this size stays in its owner's memory. The documents do not give the real threshold, so no workload
+# makes a value between this size and 64 KiB.
 _SMALL_BYTES = 1024
 
 Event = dict[str, Any]
@@ -41,12 +42,14 @@ def process_of(event: Event) -> Process:
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is kill, power, drain, freeze, cut, loss (of some packets), clock, or a disk's: full, stall or damage.
+    """One injected fault.
 
-    A kill, a freeze or a drain spares a node's drivers. A disk's fault spares all its processes. Reads that fail for a
-    while count as a stall. A cut parts its `nodes`, or its `processes`, from all others or, if it has two `sides`,
-    parts only those from each other. `repaired` is when an operator could rely on `treadle status`, which had listed
-    the restarted nodes as alive.
+    `kind` is kill, power, drain, freeze, cut (a partition), loss (of some packets), clock, or one of the disk faults:
+    full, stall or damage. Reads that fail for a while count as a stall.
+
+    A kill, a freeze or a drain of a node spares its drivers, and a disk fault spares every process. A partition
+    separates its `nodes`, or its `processes`, from all others. If it has two `sides`, it separates only those from each
+    other. `repaired` is when an operator could go on, because `treadle status` had listed the restarted nodes as alive.
     """
 
     kind: str
@@ -59,12 +62,12 @@ class Fault:
     repaired: float
 
     def beyond(self, host: str) -> frozenset[str]:
-        """The other side, for a host that is on one."""
+        """Returns the far side of a partial partition from this host. It is empty if the host is on neither side."""
         return next((self.nodes - side for side in self.sides if host in side), frozenset())
 
     @property
     def harmless(self) -> bool:
-        """Whether it must cause no error: it destroys nothing, and silences nothing for longer than a short pause."""
+        """Whether the fault must cause no error, because it destroys nothing and silences nothing for over 10 s."""
         return not self.destroys and (self.kind in ("full", "clock") or self.end - self.start <= PAUSE_S + SKEW_S)
 
     @property
@@ -73,7 +76,7 @@ class Fault:
 
     @property
     def destroys_copies(self) -> bool:
-        """A drain moves every copy first. A pause, a partition or a stalled disk destroys nothing."""
+        """Whether copies were destroyed. A drain moves them first, and a pause, partition or stall destroys nothing."""
         return self.kind in ("kill", "power", "damage") and bool(self.nodes)
 
     @property
@@ -82,12 +85,12 @@ class Fault:
 
     @property
     def takes_effect_at(self) -> float:
-        """A drain takes nothing away until it ends."""
+        """The time at which the fault takes something away. For a drain, that is its end."""
         return self.end if self.kind == "drain" else self.start
 
     @property
     def repair_due(self) -> float:
-        """Damage counts from its detection, which is before the nemesis undoes it, or never."""
+        """The time by which lost copies must be replaced. Damage can be detected only until the nemesis undoes it."""
         return min(self.repaired - SKEW_S, (self.end if self.kind == "damage" else self.start) + REPAIR_S)
 
     @property
@@ -100,7 +103,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class LateHeal:
-    """Two hosts that the probe found to be still parted, both ways, after their cut was recorded as healed."""
+    """Two hosts that the probe found still partitioned, both ways, after their partition was recorded as healed."""
 
     hosts: frozenset[str]
     start: float
@@ -111,7 +114,7 @@ class LateHeal:
 class Request:
     ask: Event
     answer: Event = field(default_factory=dict)
-    # When it was answered, or last known to be waiting.
+    # When the request was answered, or was last known to be waiting.
     end: float = 0
 
     @property
@@ -120,7 +123,7 @@ class Request:
 
     @property
     def error(self) -> list[str]:
-        """The exception's class, and its bases."""
+        """The names of the exception's class and of its bases. The list is empty if there was no error."""
         return list(self.answer.get("error", []))
 
     @property
@@ -129,7 +132,7 @@ class Request:
 
     @property
     def tells_of_failure(self) -> bool:
-        """Whether its error is how a task ended, and not a loss or the reader's own impatience."""
+        """Whether the error is a task's outcome, as opposed to a loss or the reader's own timeout."""
         return bool(self.error) and not {"ObjectLostError", "GetTimeoutError"} & set(self.error)
 
     @property
@@ -150,7 +153,7 @@ class History:
         # A host is listed once for each of its nodes.
         self.node_counts = Counter(host for event in self.events["cluster"] for host in event["nodes"])
         self.nodes = set(self.node_counts)
-        # An outage is noted again each time that it grows.
+        # An outage is recorded again each time that it grows, so only its last record is kept.
         self.outages = list({(e["host"], e["peer"], e["start"]): e for e in self.events["outage"]}.values())
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)
         self.harmful_faults = [fault for fault in self.faults if not fault.harmless]
@@ -178,40 +181,41 @@ class History:
         return groups
 
     def saved_at(self, name: str) -> float:
-        """When a client was first told that it was saved."""
+        """Returns when a client was first told that the object was saved."""
         return self._saved.get(name, math.inf)
 
     def last_read_at(self, name: str) -> float:
-        """When a client last got its value."""
+        """Returns when a client last got the object's value."""
         return self._last_read.get(name, -math.inf)
 
     def began_at(self, name: str) -> float:
-        """When the task with this first result first started, or the object was put."""
+        """Returns when the task with this first result first started, or when the object was put."""
         return min([self._began.get(name, math.inf), *(float(event["time"]) for event in self._made.get(name, []))])
 
     def made_at(self, name: str) -> float:
-        """When it was first made or put."""
+        """Returns when the object was first made or put."""
         return min((float(event["time"]) for event in self._made.get(name, [])), default=math.inf)
 
     def makers(self, name: str) -> set[str]:
-        """The nodes on which it was made or put."""
-        # A driver notes that it has moved up to a second late.
+        """Returns the nodes on which the object was made or put."""
+        # A driver records a move to another node up to a second late.
         spans = [(process_of(event), event["time"], event["time"] + 1) for event in self._made.get(name, [])]
         return {node for span in spans for node in self.nodes_of(*span)}
 
     def attempts(self, name: str) -> list[Event]:
-        """The starts of the task that makes it."""
+        """Returns the `started` events of the task that makes the object."""
         return self._attempts.get(self.objects[name]["names"][0], [])
 
     def heirs(self, name: str) -> set[Process]:
-        """The callers to whom a task or a method returned its ref."""
+        """Returns the callers to which a task or a method returned a ref to the object."""
         return set(map(process_of, self._receipts.get(name, [])))
 
     def inherited_at(self, name: str) -> float:
-        """From when its record must outlive its creator, because the job's driver had acknowledged it.
+        """Returns from when the object must outlive its creator, because the driver had acknowledged its record.
 
-        A result is not saved until the saved objects in it are safe. So one that its creator knew to be saved has been
-        safe all along if the driver received it. Any other is safe shortly after the driver has seen it saved.
+        A result is not saved until the saved objects inside it are safe. So an object that its creator knew to be saved
+        has been safe all along if the driver received it. Any other object is safe shortly after the driver saw it
+        saved.
         """
         declared, driver = self.objects[name], self.driver_of(name)
         received = min(
@@ -232,18 +236,18 @@ class History:
         return any(int(each["digests"][name].partition(":")[0]) < _SMALL_BYTES for each in self._made.get(name, []))
 
     def first_runs(self, job: str) -> list[Event]:
-        """Of each of its tasks, in the order of their ends. To run a task again is no progress."""
+        """Returns the first run of each of a job's tasks, in the order of their ends. A rerun is not progress."""
         firsts = {run["name"]: run for run in reversed(self.events["ran"]) if run["name"].startswith(f"{job}/")}
         return sorted(firsts.values(), key=lambda run: run["time"])
 
     def participants_of(self, name: str) -> set[Process]:
-        """Every process that took part in the same run of a scene."""
+        """Returns every process that took part in the same run of a workload as this object."""
         return self._participants[_workload_run(name)]
 
     def death_of(self, process: Process, alive: float) -> float:
-        """The earliest time at which a process that was `alive` may have been killed, or ended as it should.
+        """Returns the earliest time at which a process that was running at the time `alive` may have ended.
 
-        A process goes on for a moment after that. Any earlier death was that of another process with the same pid.
+        A process may go on for a moment after that. Any earlier death was that of another process with the same pid.
         """
         kills = (each for each in self.harmful_faults if each.destroys and self.hits(each, process))
         times = [each.start - SKEW_S for each in kills if alive < each.takes_effect_at + DYING_S]
@@ -253,14 +257,14 @@ class History:
         return self.death_of(process, alive) < time
 
     def proven_lead(self, host: str, other: str) -> float:
-        """How far one host's clock is ahead of another's at least. It is 0 where hosts share a clock."""
+        """Returns a lower bound on how far one host's clock is ahead of another's. It is 0 if they share a clock."""
         return min(self._leads.get((host, other), 0), SKEW_S)
 
     def driver_of(self, name: str) -> Process:
         return self.jobs[name.partition("/")[0]]
 
     def nodes_of(self, process: Process, start: float, end: float) -> set[str]:
-        """Those through which it spoke in that time: its host's, unless it is a driver attached to another."""
+        """Returns the nodes that a process used in that period: its host's, unless it is a driver attached elsewhere."""
         moves = [event for event in self._moves.get(process, []) if event["time"] <= end]
         earlier = max(0, sum(event["time"] < start for event in moves) - 1)
         return {event["node"] for event in moves[earlier:]} or {process[0]}
@@ -269,11 +273,11 @@ class History:
         return process in self.jobs.values()
 
     def needs(self, name: str) -> list[str]:
-        """The inputs of the task that makes it, and what that task reads without catching an error."""
+        """Returns the inputs of the object's task, and the objects that the task reads without catching errors."""
         return [*self.objects[name].get("inputs", []), *self.objects[name].get("needs", [])]
 
     def lineage(self, name: str) -> set[str]:
-        """With the object itself."""
+        """Returns the object, and everything that its task needs, directly or indirectly."""
         return {name}.union(*map(self.lineage, self.needs(name)))
 
     def must_fail(self, name: str) -> bool:
@@ -289,10 +293,10 @@ class History:
         return fault.kind == "freeze" and self.hits(fault, process)
 
     def isolates(self, fault: Fault, process: Process) -> bool:
-        """Whether it silences a process that lives on.
+        """Whether the fault silences a process that lives on.
 
-        A driver leaves a node that is cut off or frozen, unless a forwarder leads it to that node alone. It may stay
-        with one that only loses packets.
+        A driver leaves a node that is isolated or frozen, unless a forwarder leads it to that node alone. It may stay
+        with a node that only loses packets.
         """
         if fault.of_disks or fault.sides or fault.kind == "clock":
             return False
@@ -340,7 +344,7 @@ class History:
 
     @cached_property
     def _ends(self) -> dict[Process, list[float]]:
-        """When a driver exited, or an actor's process ended because its last handle was dropped or it was replaced."""
+        """When each driver exited, and when each actor's process ended because it was dropped or replaced."""
         ends = [(process_of(event), event["time"]) for event in self.events["bye"]]
         for event in self.events["released"]:
             ends += [(process_of(birth), event["time"]) for birth in self.births[event["actor"]]]
@@ -374,7 +378,7 @@ class History:
 
     @cached_property
     def _leads(self) -> dict[tuple[str, str], float]:
-        """A task cannot start before it is declared. Where one seems to, the difference is between the clocks."""
+        """The proven offsets between clocks. A task that seems to start before it was declared shows such an offset."""
         leads: dict[tuple[str, str], float] = defaultdict(float)
         for started in self.events["started"]:
             declared = self.objects[started["names"][0]]
@@ -383,7 +387,7 @@ class History:
         return leads
 
     def _late_heals(self, fault: Fault) -> Iterator[LateHeal]:
-        """Each ends at the earlier of the two hosts' last failed tries, so it has no time when one got through."""
+        """Yields the late heals of a partition. Each ends at the earlier of the two hosts' last failed probes."""
         ends = {
             (outage["host"], outage["peer"]): outage["end"]
             for outage in self.outages
@@ -396,7 +400,7 @@ class History:
     def _requests(self) -> list[Request]:
         requests = {event["request"]: Request(event, end=event["time"]) for event in self.events["ask"]}
         for event in self.events["waiting"] + self.events["answer"]:
-            # A task can be interrupted while it notes a request, which it then never makes.
+            # A task can be interrupted while it records a request, and then the request is never made.
             if request := requests.get(event["request"]):
                 request.end = event["time"]
                 request.answer = event if event["event"] == "answer" else {}
@@ -416,5 +420,5 @@ def _workload_run(name: str) -> str:
 
 def _events(path: Path) -> Iterator[Event]:
     for line in path.read_text().splitlines():
-        with contextlib.suppress(ValueError):  # Its writer was killed halfway.
+        with contextlib.suppress(ValueError):  # The line's writer was killed halfway through it.
             yield json.loads(line)

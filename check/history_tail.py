@@ -1,4 +1,4 @@
-"""Follows a history while it is being written, so that the nemesis knows whom to hit, and when."""
+"""Reads a history while it is being written, so that the nemesis can choose its victims and its moments."""
 
 import contextlib
 import json
@@ -22,12 +22,12 @@ class HistoryTail:
         self._announced: dict[str, set[int]] = defaultdict(set)
 
     def lenders(self) -> list[int]:
-        """The processes that have lent objects, the latest last."""
+        """Returns the pids of the workers that have lent their objects to other processes, with the latest last."""
         self._catch_up()
         return self._lenders
 
     def endless_host(self) -> str | None:
-        """Where an endless task last started."""
+        """Returns the host on which an endless task last started."""
         self._catch_up()
         return self._endless_host
 
@@ -36,7 +36,7 @@ class HistoryTail:
         return self._attached.get(host)
 
     def await_waiters(self) -> None:
-        """Waits for those that the last fault left waiting, so that the next fault cannot be what frees them."""
+        """Waits for the requests that the last fault left open, so that the next fault cannot be what ends them."""
         ended = time.time()
         while time.time() < ended + BOUND_S + 2:
             self._catch_up()
@@ -46,7 +46,7 @@ class HistoryTail:
         self._open = {request: times for request, times in self._open.items() if times[0] >= ended}
 
     def await_all(self, event: str, pids: set[int]) -> None:
-        """Until those drivers have said `hello` or `poised`, or those probes `probing`."""
+        """Waits until each of these processes has recorded `event`, which is `hello`, `poised` or `probing`."""
         deadline = time.time() + 60
         while not pids <= self._announced[event]:
             if time.time() > deadline:
@@ -61,7 +61,7 @@ class HistoryTail:
                 whole, _, partial_line = file.read().rpartition(b"\n")
                 self._read[path.name] = file.tell() - len(partial_line)
             for line in whole.splitlines():
-                with contextlib.suppress(ValueError):  # Its writer was killed halfway.
+                with contextlib.suppress(ValueError):  # The line's writer was killed halfway through it.
                     self._learn(json.loads(line))
 
     def _learn(self, event: Event) -> None:

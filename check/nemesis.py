@@ -1,9 +1,9 @@
-"""Deals faults from a shuffled deck, and writes each into the history.
+"""The nemesis, which injects faults from a shuffled schedule and records each one in the history.
 
-Two losses of copies in quick succession would excuse the loss of saved data, and so hide it. So a fault that destroys
-copies is dealt only once the last such fault is repaired: `treadle status` has listed every node as alive again, or a
-repair has fallen due. Other faults are dealt meanwhile. Only the first fault of a run kills two machines at once,
-when there is no earlier loss for it to hide.
+Two losses of copies in quick succession make the loss of saved data an allowed error, which could hide a bug. So a
+fault that destroys copies is injected only after the last such fault is repaired: `treadle status` has listed every
+node as alive again, or a repair has become due. Other faults are injected meanwhile. Only the first fault of a run
+kills two machines at once, because there is no earlier loss for it to hide.
 """
 
 import contextlib
@@ -26,9 +26,9 @@ from check.history import BOUND_S, HEAL_S, PAUSE_S, REPAIR_S
 from check.history_tail import HistoryTail
 from faultkit.processes import out_of_descriptors
 
-# Long enough that a waiter who is freed only by the fault's end is late.
+# A fault of this length outlasts the 30 s limit, so a waiter that is answered only when it ends is late.
 _LONG_S = BOUND_S + 8
-# For each so many seconds of the deck, there is an ambush after it.
+# One targeted partition follows the schedule for each period of this length that the schedule ran.
 _TARGETED_PARTITION_EVERY_S = 200
 _CLOCK_ERRORS_S = (20, 2 * 3600, 400 * 86400)
 _DIRECTIONS = ("both", "in", "out")
@@ -41,7 +41,10 @@ _Fault = Callable[[float], None]
 
 @dataclass(frozen=True)
 class _ScheduledFault:
-    """`name` is what `--only` selects. `seconds` is given to `inject`, and is roughly how long it takes."""
+    """One entry of the schedule.
+
+    `--only` selects entries by `name`. `seconds` is passed to `inject`, and is roughly how long the fault takes.
+    """
 
     name: str
     inject: _Fault
@@ -80,16 +83,20 @@ class Nemesis:
                 self._targeted_partition()
 
     def _schedule_for(self, seed: int) -> list[_ScheduledFault]:
-        """Seeds 1 to 3 start at different thirds of the same deck, as do 4 to 6, so that short runs deal all of it."""
+        """Returns a seed's first schedule.
+
+        Seeds 1 to 3 start at different thirds of the same schedule, as do 4 to 6, so that three short runs cover all of
+        it.
+        """
         shuffle, third = divmod(seed - 1, 3)
-        self._rng.seed(f"deck {shuffle}")
+        self._rng.seed(f"deck {shuffle}")  # Changing this string would change every seed's schedule.
         schedule = self._draw_schedule()
         self._rng.seed(seed)
         start = third * len(schedule) // 3
         return schedule[start:] + schedule[:start]
 
     def _draw_schedule(self) -> list[_ScheduledFault]:
-        """Every kind of fault is in it briefly, and those that keep something out of reach also for over 30 s."""
+        """Draws a shuffled schedule. Every kind of fault is in it briefly, and most outages also for over 30 s."""
         schedule = self._kills() + self._pauses() + self._disk_faults() + self._network_faults()
         schedule += [_ScheduledFault("clocks", self._jump_clocks, 3)] * 2
         self._rng.shuffle(schedule)
@@ -142,7 +149,7 @@ class Nemesis:
         entries = [_ScheduledFault("partition", fault, self._rng.choice([1, 3, 6, 14])) for fault in partitions]
         entries += [_ScheduledFault("partition", fault, _LONG_S) for fault in self._rng.sample(partitions, 2)]
         entries += [_ScheduledFault("partition", partitions[0], 120)] if self._rng.random() < 0.2 else []
-        # Such a cut is felt only after 15 to 25 s, so most are long.
+        # A partial partition has an effect only after 15 to 25 s, so most of them are long.
         entries += [
             _ScheduledFault("partial-partition", partial(self._partition_partly, *sizes), _LONG_S)
             for sizes in ((1, 1), (2, 2))
@@ -183,7 +190,7 @@ class Nemesis:
             self._await_catching_up(machines, fault)
 
     def _await_catching_up(self, machines: Sequence[Machine], fault: dict[str, Any]) -> None:
-        """Once `status` lists restarted nodes as alive, the copies that went with the old ones have been replaced."""
+        """Waits until `status` lists the restarted nodes as alive, which means that their lost copies are replaced."""
         deadline = time.time() + _CATCH_UP_S
         while not all(map(self._cluster.lists_all_as_alive, machines)):
             if time.time() > deadline:
@@ -194,7 +201,7 @@ class Nemesis:
         self._repaired_at = fault["repaired"] = time.time() + _OPERATOR_S
 
     def _kill_while_a_driver_is_paused(self, seconds: float) -> None:
-        """The second machine dies just after the first one's repair was due, and neither is back before then."""
+        """Kills a second machine just after the first one's repair was due. Neither is restarted before then."""
         first, second = self._rng.sample(self._cluster.nodes, 2)
         client = self._rng.choice(self._cluster.clients)
         assert client.driver
@@ -213,7 +220,7 @@ class Nemesis:
         time.sleep(HEAL_S)
 
     def _power_off(self, seconds: float) -> None:
-        """The machine with several nodes, or the one to which the driver with no node is attached."""
+        """Powers off the machine with several nodes, or the machine to which the remote driver is attached."""
         attached = self._tail.node_of_driver_on("outside")
         machine = self._rng.choice([each for each in self._cluster.nodes if each.others or each.name == attached])
         with self._recorded("power", f"machine of {1 + len(machine.others)} powered off", [machine]) as fault:
@@ -239,7 +246,7 @@ class Nemesis:
             network.heal()
 
     def _reset_driver(self, seconds: float) -> None:
-        """Its node sees the reset at once, and for `seconds` no answer gets back to the driver's new calls."""
+        """Resets the remote driver's link. Its node sees that at once, and it cannot reconnect for `seconds`."""
         outside = self._cluster.machines[-1]
         assert self._cluster.network
         assert outside.network_host
@@ -272,11 +279,11 @@ class Nemesis:
             time.sleep(seconds)
 
     def _fullest(self) -> Machine:
-        """The one with the most spilled files."""
+        """Returns the machine with the most spilled files."""
         return max(self._cluster.nodes, key=lambda machine: len(list(machine.node_folder.glob("spill/*"))))
 
     def _roll_back_node(self, seconds: float) -> None:
-        """To the folder that an earlier node left on that host or, if none was killed yet, to that of 3 s ago."""
+        """Restarts a node with an old folder: that of an earlier node on its host, or else its own of 3 s ago."""
         backed_up = [machine for machine in self._cluster.nodes if machine.backup.exists()]
         machine = self._rng.choice(backed_up or self._cluster.nodes)
         if not backed_up:
@@ -299,27 +306,27 @@ class Nemesis:
     def _isolate(self, whom: str, machines: Sequence[Machine], direction: str, seconds: float) -> None:
         assert self._cluster.network
         rest = [each for each in self._cluster.machines if each not in machines]
-        with self._probed(machines, rest[:2]), self._recorded("cut", f"{whom} cut off, {direction}", machines):
+        with self._probed(machines, rest[:2]), self._recorded("cut", f"{whom} isolated, {direction}", machines):
             self._cluster.partition(machines, rest, direction)
             time.sleep(seconds)
             self._cluster.network.heal()
 
     def _partition_partly(self, near_count: int, far_count: int, seconds: float) -> None:
-        """Parts two groups from each other alone. The rest, a node among them, reach both and see no cut."""
+        """Partitions two groups from each other only. The other hosts, which include a node, reach both groups."""
         assert self._cluster.network
         bystander = self._rng.choice(self._cluster.nodes)
         others = [machine for machine in self._cluster.machines if machine is not bystander]
         partitioned = self._sample(others, near_count + far_count)
         near, far, direction = partitioned[:near_count], partitioned[near_count:], self._rng.choice(["both", "out"])
         sides = [[machine.name for machine in side] for side in (near, far)]
-        label = f"{near_count} parted from {far_count} only, {direction}"
+        label = f"{near_count} partitioned from {far_count} only, {direction}"
         with self._probed(near, far), self._recorded("cut", label, partitioned, sides=sides):
             self._cluster.partition(near, far, direction)
             time.sleep(seconds)
             self._cluster.network.heal()
 
     def _targeted_partition(self) -> None:
-        """Parts a node from all others but one, just when a new driver on each of the two is ready for that."""
+        """Partitions a node from all other nodes but one, when a new driver on each of the two is ready."""
         assert self._cluster.network
         near, bystander, *far = self._rng.sample(self._cluster.nodes, len(self._cluster.nodes))
         direction, sides = self._rng.choice(_DIRECTIONS), [[near.name], [machine.name for machine in far]]
@@ -328,7 +335,7 @@ class Nemesis:
             for machine in (bystander, near):
                 drivers.append(self._cluster.launch_driver(machine, [f"--target-host={near.name}"]))
                 self._tail.await_all("poised", {drivers[-1].pid})
-            with self._recorded("cut", f"1 parted from all nodes but 1, {direction}", [near, *far], sides=sides):
+            with self._recorded("cut", f"1 partitioned from all nodes but 1, {direction}", [near, *far], sides=sides):
                 self._cluster.partition([near], far, direction)
                 for driver in drivers:
                     driver.send_signal(signal.SIGUSR1)
@@ -340,7 +347,7 @@ class Nemesis:
         psutil.wait_procs(drivers, timeout=EXIT_S)
 
     def _fill_disks(self, count: int, seconds: float) -> None:
-        """They are topped up, since a node makes room whenever it deletes a file."""
+        """Fills some disks, and keeps filling them, since a node makes room whenever it deletes a file."""
         machines = self._rng.sample(self._cluster.nodes, count)
         disks = [machine.disk for machine in machines if machine.disk]
         with self._recorded("full", f"{count} with a full disk", machines):
@@ -377,7 +384,7 @@ class Nemesis:
         self._drain_machine(self._rng.choice(self._cluster.nodes), None)
 
     def _drain_twice(self, _seconds: float) -> None:
-        """The machine that runs the endless task, and then the one that the task has moved to."""
+        """Drains the machine that runs the endless task, and then the machine to which the task has moved."""
         for _ in range(2):
             host = self._tail.endless_host()
             machine = next((each for each in self._cluster.nodes if each.name == host), self._cluster.nodes[0])
@@ -391,7 +398,7 @@ class Nemesis:
             self._await_catching_up([machine], fault)
 
     def _jump_clocks(self, seconds: float) -> None:
-        """They stay wrong, through the faults that follow."""
+        """Sets three clocks wrong. They stay wrong through the faults that follow."""
         machines = self._rng.sample(self._cluster.machines, 3)
         with self._recorded("clock", "3 clocks set wrong", machines):
             for machine in machines:
@@ -404,7 +411,7 @@ class Nemesis:
             _freeze(machine.node_processes(), seconds)
 
     def _freeze_cluster(self, seconds: float) -> None:
-        # Listed beforehand: that takes long enough to make a harmless pause look like one that excuses errors.
+        # The processes are listed first. Listing is slow, and would make a harmless pause look long enough for errors.
         processes = [each for machine in self._cluster.nodes for each in machine.node_processes()]
         with self._recorded("freeze", "all nodes frozen", self._cluster.nodes):
             _freeze(processes, seconds)
@@ -453,7 +460,7 @@ class Nemesis:
         return [workers[pid] for pid in lenders if pid in workers][-1:]
 
     def _sample(self, machines: Sequence[Machine], count: int) -> list[Machine]:
-        """In a crowd the first is a driver's host half of the time, as it would be by chance among a few."""
+        """Picks machines at random. In a large cluster, the first is a driver's host at least half of the time."""
         if not self._cluster.is_large or self._rng.random() < 0.5:
             return self._rng.sample(machines, count)
         first = self._rng.choice([each for each in machines if each in self._cluster.clients])
@@ -461,7 +468,7 @@ class Nemesis:
 
     @contextlib.contextmanager
     def _probed(self, near: Sequence[Machine], far: Sequence[Machine]) -> Iterator[None]:
-        """A crowd has probes only for the length of a cut. They show that it was real, and excuse nothing."""
+        """In a large cluster, runs probes for one partition only. They show that it was real, and allow no error."""
         probes = [self._cluster.start_probe(machine, far) for machine in near if self._cluster.is_large]
         self._tail.await_all("probing", {probe.pid for probe in probes})
         yield
@@ -472,7 +479,10 @@ class Nemesis:
     def _recorded(
         self, kind: str, label: str, machines: Sequence[Machine] = (), **fields: Any
     ) -> Iterator[dict[str, Any]]:
-        """Yields the fault's line, for more fields. After a break in the network, it lets the connections recover."""
+        """Records a fault when it ends, and yields its fields for additions.
+
+        After a network fault, links get time to heal.
+        """
         fields |= {"kind": kind, "label": label, "nodes": [machine.name for machine in machines], "start": time.time()}
         try:
             yield fields

@@ -1,4 +1,4 @@
-"""Rules of PROMISES.md for what a cut only delays: a read that has to go round it, and an actor that is starting."""
+"""The rules for what a partition may only delay: a read that has to be relayed, and an actor that is starting."""
 
 import math
 from collections import Counter, defaultdict
@@ -8,14 +8,14 @@ from check.actors import may_have_died
 from check.history import HEAL_S, Fault, Findings, History, Request, process_of
 from check.reachability import RELAY_AFTER_S
 
-# A first read that has to go round a cut takes "about 12 s longer".
+# The documents say that a first read that has to be relayed around a partition takes "about 12 s longer".
 _FIRST_READ_S = 18
-# With a holder in reach a read waits for a silent one for 2 s, or 8 at most.
+# If another holder is reachable, a read waits for a silent holder for 2 s, or for 8 s at most.
 _OTHER_COPY_S = 8
 
 
 def reads_bypass_partitions(history: History) -> Findings:
-    """A read that a driver asked an actor for is timed from when the driver asked."""
+    """A read across a partial partition succeeds in time. An actor's read is timed from the driver's call."""
     for partition in history.faults:
         opened: dict[tuple[str, ...], float] = {}
         for request in sorted(_reads_across(history, partition), key=lambda each: each.end):
@@ -25,15 +25,15 @@ def reads_bypass_partitions(history: History) -> Findings:
             # The history names the two nodes only for an only copy, and only where a host has one node.
             known = history.objects[name]["copies"] == 1 and all(history.node_counts[host] == 1 for host in route)
             later = known and opened.get(route, math.inf) < request.start
-            # A quick read may have found a copy that an earlier one left on this side.
+            # A quick read proves no relay, since it may have found a copy that an earlier read left on this side.
             if known and took > _OTHER_COPY_S:
                 opened.setdefault(route, request.end)
             if "ObjectLostError" in request.error or took > (RELAY_AFTER_S if later else _FIRST_READ_S):
-                yield f"{'A later' if later else 'A first'} read did not get round a cut in time: {request}"
+                yield f"{'A later' if later else 'A first'} read did not bypass a partition in time: {request}"
 
 
 def starting_actors_answer(history: History) -> Findings:
-    """One that is called until it answers, or until after the last heal, does answer. No cut excuses it."""
+    """An actor that is called until after the last heal answers, unless it may have been killed."""
     calls = _calls(history)
     for event in history.events["awaited"]:
         name = event["actor"]
@@ -42,7 +42,7 @@ def starting_actors_answer(history: History) -> Findings:
 
 
 def coverage(history: History) -> Counter[str]:
-    """How often those rules had something to judge."""
+    """Counts the cases that these rules had to judge, for the report."""
     reads = [each for partition in history.faults for each in _reads_across(history, partition) if each.confirmed]
     twice = [each for each in reads if history.objects[each.ask["names"][0]]["copies"] > 1]
     calls = _calls(history)
@@ -54,8 +54,10 @@ def coverage(history: History) -> Counter[str]:
     }
     return Counter(
         {
-            "gets round a cut, of an only copy": len(reads) - len(twice),
-            "gets round a cut, from both holders": sum(each.end - each.start > _OTHER_COPY_S + 1 for each in twice),
+            "gets across a partition, of an only copy": len(reads) - len(twice),
+            "gets across a partition, from both holders": sum(
+                each.end - each.start > _OTHER_COPY_S + 1 for each in twice
+            ),
             "starting actors that were unavailable, and then answered": len(told),
             "starting actors that were unavailable before their constructor began, and then answered": sum(
                 history.births[name][0]["time"] > time for name, time in told.items()
@@ -65,9 +67,9 @@ def coverage(history: History) -> Counter[str]:
 
 
 def _reads_across(history: History, partition: Fault) -> Iterator[Request]:
-    """Any `get` of one stored object that was made beyond the cut, and saved before it.
+    """Yields each `get` of one stored object that was made beyond the partition, and was saved before it began.
 
-    The owner's node is on neither side. No other fault fell in the read, or could have moved the object's copies.
+    The owner's node must be on neither side. No other fault may overlap the read, or have moved the object's copies.
     """
     others = [each for each in history.faults if each is not partition and each.kind != "clock"]
     for request in history.requests if partition.sides else []:
@@ -100,7 +102,7 @@ def _reads_across(history: History, partition: Fault) -> Iterator[Request]:
 
 
 def _calls(history: History) -> dict[str, list[Request]]:
-    """The requests for the replies of each actor, in order."""
+    """Returns the requests for each actor's replies, in order."""
     calls = defaultdict(list)
     for request in history.requests:
         if actor := history.objects[request.ask["names"][0]].get("actor"):

@@ -1,6 +1,6 @@
-"""Asks the network itself, in plain TCP and UDP, when this host could not talk to each of the others.
+"""Records when this host cannot reach each of the others, using plain TCP and UDP and no part of Treadle.
 
-Only tries that were made and failed count as an outage, so a probe that is dead, paused or starved excuses nothing.
+Only tries that were made and failed count as an outage, so a probe that is dead, paused or starved allows no error.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ _EVERY_S, _TIMEOUT_S = 0.5, 1.0
 
 @dataclass
 class _Outage:
-    """The start of each try in an unbroken row of failures. It is noted as it grows, since a probe can be killed."""
+    """A run of consecutive failed tries. It is recorded each time that it grows, since a probe can be killed."""
 
     peer: str
     failures: list[float] = field(default_factory=list)
@@ -61,7 +61,7 @@ async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
     began = loop.time()
     with socket.socket(type=kind) as line, contextlib.suppress(OSError):
         line.setblocking(False)
-        # A refusal has been there and back as well.
+        # A refusal also proves that packets pass in both directions.
         with contextlib.suppress(ConnectionError):
             async with asyncio.timeout(_TIMEOUT_S):
                 await loop.sock_connect(line, (ip, PORT))
@@ -69,7 +69,7 @@ async def _gets_through(ip: str, kind: socket.SocketKind) -> bool:
                     line.send(b"?")
                     await loop.sock_recv(line, 1)
         return True
-    # One that overslept may have missed the answer.
+    # A probe that was itself delayed may have missed the answer, so that try does not count as a failure.
     return loop.time() - began > _TIMEOUT_S + _EVERY_S
 
 

@@ -1,6 +1,6 @@
-"""Whether a fault was keeping an object's owner, or every copy of it, out of a reader's reach.
+"""Decides whether a fault was keeping a reader from reaching an object's owner, or every copy of the object.
 
-That is the only time at which the design allows a lost error that is not final. A fault counts from 10 s after it
+That is the only time at which the promises allow a lost error that is not final. A fault counts from 10 s after it
 began, since a shorter silence must cause no error, until 5 s after it healed.
 """
 
@@ -9,13 +9,16 @@ from check.history import HEAL_S, PAUSE_S, SKEW_S, Fault, History, Process, Requ
 
 OWNER = "not final: its owner or its actor was out of reach"
 COPIES = "not final: every copy may have been out of reach"
-LATE_HEAL = "not final: the probe found the network still cut"
-# The owner's node fetches an object for a reader that has heard from no holder for so long.
+LATE_HEAL = "not final: the probe found the network still partitioned"
+# The owner's node fetches an object for a reader that has heard from no holder for this long.
 RELAY_AFTER_S = 10
 
 
 def out_of_reach(history: History, request: Request, name: str, source: str) -> str | None:
-    """What was out of reach when the request for `name` ended. `source` is that object, or one that it needs."""
+    """Returns the clause for what was unreachable when the request for `name` ended, if anything was.
+
+    `source` is that object, or an object that its task needs.
+    """
     reader = process_of(request.ask)
     for fault in history.harmful_faults:
         is_felt = fault.start + PAUSE_S - SKEW_S <= request.end
@@ -26,14 +29,14 @@ def out_of_reach(history: History, request: Request, name: str, source: str) -> 
 
 
 def kept_out_of_reach(history: History, request: Request, name: str, source: str, fault: Fault) -> str | None:
-    """What this fault may have kept out of reach while it lasted."""
+    """Returns the clause for what this fault may have made unreachable while it lasted, if anything."""
     if fault.sides:
         return _beyond_a_partial_partition(history, request, name, source, fault)
     reader, owners = process_of(request.ask), _owners(history, request, source)
     is_direct = name == source and "actor" not in history.objects[name]
     if any(history.isolates(fault, owner) for owner in (owners - {reader} if is_direct else owners)):
         return OWNER
-    # A paused reader's clock stands still, so only a broken link puts things out of its reach.
+    # A paused reader's clock stands still, so only a broken link can make things unreachable for it.
     requesters = _requesters(history, request, name, with_worker=fault.kind == "loss")
     if any(history.isolates(fault, each) and not history.pauses(fault, each) for each in requesters):
         if owners != {reader}:
@@ -46,7 +49,7 @@ def kept_out_of_reach(history: History, request: Request, name: str, source: str
 
 
 def are_partitioned(history: History, partition: Fault, endpoints: set[Process], until: float) -> bool:
-    """Whether two of these were on opposite sides of a partial cut. A driver is where the node that it uses is."""
+    """Whether two of these were on opposite sides of a partial partition. A driver is on its node's side."""
     places = {
         node
         for endpoint in endpoints
@@ -56,7 +59,7 @@ def are_partitioned(history: History, partition: Fault, endpoints: set[Process],
 
 
 def was_relayed(history: History, request: Request) -> bool:
-    """Whether a borrower's `get` seems to have had a value by way of the owner's node. Counted, and excuses nothing."""
+    """Whether a borrower's `get` seems to have been relayed. This is only counted, and allows no error."""
     if request.end - request.start < RELAY_AFTER_S:
         return False
     return any(
@@ -72,12 +75,12 @@ def was_relayed(history: History, request: Request) -> bool:
 def _beyond_a_partial_partition(
     history: History, request: Request, name: str, source: str, partition: Fault
 ) -> str | None:
-    """A reader that is parted only from the copies has no excuse, since the owner's node can fetch one for it."""
+    """A reader that is partitioned only from the copies gets no error, since the owner's node can relay one."""
     declared, until = history.objects[source], min(request.end, partition.end + HEAL_S)
     endpoints = _requesters(history, request, name, with_worker=True) | _owners(history, request, source)
     if are_partitioned(history, partition, endpoints, until):
         return OWNER
-    # A task may have missed its input before anyone asked for its result.
+    # A task may have failed to read its input before anyone asked for the task's result.
     since = max(partition.start, min(request.start, until) - HEAL_S) if source == name else partition.start
     record_owners = {process_of(declared), *history.heirs(source)}
     beyond_owner = [partition.beyond(place) for each in record_owners for place in history.nodes_of(each, since, until)]
@@ -86,7 +89,7 @@ def _beyond_a_partial_partition(
 
 
 def _healed_late(history: History, request: Request, name: str, source: str) -> bool:
-    """Whether the probe found those who had to talk still parted, or both the reader and the owner from all copies."""
+    """Whether the probe found two of the processes still partitioned, or both reader and owner from all copies."""
     pairs = [late.hosts for late in history.late_heals if late.start <= request.end <= late.end + HEAL_S]
     endpoints = _requesters(history, request, name, with_worker=True) | _owners(history, request, source)
     if not pairs or any(pair <= {host for host, _ in endpoints} for pair in pairs):
@@ -101,9 +104,9 @@ def _healed_late(history: History, request: Request, name: str, source: str) -> 
 
 
 def _requesters(history: History, request: Request, name: str, *, with_worker: bool) -> set[Process]:
-    """The reader, the object's owner and, for a task that passes on the errors that it meets, its latest worker.
+    """Returns the reader, the object's owner and, for a task that lets errors escape, its latest worker.
 
-    That worker counts only under a partial cut or packet loss. One that is wholly cut off can pass nothing on.
+    That worker counts only under a partial partition or packet loss. A wholly isolated worker cannot report an error.
     """
     declared = history.objects[name]
     passes_on = with_worker and declared.get("needs") and history.saved_at(name) > request.start
@@ -112,7 +115,7 @@ def _requesters(history: History, request: Request, name: str, *, with_worker: b
 
 
 def _owners(history: History, request: Request, name: str) -> set[Process]:
-    """The object's owner and its heirs and, while it waits for an actor, that actor and the actor's owner."""
+    """Returns the object's owner and heirs and, while it waits for an actor, that actor and the actor's owner."""
     declared = history.objects[name]
     owners = {process_of(declared), *history.heirs(name)}
     actor = declared.get("actor") or declared.get("calls")

@@ -1,4 +1,4 @@
-"""Writes the history: a line of JSON for each event, in one file for each host, shared by all its processes."""
+"""Writes the history. Each event is a line of JSON, and all the processes of one host share one file."""
 
 import functools
 import json
@@ -52,7 +52,7 @@ def _start_wait_reporter() -> None:
 
 
 def _report_waiting_requests() -> None:
-    """Tells a request that hangs from one whose process died: neither has an answer."""
+    """Records each second which requests are still waiting, to tell a hang from the death of the process."""
     while True:
         time.sleep(1)
         for request, asked in _open_requests.copy().items():

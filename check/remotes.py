@@ -1,4 +1,4 @@
-"""The tasks and actors that are clients themselves: they borrow, lend, submit and call."""
+"""The tasks and actors that are themselves clients: they borrow objects, lend them, submit tasks and call actors."""
 
 import contextlib
 import time
@@ -11,7 +11,7 @@ from check.client import SMALL, STORED, Named
 
 
 def spawn(body: Any, name: str, *arguments: Any) -> Named:
-    """Runs `body(fresh name, *arguments)` in a task, whose own result does not depend on how that went."""
+    """Runs `body` in a task, with a new name and `arguments`. The task's result does not depend on what `body` saw."""
     recorder.note("declare", names=[name], pure=True)
     return Named(name, _run.options(scheduling_strategy="SPREAD").remote(name, body, arguments))
 
@@ -24,7 +24,7 @@ def _run(name: str, body: Any, arguments: Sequence[Any]) -> Any:
 
 
 def borrow(name: str, objects: list[Named], hops: int) -> None:
-    """Reads what another process owns, having passed it on."""
+    """Passes borrowed objects on to `hops` further tasks, and then reads them."""
     further = [spawn(borrow, name, objects, hops - 1)] if hops else []
     client.wait(objects, 1)
     client.get(objects)
@@ -33,7 +33,7 @@ def borrow(name: str, objects: list[Named], hops: int) -> None:
 
 
 def hold(name: str, objects: list[Named], seconds: float) -> None:
-    """Keeps what it has borrowed for a while before it first reads it."""
+    """Keeps borrowed refs for `seconds` before it first reads them."""
     time.sleep(seconds)
     client.get(objects)
 
@@ -44,7 +44,7 @@ def nest(name: str, depth: int) -> None:
 
 
 def depend(name: str, objects: list[Named], actor: "Handle | None") -> Named:
-    """A task that reads `objects`, calls `actor`, and catches no error. It has one retry, which none may cost it."""
+    """Submits a task that reads `objects`, calls `actor` and catches no error. No lost error may cost its one retry."""
     needs = [each.name for each in objects]
     recorder.note("declare", names=[name], pure=True, retries=1, needs=needs, calls=actor and actor.name)
     task = _depend.options(scheduling_strategy="SPREAD")
@@ -62,7 +62,7 @@ def _depend(name: str, objects: list[Named], actor: tuple[str, Any] | None) -> A
 
 
 def run_for_ever(name: str) -> Named:
-    """A task with one retry that ends only when it is cancelled, so that every drain of its node has to move it."""
+    """Submits a task with one retry that ends only when it is cancelled, so that each drain has to move it."""
     recorder.note("declare", names=[name], pure=True, retries=1)
     return Named(name, _run_for_ever.options(scheduling_strategy="SPREAD").remote(name))
 
@@ -75,7 +75,7 @@ def _run_for_ever(name: str) -> None:
 
 
 def puts_of_a_task(name: str, depth: int) -> list[Named]:
-    """Objects that a task put and returned, by way of `depth` other tasks. Empty if it failed."""
+    """Returns objects that a task put and returned through `depth` other tasks, or an empty list on failure."""
     recorder.note("declare", names=[name], pure=True)
     receipt, puts = _put_and_return.options(scheduling_strategy="SPREAD").remote(name, depth)
     return _open([Named(name, receipt)], [puts])
@@ -95,14 +95,14 @@ def _put_and_return(name: str, depth: int) -> Any:
 
 
 class Handle:
-    """An actor, and the count of this caller's calls to it."""
+    """A handle to an actor, with the count of this caller's calls to it."""
 
     def __init__(self, name: str, actor: Any, caller: str) -> None:
         self.name, self.actor, self._caller, self._calls = name, actor, caller, 0
 
     @classmethod
     def create(cls, name: str, *, restarts: bool, retries: bool, host: str | None = None, delay: float = 0) -> "Handle":
-        """`delay` is how long its constructor takes."""
+        """Creates an actor whose constructor takes `delay` seconds."""
         recorder.note("actor", actor=name, restarts=restarts, retries=retries)
         options = {"max_restarts": -restarts, "max_task_retries": -retries, "scheduling_strategy": "SPREAD"}
         actor: Any = treadle.remote(_Counter)
@@ -116,7 +116,7 @@ class Handle:
         return Named(name, self.actor.count.remote(name, self._caller, self._calls, size, given, *refs))
 
     def keep(self, name: str, given: str, value: Any) -> Named:
-        """`value` is the object called `given`, or a ref to it."""
+        """Has the actor keep `value`, which is the object called `given` or a ref to that object."""
         recorder.note("declare", names=[name], actor=self.name, inputs=[given])
         return Named(name, self.actor.keep.remote(name, given, value))
 
@@ -126,14 +126,14 @@ class Handle:
         return Named(name, self.actor.run.remote(name, body, arguments))
 
     def lend(self, name: str) -> list[Named]:
-        """Objects that the actor owns, one of them still pending. Empty if the call failed."""
+        """Returns objects that the actor owns, one of them still pending. The list is empty if the call failed."""
         recorder.note("declare", names=[name], actor=self.name)
         receipt, loan = self.actor.lend.options(num_returns=2).remote(name)
         return _open([Named(name, receipt)], [loan])
 
 
 def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
-    """A `put` from each, which it owns. Empty if a call failed."""
+    """Returns one object from each actor, which that actor put and owns. The list is empty if a call failed."""
     names = [f"{name}/{index}" for index in range(len(lenders))]
     receipts, loans = [], []
     for each, lender in zip(names, lenders, strict=True):
@@ -145,7 +145,7 @@ def collect(name: str, lenders: Sequence[Handle], size: int) -> list[Named]:
 
 
 def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
-    """Only the receipts are recorded, since a loan holds refs and has no digest."""
+    """Returns the objects in `loans`. Only the receipts are recorded, since a list of refs has no digest."""
     if not client.get(receipts):
         return []
     with contextlib.suppress(treadle.exceptions.RayError):
@@ -156,7 +156,7 @@ def _open(receipts: list[Named], loans: list[Any]) -> list[Named]:
 
 
 def call(name: str, actor_name: str, actor: Any) -> None:
-    """A second caller, with a borrowed handle."""
+    """Calls an actor through a borrowed handle, as a second caller."""
     handle = Handle(actor_name, actor, name)
     for reply in [handle.count(SMALL) for _ in range(4)]:
         client.get([reply])
@@ -178,7 +178,7 @@ class _Counter:
         return client.make([name], size, f"{self._identity}{self._count}")[0]
 
     def keep(self, name: str, given: str, value: Any) -> Any:
-        """Holds on to an argument, and looks again at all that it holds."""
+        """Keeps an argument, and records the digests of all the values that the actor has kept."""
         recorder.note("started", names=[name], digests={given: client.digest(value)})
         self._kept[given] = value
         client.look(self._kept)
@@ -196,7 +196,11 @@ class _Counter:
         return client.make([name], SMALL, mine)[0], loan
 
     def offer(self, name: str, size: int, *, exposed: bool) -> tuple[Any, list[Named]]:
-        """Only one of a crowd is `exposed` to the faults that single out an owner, or they would find no other."""
+        """Puts an object and returns its ref.
+
+        Only one of the many owners is `exposed` to the faults that target an owner, or those faults would hit no other
+        workload.
+        """
         if exposed:
             recorder.note("lending")
         mine = f"{name}/{recorder.unique()}"

@@ -1,4 +1,4 @@
-"""Judges histories, and says how much they put to the test."""
+"""Runs every rule on recorded histories, and prints the violations and counts of what the runs covered."""
 
 import re
 from collections import Counter
@@ -17,7 +17,7 @@ _SHOWN = 3
 
 
 def report(folders: Sequence[Path]) -> bool:
-    """Whether every promise was kept. Each folder gets a list of all its violations."""
+    """Returns whether every promise was kept. Each folder gets a file that lists all its violations."""
     totals: Counter[str] = Counter()
     with ProcessPoolExecutor(4) as pool:
         for folder, (counts, findings) in zip(folders, pool.map(_judge, folders), strict=True):
@@ -42,7 +42,7 @@ def _judge(folder: Path) -> tuple[Counter[str], dict[str, list[str]]]:
 
 
 def _with_context(history: History, finding: str) -> str:
-    """Adds the last faults before the moment that a finding speaks of."""
+    """Adds to a finding the last three faults before the moment that the finding mentions."""
     finding = " ".join(finding.split())
     if not (moment := re.search(r" at (\d+\.\d+)(?:, after (\d+\.\d) s)?", finding)):
         return finding
@@ -62,7 +62,7 @@ def _coverage(history: History) -> Counter[str]:
     counts["faults"] = len(history.faults)
     destructive = [fault for fault in history.faults if fault.destroys_copies]
     counts["faults that destroyed copies"] = len(destructive)
-    counts["faults that destroyed copies, and made excuse (a) available"] = sum(
+    counts["faults that destroyed copies, and made clause (a) apply"] = sum(
         len(later.nodes) > 1 or any(each.start < later.start < each.repair_due for each in destructive)
         for later in destructive
     )
@@ -85,10 +85,10 @@ def _coverage(history: History) -> Counter[str]:
         if "interrupted" in request.answer:
             counts[f"requests of tasks, interrupted by {request.answer['interrupted']}"] += 1
         if request.error and not request.ask.get("again") and not is_planned(history, request):
-            counts[f"errors: {justify_error(history, request) or 'NO EXCUSE'}"] += 1
+            counts[f"errors: {justify_error(history, request) or 'NOT ALLOWED'}"] += 1
         if request.ask.get("again") and request.confirmed:
             counts["objects that were reported lost, and read later"] += 1
-        counts["gets that went round a cut"] += was_relayed(history, request)
+        counts["gets that were relayed around a partition"] += was_relayed(history, request)
         owners = {process_of(history.objects[name]) for name in request.ask["names"]}
         counts["gets from 16 owners or more"] += len(owners) >= 16
         for name in request.answer.get("digests", []):

@@ -1,4 +1,4 @@
-"""Reads again whatever a driver was told is lost, so that the history tells a passing error from a final loss."""
+"""Rereads each object that a driver was told is lost, so that the history tells a transient error from a final loss."""
 
 import threading
 import time
@@ -21,7 +21,7 @@ class _Lost:
 
 
 class Rereads:
-    """Tries each object with exponential backoff until it has a value, and once more when the faults are over."""
+    """Tries each object with exponential backoff until it gets a value, and once more when the faults are over."""
 
     def __init__(self) -> None:
         self._lost: dict[str, _Lost] = {}

@@ -1,4 +1,4 @@
-"""One rule for each line of PROMISES.md. A rule reads nothing but the history, and yields what breaks it."""
+"""The main rules of PROMISES.md, one function each. A rule reads only the history, and yields each violation."""
 
 import math
 from collections import Counter, defaultdict
@@ -88,7 +88,7 @@ def errors_are_typed(history: History) -> Findings:
         if "interrupted" in request.answer and history.is_driver(process_of(request.ask)):
             yield f"A driver was interrupted: {request}"
         direct = not any(history.needs(name) or history.objects[name].get("streamed") for name in request.ask["names"])
-        # When an actor is out of reach, `get` names the actor. `wait` must still say which refs that holds up.
+        # When an actor is unreachable, `get` names the actor. `wait` must still say which refs are affected.
         names_actor = request.ask["verb"] == "get" and "ActorUnavailableError" in request.error
         if (
             request.tells_of_loss
@@ -97,11 +97,13 @@ def errors_are_typed(history: History) -> Findings:
             and not (names_actor or request.answer["blamed"])
         ):
             yield f"The error names no object: {request}"
-    yield from (f"{process_of(event)} was surprised: {event['message']}" for event in history.events["surprise"])
+    yield from (
+        f"{process_of(event)} met an unexpected problem: {event['message']}" for event in history.events["surprise"]
+    )
 
 
 def no_needless_error(history: History) -> Findings:
-    """Leaves to `nothing_stays_lost` the later reads of an object that never came back."""
+    """Every error is an allowed one. The rereads of an object that never came back are left to `nothing_stays_lost`."""
     for request in history.requests:
         is_left = request.ask.get("again") and request.tells_of_loss and not _comes_back(history, request)
         if request.error and not is_left and not is_planned(history, request) and not justify_error(history, request):
@@ -109,7 +111,7 @@ def no_needless_error(history: History) -> Findings:
 
 
 def nothing_stays_lost(history: History) -> Findings:
-    """A driver reads again what it was told is lost, for the last time when that fault has long healed."""
+    """An object that was reported lost comes back, unless its last reread also has an allowed error."""
     rereads = {(process_of(each.ask), each.ask["names"][0]): each for each in history.requests if each.ask.get("again")}
     for request in rereads.values():
         if request.tells_of_loss and not _comes_back(history, request) and not justify_error(history, request):
@@ -117,7 +119,7 @@ def nothing_stays_lost(history: History) -> Findings:
 
 
 def is_planned(history: History, request: Request) -> bool:
-    """Whether its error is the exception that a task was told to raise."""
+    """Whether the request's error is the exception that a task was told to raise."""
     planned = "PlannedError" in request.error and request.ask["verb"] == "get"
     return planned and any(map(history.must_fail, request.ask["names"]))
 
@@ -151,7 +153,7 @@ def refused_never_runs(history: History) -> Findings:
 
 
 def backlog_is_bounded(history: History) -> Findings:
-    """A flood counts only its ballast, and a task has other bytes too, so the limit is held to within a tenth."""
+    """The backlog's limit holds to within a tenth, since a flood counts its padding but not a task's other bytes."""
     opened = _finished(history, failures=False)
     for flood in history.events["flooded"]:
         held = opened.get(flood["gate"], math.inf) > flood["time"]
@@ -190,7 +192,7 @@ def one_instance(history: History) -> Findings:
             ]
             if all(fault.of_disks for fault in harmful_faults):
                 yield f"{actor} was started again at {new['time']:.2f}, though nothing had failed"
-            # A frozen process cannot help going on with the call that it had begun.
+            # A frozen process cannot avoid finishing the call that it had begun, so one late call is allowed.
             thawed = any(fault.kind == "freeze" and history.hits(fault, process_of(old)) for fault in harmful_faults)
             taken_over = min((call["time"] for call in calls[new["instance"]]), default=None)
             late = [call for call in calls[old["instance"]] if taken_over and call["time"] > taken_over + SKEW_S]
@@ -217,7 +219,7 @@ def _readings(history: History) -> Iterator[tuple[str, str, Event]]:
 
 
 def _finished(history: History, *, failures: bool) -> dict[str, float]:
-    """When each object was first made, or its task first set out to fail."""
+    """Returns when each object was first made or, with `failures`, when a task that was told to fail first started."""
     times = {name: event["time"] for event in reversed(history.events["made"]) for name in event["digests"]}
     for event in reversed(history.events["started"] if failures else []):
         if history.objects[event["names"][0]].get("fails"):

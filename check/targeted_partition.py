@@ -1,4 +1,8 @@
-"""Scenes for two drivers that lie in wait for one cut, of a node from all others but one. Chance seldom times it so."""
+"""Two workloads that are timed around one partition, which separates a node from all other nodes but one.
+
+One workload reads across the partition, and the other starts actors on the partitioned node. Random faults seldom hit
+either at the right moment, so the nemesis waits until both are ready, and signals them when it has acted.
+"""
 
 import threading
 import time
@@ -12,22 +16,22 @@ from check.clock import now
 from check.remotes import Handle
 from check.workloads import STOPPING, call_until_answered
 
-# Set when the cut has been made.
+# This is set when the nemesis has made the partition.
 PARTITION_MADE = threading.Event()
 _FIRST_READS, _LATER_READS, _ARGUMENTS = 32, 12, 4
 _EARLY_ACTORS, _LATE_ACTORS, _CONSTRUCTOR_S = 5, 10, 4
-# Far more than the nemesis takes to cut.
+# This is far longer than the nemesis takes to make the partition.
 _TIMEOUT_S = 90
 
 
 def read_across_partition(reader_host: str, name: str, rng: Random) -> None:
-    """On the node that reaches all. An actor on the one that is cut off borrows what was made beyond the cut."""
+    """Runs on the node that reaches both sides. An actor on the partitioned node reads objects from the far side."""
     reader = Handle.create(f"{name}/reader", restarts=False, retries=False, host=reader_host)
     far = sorted(set(client.cpus_by_host()) - {reader_host, recorder.host()})
     makers = rng.sample(far, min(3, len(far)))
     objects: list[Named] = []
     for index in range(_FIRST_READS + _LATER_READS + _ARGUMENTS):
-        # Nothing says where a second copy is, but an only copy is surely beyond the cut.
+        # The history does not say where a second copy is, but an only copy is certainly on the far side.
         copies = 2 if index < _FIRST_READS and index % 4 else 1
         size, pure, host = rng.choice([STORED] * 7 + [LARGE]), rng.random() < 0.3, makers[index % len(makers)]
         objects += client.submit([f"{name}/{index}"], size, pure=pure, copies=copies, host=host)
@@ -41,7 +45,7 @@ def read_across_partition(reader_host: str, name: str, rng: Random) -> None:
 
 
 def start_actors(name: str, _rng: Random) -> None:
-    """On the node that is cut off. Some actors are in their constructors at the cut, and more are sent just after."""
+    """Runs on the partitioned node. Some actors are in their constructors at the partition, and more follow it."""
     create = partial(Handle.create, restarts=False, retries=False)
     time.sleep(1)
     actors = [create(f"{name}/early{at}", delay=_CONSTRUCTOR_S) for at in range(_EARLY_ACTORS)]
@@ -55,10 +59,10 @@ def start_actors(name: str, _rng: Random) -> None:
 def _await_partition() -> None:
     recorder.note("poised")
     if not PARTITION_MADE.wait(_TIMEOUT_S):
-        raise TimeoutError("The cut was never made")
+        raise TimeoutError("The nemesis never made the partition")
 
 
 def _read_each(objects: list[Named], threads: int, since: float | None = None) -> None:
-    """`since` is when the driver asked for these reads, so that a slow call counts as part of a slow read."""
+    """Reads each object separately. `since` is when the driver asked, so a slow call counts as part of the read."""
     with ThreadPoolExecutor(threads) as pool:
         list(pool.map(partial(client.get, since=since), ([each] for each in objects)))

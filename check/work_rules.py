@@ -1,4 +1,4 @@
-"""More rules of PROMISES.md: how tasks run and end, and what becomes of the values in a reader's hands."""
+"""The rules of PROMISES.md for how tasks run and end, and for the values that readers keep."""
 
 from collections import defaultdict
 from collections.abc import Callable
@@ -9,7 +9,7 @@ from check.history import BLOCKED_S, SLOW_TO_WAKE_S, Event, Findings, History, P
 
 # The probe tries twice a second, and needs two failures in a row.
 _VISIBLE_PARTITION_S = 2.9
-# A worker that is silent for so long gives up its slot.
+# A worker that is silent for this long gives up its slot.
 _SUSPECT_S = 2
 _PING_EVERY_S = 0.5
 
@@ -20,7 +20,7 @@ def held_values_stay(history: History) -> Findings:
     for look in history.events["looked"]:
         for name, digest in look["digests"].items():
             if (name, digest) not in made or first.setdefault((process_of(look), name), digest) != digest:
-                yield f"{name} was {digest} in the hands of {process_of(look)} at {look['time']:.2f}"
+                yield f"{name} was {digest} as held by {process_of(look)} at {look['time']:.2f}"
         yield from (f"{process_of(look)} could write to {name}" for name in look["writable"])
 
 
@@ -37,7 +37,7 @@ def outcomes_never_change(history: History) -> Findings:
 
 
 def failures_have_a_cause(history: History) -> Findings:
-    """A task that may be retried waits for what is out of reach, so a lost error that it met is never its outcome."""
+    """A task that may be retried waits for what is unreachable, so a transient error is never its outcome."""
     for request in history.requests:
         is_outcome = request.tells_of_failure or "RayTaskError" in request.error
         if request.ask["verb"] != "get" or not is_outcome or "PlannedError" in request.error:
@@ -48,7 +48,7 @@ def failures_have_a_cause(history: History) -> Findings:
 
 
 def actors_outlast_partitions(history: History) -> Findings:
-    """A death is for good, so it is not excused by a cut or a freeze of anyone: the reader, the owner or the actor."""
+    """ActorDiedError is final, so no partition or freeze allows it, whether of the reader, the owner or the actor."""
     for request in history.requests:
         if "ActorDiedError" in request.error:
             needed = (history.objects[each] for name in request.ask["names"] for each in history.lineage(name))
@@ -66,7 +66,7 @@ def tasks_run_once(history: History) -> Findings:
 
 
 def cpus_are_a_limit(history: History) -> Findings:
-    """Counts only tasks that never wait, since one that does gives up its CPUs. So does one whose worker is frozen."""
+    """A job's tasks stay within a node's CPUs. Tasks that block, or whose worker is frozen, give up their CPUs."""
     cpus = {host: count for hello in history.events["hello"] for host, count in hello.get("cpus", {}).items()}
     steps: dict[tuple[str, str, str], list[tuple[float, float]]] = defaultdict(list)
     for run in history.events["ran"]:
@@ -81,7 +81,7 @@ def cpus_are_a_limit(history: History) -> Findings:
 
 
 def _holds_cpus_until(history: History, run: Event) -> float:
-    """Its end, or the earliest time at which its node can have noticed that its worker was frozen."""
+    """Returns the run's end, or the earliest time at which its node can have noticed that its worker was frozen."""
     noticed = (each for each in history.faults if each.kind == "freeze" and each.end - each.start > _SUSPECT_S)
     freezes = (
         each for each in noticed if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
@@ -90,7 +90,7 @@ def _holds_cpus_until(history: History, run: Event) -> float:
 
 
 def submissions_return(history: History) -> Findings:
-    """`backlog_is_bounded` times those that were refused, and this those that were taken in the end."""
+    """An accepted submission blocks for at most 10 s. `backlog_is_bounded` times the refused ones."""
     for event in history.events["blocked"]:
         process, start, end = process_of(event), event["start"], event["time"]
         if history.time_awake(process, start, end) > BLOCKED_S + SLOW_TO_WAKE_S:
@@ -98,7 +98,7 @@ def submissions_return(history: History) -> Findings:
 
 
 def partitions_were_real(history: History) -> Findings:
-    """A check of the check: a cut that parted nobody would excuse errors, and test nothing."""
+    """This rule checks the check itself. A partition that separated nobody would allow errors and test nothing."""
     for partition in history.faults if history.events["probing"] else []:
         seen = (each for each in history.outages if partition.overlaps(each["start"], each["end"]))
         partitioned = {host for outage in seen for host in (outage["host"], outage["peer"])}
@@ -107,7 +107,7 @@ def partitions_were_real(history: History) -> Findings:
             and partition.end - partition.start > _VISIBLE_PARTITION_S
             and not partition.nodes <= partitioned
         ):
-            yield f"The probe did not see the cut of {sorted(partition.nodes)} at {partition.start:.2f}"
+            yield f"The probe did not see the partition of {sorted(partition.nodes)} at {partition.start:.2f}"
 
 
 WORK_RULES: list[Callable[[History], Findings]] = [

@@ -1,4 +1,4 @@
-"""The load: short programs that a driver runs over and over. None has more than a few seconds of work in it."""
+"""The workloads, which are short programs that a driver runs over and over. Each has only a few seconds of work."""
 
 import contextlib
 import itertools
@@ -15,15 +15,16 @@ from check.client import LARGE, SMALL, STORED, Named
 from check.history import HEAL_S
 from check.remotes import Handle
 
-# Set when the run is over, to cut the long scenes short.
+# This is set when the run is over, so that the long workloads end early.
 STOPPING = threading.Event()
 _LEAST_HELD_BYTES, _MOST_HELD_BYTES = 64 << 10, 24 << 20
-# A worker that borrows from 16 owners or more asks after them less often.
+# A worker that borrows from 16 owners or more probes them less often, so `many_owners` uses more than that.
 MANY_OWNERS = 20
 _ARCHIVED_S = 60
 
 
 def shuffle(name: str, rng: Random) -> None:
+    """Runs a small all-to-all shuffle, whose maps are sometimes not deterministic."""
     size, width = rng.choice([(SMALL, 12), (STORED, 4)])
     pure = rng.random() < 0.7
     maps = [
@@ -40,7 +41,7 @@ def shuffle(name: str, rng: Random) -> None:
 
 
 def chain(name: str, rng: Random) -> None:
-    """Keeps only the last link, so that a loss takes the whole lineage to make good."""
+    """Runs a chain of tasks and keeps only the last ref, so that recovering from a loss needs the whole lineage."""
     link: list[Named] = []
     copies = rng.choice([1, 2])
     for index in range(6):
@@ -55,7 +56,7 @@ def nested(name: str, rng: Random) -> None:
 
 
 def nondeterministic(name: str, rng: Random) -> None:
-    """A result that differs from run to run, read as an argument, by borrowers and by its owner."""
+    """Makes a result that differs from run to run, and has tasks, borrowers and its owner all read it."""
     drawn = client.submit([f"{name}/drawn"], rng.choice([SMALL, STORED]), pure=False, delay=rng.random())
     readers = [client.submit([f"{name}/reader{index}"], SMALL, drawn)[0] for index in range(3)]
     readers.append(remotes.spawn(remotes.borrow, f"{name}/borrower", drawn, 1))
@@ -64,7 +65,7 @@ def nondeterministic(name: str, rng: Random) -> None:
 
 
 def forwarded_refs(name: str, rng: Random) -> None:
-    """The owner drops its refs while they are still on their way through borrowers."""
+    """Drops the owner's refs while they are still being passed from borrower to borrower."""
     objects = client.put(f"{name}/put", rng.choice([SMALL, STORED, LARGE]))
     objects += client.submit([f"{name}/slow"], STORED, delay=1.0)
     borrower = remotes.spawn(remotes.borrow, f"{name}/borrower", objects, 2)
@@ -81,7 +82,7 @@ def failure(name: str, rng: Random) -> None:
 
 
 def mixed_cpus(name: str, rng: Random) -> None:
-    """Tasks that need a whole node, among tasks that need less."""
+    """Runs tasks that need a whole node among tasks that need less."""
     needs = [rng.choice([0.5, 1, min(client.cpus_by_host().values())]) for _ in range(12)]
     client.get([client.submit([f"{name}/{at}"], SMALL, delay=0.1, cpus=cpus)[0] for at, cpus in enumerate(needs)])
 
@@ -95,7 +96,7 @@ def _after_a_rest() -> bool:
 
 
 def racing_outcomes(name: str, rng: Random) -> None:
-    """Tasks that race a cancellation, a timeout, or a fault with no retry. All must hear of one winner, for ever."""
+    """Runs tasks that race a cancellation, a timeout, or a fault with no retry. All readers must see one outcome."""
     size = rng.choice([SMALL, STORED])
     tasks = client.submit([f"{name}/cancelled"], size, delay=0.2)
     tasks += client.submit([f"{name}/timed"], size, delay=rng.uniform(0.1, 0.3), timeout=0.2)
@@ -105,14 +106,14 @@ def racing_outcomes(name: str, rng: Random) -> None:
     client.cancel(tasks[0])
     for each in tasks + borrowers:
         client.get([each])
-    # After a failure, for long enough that a cut may heal and an attempt that was given up on come back.
+    # After a failure, this waits long enough for a partition to heal and an abandoned attempt to report back.
     STOPPING.wait(0 if client.get(tasks[-1:]) else 20)
     for each in tasks:
         client.get([each])
 
 
 def held_values(name: str, rng: Random) -> None:
-    """Middling and large values by every road. The driver and an actor hold them, after their refs have gone."""
+    """Passes medium and large values in every way. The driver and an actor keep them after their refs are dropped."""
     keeper = Handle.create(f"{name}/keeper", restarts=True, retries=True)
     held: dict[str, Any] = {}
     for turn in range(8):
@@ -132,7 +133,7 @@ def held_values(name: str, rng: Random) -> None:
 
 
 def repeated_reads(name: str, rng: Random) -> None:
-    """Saves one of each kind of object, and reads them again and again while faults come and go."""
+    """Saves one object of each kind, and reads them repeatedly while faults come and go."""
     actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
     objects = client.put(f"{name}/only-copy", STORED, copies=1)
     for size in (SMALL, STORED, LARGE):
@@ -141,7 +142,7 @@ def repeated_reads(name: str, rng: Random) -> None:
         objects += client.submit([f"{name}/pure{size}"], size)
         objects.append(actor.count(size))
     saved = [each for each in objects if client.wait([each], 1)]
-    # Reading makes copies, so some objects are left alone until late.
+    # Reading an object makes more copies of it, so some objects are not read until late.
     until, turn = time.monotonic() + rng.choice([8, 15, 50]), 0
     while saved and time.monotonic() < until and not STOPPING.wait(1):
         turn += 1
@@ -182,7 +183,7 @@ def returned_puts(name: str, rng: Random) -> None:
 
 
 def dependents(name: str, rng: Random) -> None:
-    """Tasks that need their driver while they run. However long it is out of reach, they must end with a value."""
+    """Runs tasks that need their driver. However long the driver is unreachable, they must end with a value."""
     actor = Handle.create(f"{name}/actor", restarts=True, retries=True)
     for turn in range(20):
         objects = client.put(f"{name}/{turn}/put", rng.choice([SMALL, STORED]))
@@ -199,7 +200,7 @@ def dependents(name: str, rng: Random) -> None:
 
 
 def endless(name: str, _rng: Random) -> None:
-    """The nemesis drains the nodes that this task runs on, which must not use up its one retry."""
+    """Runs a task that never ends. The nemesis drains its nodes, which must not use up the task's one retry."""
     task = remotes.run_for_ever(name)
     while not STOPPING.wait(1):
         with contextlib.suppress(treadle.exceptions.ObjectLostError):
@@ -211,6 +212,7 @@ def endless(name: str, _rng: Random) -> None:
 
 
 def counter(name: str, rng: Random) -> None:
+    """Calls an actor from two callers, to check the order of calls and what happens to them at a restart."""
     restarts, retries = rng.choice([(False, False), (True, False), (True, True)])
     actor = Handle.create(name, restarts=restarts, retries=retries)
     failed: list[Named] = []
@@ -221,7 +223,7 @@ def counter(name: str, rng: Random) -> None:
         replies += [actor.count(rng.choice([SMALL, SMALL, STORED])) for _ in range(5)]
         answered = [client.get([reply]) for reply in replies]
         client.get([other])
-        # A call that failed stays failed, though the actor is back.
+        # A call that failed must stay failed, even after the actor has restarted.
         failed += [reply for reply, value in zip(replies, answered, strict=True) if not value]
         for reply in failed[:3]:
             client.get([reply])
@@ -230,13 +232,13 @@ def counter(name: str, rng: Random) -> None:
 
 
 def starting_actor(name: str, _rng: Random) -> None:
-    """Now and then a fault catches it while it starts."""
+    """Starts an actor and calls it. Now and then a fault hits the actor while it is starting."""
     call_until_answered(Handle.create(name, restarts=False, retries=False))
     STOPPING.wait(1.2)
 
 
 def call_until_answered(actor: Handle) -> None:
-    """Or until it is dead, or has failed once more when the faults are well over."""
+    """Calls an actor until it answers, is dead, or has failed once more after the faults are well over."""
     last = False
     while (error := client.error_of(actor.count(SMALL))) and "ActorDiedError" not in error and not last:
         if last := STOPPING.wait(1):
@@ -245,7 +247,7 @@ def call_until_answered(actor: Handle) -> None:
 
 
 def actor_as_owner(name: str, rng: Random) -> None:
-    """Waits in every way on objects whose owner is an actor, which faults single out."""
+    """Waits in every way on objects whose owner is an actor. Some faults target such owners."""
     lender = Handle.create(name, restarts=False, retries=False)
     for turn in range(8):
         if STOPPING.is_set() or not (objects := lender.lend(f"{name}/loan{turn}")):
@@ -259,7 +261,7 @@ def actor_as_owner(name: str, rng: Random) -> None:
 
 
 def borrowed_reads(name: str, rng: Random) -> None:
-    """Others read what the owner never does, so a cut between them and the copies has to be got round."""
+    """Has tasks read objects that their owner never reads, so that a partition from the copies needs a relay."""
     plan: dict[str, Any] = {"pure": rng.random() < 0.5, "copies": rng.choice([1, 2])}
     objects = [client.submit([f"{name}/{index}"], STORED, **plan)[0] for index in range(3)]
     if client.wait(objects, len(objects)):
@@ -269,7 +271,7 @@ def borrowed_reads(name: str, rng: Random) -> None:
 
 
 def many_owners(name: str, rng: Random) -> None:
-    """One task reads a `put` of each of many owners: as its inputs, at once, or after it has held them for a while."""
+    """Has one task read a `put` of each of many owners: as its inputs, at once, or after holding them for a while."""
     lenders = [Handle.create(f"{name}/lender{index}", restarts=True, retries=True) for index in range(MANY_OWNERS)]
     for turn in range(40):
         if STOPPING.wait(0.5):
@@ -280,13 +282,13 @@ def many_owners(name: str, rng: Random) -> None:
             readers = client.submit([f"{name}/dependent{turn}"], SMALL, objects) if rng.random() < 0.5 else []
             readers.append(remotes.spawn(remotes.hold, f"{name}/borrower{turn}", objects, seconds))
             del objects
-            time.sleep(seconds)  # Or the hold would count against this waiter's 30 s.
+            time.sleep(seconds)  # Otherwise the task's sleep would count against this waiter's 30 s.
             client.get(readers)
     for lender in lenders:
         recorder.note("released", actor=lender.name)
 
 
-# A driver has a thread for each row.
+# A driver has one thread for each row, which repeatedly runs a random workload of that row.
 THREADS: list[list[Callable[[str, Random], None]]] = [
     [shuffle, chain, failure],
     [nondeterministic, forwarded_refs, nested],
@@ -302,7 +304,7 @@ THREADS: list[list[Callable[[str, Random], None]]] = [
     [returned_puts],
     [dependents],
 ]
-# The driver behind the forwarder has fewer, since all its bytes pass through the nemesis's own process.
+# The driver behind the forwarder has fewer threads, since all its bytes pass through the nemesis's own process.
 FORWARDED_THREADS: list[list[Callable[[str, Random], None]]] = [
     [nondeterministic, forwarded_refs, stream],
     [archive],

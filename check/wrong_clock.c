@@ -1,4 +1,5 @@
-// Preloaded, adds to a process's time of day the seconds in the file that CHECK_CLOCK names, as they are at each look.
+// When it is preloaded, this library shifts a process's time of day. The shift is the number of seconds in the file
+// that CHECK_CLOCK names, and is read again at each call.
 // libfaketime does more, and breaks Python's sleep when it is told to leave the monotonic clock alone.
 #define _GNU_SOURCE
 #include <dlfcn.h>

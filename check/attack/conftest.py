@@ -1,4 +1,4 @@
-"""Every attack gets nodes of its own, each on a host that is a network namespace."""
+"""Fixtures that give each attack its own nodes, each in a separate network namespace."""
 
 import os
 import tempfile

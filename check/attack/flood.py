@@ -1,4 +1,4 @@
-"""`python -m check.attack.flood KIND HOST:PORT` floods that port until it is killed."""
+"""Floods a port with connections or datagrams until it is killed: `python -m check.attack.flood KIND HOST:PORT`."""
 
 import collections
 import contextlib
@@ -32,7 +32,7 @@ OPENINGS: dict[str, Callable[[], bytes]] = {
 
 
 def connections(target: Address, opening: bytes) -> None:
-    """Makes them as fast as it can, says the opening on each, and holds on to the newest."""
+    """Opens connections as fast as it can, sends `opening` on each, and keeps the newest ones open."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (2 * HELD, 2 * HELD))
     held: collections.deque[socket.socket] = collections.deque()
     while True:
@@ -46,7 +46,7 @@ def connections(target: Address, opening: bytes) -> None:
 
 
 def datagrams(target: Address) -> None:
-    """Of a heartbeat's length, so that each must be checked."""
+    """Sends random datagrams of a heartbeat's length, so that the node has to verify each one."""
     sender, noise = socket.socket(type=socket.SOCK_DGRAM), os.urandom(64)
     while True:
         sender.sendto(noise, target)

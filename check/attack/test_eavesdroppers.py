@@ -1,4 +1,4 @@
-"""Whoever records a job's traffic learns nothing of it, and cannot run it again."""
+"""Checks that somebody who records a job's traffic learns nothing from it, and cannot replay it."""
 
 import contextlib
 import secrets

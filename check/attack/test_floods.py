@@ -1,4 +1,4 @@
-"""The main job gives the right answer while one of its nodes is flooded, and no node is given up on."""
+"""Checks that the main job is right while one of its nodes is flooded, and that no node is given up on."""
 
 import contextlib
 import resource
@@ -16,7 +16,7 @@ from faultkit import Fleet, Member
 from support import eventually
 
 JOB = Shuffle(size=600, seed=1)
-# Fewer than a flood holds open.
+# The victim's limit on descriptors, which is less than the number of connections that a flood holds open.
 DESCRIPTORS = 1024
 FLOODS = [
     ("port", "silent"),
@@ -29,7 +29,7 @@ FLOODS = [
 
 
 def arrivals(node: Member) -> int:
-    """Connections and datagrams, as counted by its host's kernel."""
+    """Returns how many connections and datagrams the kernel of the node's host has received."""
     rows = [line.split() for line in Path(f"/proc/{node.pid}/net/snmp").read_text().splitlines()]
     pairs = zip(rows[::2], rows[1::2], strict=True)
     counts = {names[0] + name: value for names, values in pairs for name, value in zip(names, values, strict=True)}
@@ -38,7 +38,7 @@ def arrivals(node: Member) -> int:
 
 @pytest.mark.parametrize(("endpoint", "kind"), FLOODS)
 def test_the_job_finishes(fleet: Fleet, endpoint: str, kind: str) -> None:
-    """The flood comes first, so the other nodes and the driver must get in through it."""
+    """The flood starts first, so the other nodes and the driver have to connect while it is running."""
     [victim] = fleet.start(cpus=2)
     resource.prlimit(victim.pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
     target = victim.address if endpoint == "port" else urlsplit(victim.membership()[0]["metrics_url"]).netloc

@@ -1,4 +1,4 @@
-"""Replayed, forged and misdelivered packets neither keep a dead node alive nor get a live one declared dead."""
+"""Checks that replayed, forged and misdelivered packets keep no dead node alive, and get no live node given up on."""
 
 import time
 from collections.abc import Iterator
@@ -39,7 +39,7 @@ def sent(tap: Tap, sender: Member, receiver: Member) -> list[bytes]:
 
 
 def forgeries(heartbeat: bytes) -> Iterator[bytes]:
-    """A heartbeat is four words (its kind, sender, receiver and time) and then their signature."""
+    """Yields altered copies of a heartbeat, which is four words (kind, sender, receiver, time) and a signature."""
     yield heartbeat
     yield bytes([heartbeat[0] ^ 1]) + heartbeat[1:8] + heartbeat[16:24] + heartbeat[8:16] + heartbeat[24:]
     for at in range(len(heartbeat)):
@@ -66,13 +66,13 @@ def test_only_its_own_fresh_heartbeats_keep_a_node_alive(fleet: Fleet, genuine: 
             heartbeats += sent(far, victim, observer)
         for heartbeat in heartbeats:
             near.deliver(Packet(address_of(victim), address_of(observer), heartbeat))
-    # One answer may have been on its way as the cut came.
+    # One answer may have been in flight when the partition began.
     assert (answers_believed(observer) > before + 1) == genuine
     assert given_up_on(observer, victim) != genuine
 
 
 def test_forged_and_misdelivered_heartbeats_get_no_node_given_up_on(fleet: Fleet) -> None:
-    """Among them the signed answers of a third node, which is handed what was meant for the victim."""
+    """The forgeries include the signed answers of a third node, which is given the victim's heartbeats."""
     observer, victim, third = fleet.start(3)
     near, far, aside = (Tap(host_of(node)) for node in (observer, victim, third))
     for _ in during(BEFORE_GIVING_UP_S):
@@ -89,7 +89,7 @@ def test_forged_and_misdelivered_heartbeats_get_no_node_given_up_on(fleet: Fleet
 
 @pytest.mark.parametrize("lie", ["refuse", "divert"])
 def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str) -> None:
-    """Its links are reset, and new ones are refused or led to another node, and then the lie ends."""
+    """The victim's links are reset, and for a while new connections to it are refused or sent to another node."""
     [observer, third], [victim] = fleet.start(2), fleet.start(resources="victim=1")
     time.sleep(2)
     ip, port = address_of(victim)
@@ -101,9 +101,9 @@ def test_a_lie_about_who_is_at_an_address_proves_no_death(fleet: Fleet, lie: str
     }}"""
     here.run("nft -f -", rules)
     here.run(f"ss --kill --tcp dst {ip}")
-    fleet.start()  # News for the observer to pass on.
+    fleet.start()  # A new node gives the observer some gossip to send.
     time.sleep(BEFORE_GIVING_UP_S)
-    assert given_up_on(observer, victim)  # The control: the lie was heard, and taken as a cut would be.
+    assert given_up_on(observer, victim)  # The control: the lie was heard, and treated as a partition.
 
     here.run("nft delete table ip lies")
     await_membership(fleet.members)

@@ -1,4 +1,4 @@
-"""Another user of a node's machine reads nothing of a job's, and plants nothing for it to run."""
+"""Checks that another user of a node's machine can read nothing of a job's, and can plant nothing for it to run."""
 
 import contextlib
 import os
@@ -39,7 +39,7 @@ def careless_umask() -> Iterator[None]:
 
 
 def places(node: Member, home: Path) -> list[Path]:
-    """Its files, and what /proc shows of its processes, their shared memory included."""
+    """Returns the node's files, and what /proc shows of its processes, including their shared memory."""
     found = [home, node.folder, *home.rglob("*"), *node.folder.rglob("*"), *Path("/dev/shm").glob("*")]
     for process in [psutil.Process(node.pid), *psutil.Process(node.pid).children(recursive=True)]:
         proc = Path(f"/proc/{process.pid}")
@@ -98,7 +98,7 @@ def test_objects_code_logs_and_the_key_are_out_of_reach(fleet: Fleet, scratch: P
 @pytest.mark.parametrize("trap", ["folder", "link"])
 @pytest.mark.parametrize("name", ["home", "dir"])
 def test_a_node_refuses_a_place_that_another_user_made_first(fleet: Fleet, scratch: Path, name: str, trap: str) -> None:
-    """Whoever owns it can swap the socket, and the code that workers import."""
+    """The owner of that folder could replace the node's socket, and the code that workers import."""
     (scratch / "private").mkdir(0o700)
     with as_nobody():
         if trap == "folder":

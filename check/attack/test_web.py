@@ -1,4 +1,4 @@
-"""A page of another site, which may have pointed its own name at a node, gets no names and no files."""
+"""Checks that a page from another site gets no job names and no files from a node, even by DNS rebinding."""
 
 import http.client
 from urllib.parse import urlsplit

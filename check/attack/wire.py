@@ -1,4 +1,4 @@
-"""Somebody on the path, who sees every packet and can send any from any address."""
+"""An attacker on the network path, who sees every packet and can send any packet from any address."""
 
 import contextlib
 import socket
@@ -33,7 +33,7 @@ def address_of(node: Member) -> Address:
 
 
 class Tap:
-    """On one host's cable."""
+    """Captures and injects packets on one host's network interface."""
 
     def __init__(self, host: Host) -> None:
         with host.entered():
@@ -44,7 +44,7 @@ class Tap:
         self._capture.setblocking(False)
 
     def heard(self, protocol: int) -> Iterator[Packet]:
-        """What has passed, either way, since the last call."""
+        """Yields the packets of this protocol that have passed in either direction since the last call."""
         with contextlib.suppress(BlockingIOError):
             while True:
                 packet, (_, kind, *_) = self._capture.recvfrom(1 << 17)
@@ -52,7 +52,7 @@ class Tap:
                     yield _parse(packet)
 
     def deliver(self, datagram: Packet) -> None:
-        """To this host, whatever is cut."""
+        """Delivers a datagram to this host, bypassing any partition."""
         (source, source_port), (target, target_port), payload = datagram
         ip = _IP_HEADER.pack(0x45, socket.IPPROTO_UDP, socket.inet_aton(source), socket.inet_aton(target))
         udp = _UDP_HEADER.pack(source_port, target_port, _UDP_HEADER.size + len(payload))

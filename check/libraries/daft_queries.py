@@ -1,4 +1,4 @@
-"""Daft reads, filters, joins, groups, sorts and writes, and pandas must agree. The argument is a folder of tables."""
+"""Runs a query in Daft on Treadle, and compares the answer with pandas. The argument is a folder of tables."""
 
 import sys
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Modin and Daft, as they are published, give right answers on Treadle. `make check-libraries` runs this.
+"""Checks that the published Modin and Daft give right answers on Treadle. `make check-libraries` runs this file.
 
 They need older releases of pandas and pyarrow than the other tests do, and so have an environment of their own.
 """
@@ -19,7 +19,7 @@ FILES, ORDERS_PER_FILE, CUSTOMERS = 8, 25_000, 5_000
 
 @pytest.fixture
 def tables(tmp_path: Path) -> Path:
-    """Orders in several files, of which a few customers have most."""
+    """Writes a table of customers and several files of orders. A few customers have most of the orders."""
     random = np.random.default_rng()
     (tmp_path / "orders").mkdir()
     for file in range(FILES):

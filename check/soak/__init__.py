@@ -1,1 +1,1 @@
-"""Runs jobs for a long time, and fails if an answer is wrong or if anything that should stay flat grows."""
+"""The soak test, which runs jobs for a long time and fails if an answer is wrong or a resource's use keeps growing."""

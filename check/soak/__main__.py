@@ -1,4 +1,4 @@
-"""python -m check.soak run | judge | stay | visit. `make soak` is the short way to the first."""
+"""The soak test's command line: `python -m check.soak run | judge | stay | visit`. `make soak` calls `run`."""
 
 import argparse
 import sys

@@ -1,4 +1,4 @@
-"""The two kinds of driver: one that stays for the whole soak with its actor, and many that come for one job."""
+"""The soak's two kinds of driver: one that lives for the whole soak with its actor, and many that each run one job."""
 
 import contextlib
 import faulthandler
@@ -18,7 +18,7 @@ from check import recorder
 from check.soak.jobs import JOBS, CallCounter, expect, leave_work_behind, pattern
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# A job that takes longer ends its driver, which says where it hung.
+# A job that takes longer than this ends its driver, which prints where it hung.
 TIMEOUT_S = 90
 _KEPT_BYTES, _CALLS = 2 << 20, 200
 
@@ -38,7 +38,7 @@ def stay(address: str) -> None:
 
 
 def visit(address: str, turn: int) -> None:
-    """Every third leaves without a word, and with work under way."""
+    """Runs one job as a fresh driver. Every third such driver exits abruptly, with work under way."""
     job = JOBS[turn % len(JOBS)]
     with _timed(f"{job.__name__}, fresh driver"):
         treadle.init(address=address)
@@ -49,7 +49,7 @@ def visit(address: str, turn: int) -> None:
 
 
 class _LongLivedState:
-    """An actor, an object that cannot be made again, and an array read in place, all as old as the driver."""
+    """An actor, an object that cannot be recomputed and a zero-copy array, which all live as long as the driver."""
 
     def __init__(self) -> None:
         here = NodeAffinitySchedulingStrategy(treadle.get_runtime_context().get_node_id(), soft=False)

@@ -1,4 +1,4 @@
-"""What a process and a folder hold, as the kernel tells it. Treadle's own metrics are not asked."""
+"""Measures the resources that a process or a folder holds. The figures come from the kernel, not from Treadle."""
 
 import contextlib
 import os
@@ -23,7 +23,7 @@ def of_process(process: psutil.Process) -> dict[str, float]:
 
 
 def of_workers(workers: Sequence[psutil.Process]) -> dict[str, float]:
-    """The worst of each gauge, since a leak in one old worker would be lost in a sum."""
+    """Returns the highest value of each gauge, since a leak in one old worker would be hidden in a sum."""
     worst: dict[str, float] = {}
     for worker in workers:
         with contextlib.suppress(psutil.NoSuchProcess, OSError, KeyError):  # It has ended.
@@ -32,7 +32,7 @@ def of_workers(workers: Sequence[psutil.Process]) -> dict[str, float]:
 
 
 def of_folder(folder: Path) -> dict[str, float]:
-    """Logs are apart, because they may grow until they rotate."""
+    """Measures a folder. Logs are counted separately, because they may grow until they are rotated."""
     found = {"files": 0.0, "disk bytes": 0.0, "log bytes": 0.0}
     for parent, folders, files in os.walk(folder):
         for name in folders + files:
@@ -43,7 +43,10 @@ def of_folder(folder: Path) -> dict[str, float]:
 
 
 def _held(process_folder: Path) -> int:
-    """Nameless files, such as shared memory, stay whole for one descriptor or mapping. Only root sees the latter."""
+    """Returns the size of the unlinked files, such as shared memory, that a process keeps open or mapped.
+
+    One descriptor or mapping keeps a whole file alive. Only root can see the mappings.
+    """
     sizes = {}
     for link in [*process_folder.glob("fd/*"), *process_folder.glob("map_files/*")]:
         with contextlib.suppress(OSError):

@@ -1,7 +1,7 @@
-"""Judges a soak. After a quarter of the time for warming up, it compares the first third of the rest with the last.
+"""Judges a soak. The first quarter of the time is a warm-up, and the first third of the rest is compared with the last.
 
-Load comes and goes, and only ever adds. So a third is judged by its lower quartile, which a leak lifts and a burst
-does not.
+Load comes and goes, and can only add to a gauge. So each third is judged by its lower quartile, which a leak raises and
+a burst of load does not.
 """
 
 import statistics
@@ -14,7 +14,8 @@ from itertools import pairwise
 from check.history import History
 
 _MIB = 1 << 20
-# By how much a gauge may rise: a share of what it was, and an amount. Times are loose, for a machine that is shared.
+# How much each gauge may rise: a share of its earlier level, plus an amount. The limits on times are loose, because the
+# machine may be shared.
 _TOLERANCE = {
     "private bytes": (0.1, 2 * _MIB),
     "shared bytes, mapped": (0.1, 8 * _MIB),
@@ -28,7 +29,7 @@ _TOLERANCE = {
     "seconds a job": (0.5, 0.02),
     "CPU seconds a job": (0.3, 0.002),
 }
-# Two logs, each with one older, and a little for the line that takes a file over its 4 MiB.
+# The limit allows for two logs, each with one rotated file, and for the line that takes a file over its 4 MiB.
 _LOG_BYTES = 17 * _MIB
 _FEWEST_SAMPLES, _SAMPLES_A_RATE = 3, 5
 
@@ -39,7 +40,7 @@ _Points = list[tuple[float, float]]
 class Trend:
     subject: str
     gauge: str
-    # One for each third that has enough samples.
+    # The gauge's level in each third of the run that has enough samples.
     levels: list[float]
 
     @property
@@ -75,7 +76,7 @@ def trends(history: History) -> Iterator[Trend]:
 
 
 def report(history: History) -> bool:
-    """Whether every answer was right, and everything stayed flat."""
+    """Prints the trends, and returns whether every answer was right and no gauge grew."""
     print(*trends(history), sep="\n")
     killed = Counter(event["what"] for event in history.events["killed"])
     print(f"{len(history.events['job']):,} jobs; {killed['workers']} workers and {killed['nodes']} nodes killed")
@@ -95,7 +96,7 @@ def _series(history: History) -> dict[tuple[str, str], _Points]:
         for sample in samples:
             for gauge in sample["gauges"].keys() & _TOLERANCE:
                 series[subject, gauge].append((sample["time"], sample["gauges"][gauge]))
-        # A node works for all jobs at once, so its time is shared among those that ended meanwhile.
+        # A node works for all jobs at once, so its CPU time is divided among the jobs that ended in the period.
         for old, new in pairwise([each for each in samples if "cpu" in each][::_SAMPLES_A_RATE]):
             jobs = max(1, bisect(ended, new["time"]) - bisect(ended, old["time"]))
             series[subject, "CPU seconds a job"].append((new["time"], (new["cpu"] - old["cpu"]) / jobs))

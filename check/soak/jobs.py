@@ -1,4 +1,4 @@
-"""One short job of each kind. Each checks all its answers, and must be right though a worker or a node is killed."""
+"""The soak's jobs. Each is short, checks all its answers, and must be right even if a worker or a node is killed."""
 
 import asyncio
 import os
@@ -13,7 +13,7 @@ import numpy as np
 import treadle
 
 _WIDTH, _PIECE = 60, 2000
-# From just over what rides in a message, to most of what a node's store holds.
+# The sizes range from just over what is sent inline in a message to a large part of a node's store.
 _SIZES = (65 << 10, 120 << 10, 900 << 10, 5 << 20, 24 << 20)
 
 
@@ -65,7 +65,7 @@ def _echo(value: Any) -> Any:
 
 
 def large(seed: int) -> None:
-    """The arrays are looked at only after their refs have gone, and other values have taken the same road."""
+    """Checks large arrays only after their refs are dropped, and other values have passed through the same buffers."""
     echo = _remote(_echo, scheduling_strategy="SPREAD")
     sizes = [Random(seed).randint(size * 7 // 8, size) for size in _SIZES]
     held = treadle.get([echo.remote(treadle.put(pattern(seed, size))) for size in sizes])
@@ -114,7 +114,7 @@ def actors(seed: int) -> None:
     replies = treadle.get([named.count.remote(sleeper.nap.remote(number)) for number in range(300)])
     expect([value for *_, value in replies] == list(range(300)), "a reply")
     expect(len({reply[:2] for reply in replies}) == len(replies), "a count was given twice")
-    treadle.kill(counter)  # The other ends with its handle.
+    treadle.kill(counter)  # The other actor ends when its handle is dropped.
 
 
 def _items(seed: int) -> Iterator[Any]:
@@ -145,14 +145,14 @@ def failures(seed: int) -> None:
 
 
 def wide(seed: int) -> None:
-    """Tasks that need a whole node, among tasks that need less."""
+    """Runs tasks that need a whole node among tasks that need less."""
     adders = [_remote(_add, num_cpus=cpus) for cpus in (1, 2, 0.5)]
     sums = treadle.get([adders[number % 3].remote(seed, number) for number in range(150)])
     expect(sums == list(range(seed, seed + 150)), "a sum")
 
 
 def leave_work_behind(seed: int) -> list[Any]:
-    """What a driver leaves behind when it goes: objects, an actor, and tasks that run and that wait."""
+    """Creates what an exiting driver leaves behind: objects, an actor, and running and waiting tasks."""
     asleep = _remote(time.sleep).remote(600)
     saved = [treadle.put(pattern(seed, 1 << 20)), _remote(pattern).remote(seed, 1 << 20)]
     counter = _remote(CallCounter).remote()

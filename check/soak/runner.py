@@ -1,4 +1,4 @@
-"""Starts the drivers, kills a worker or a node now and then, and samples whatever lives through it all."""
+"""Runs a soak: starts the drivers, kills a worker or a node now and then, and samples the long-lived processes."""
 
 import itertools
 import sys
@@ -14,7 +14,7 @@ from check.history import History
 from check.soak import gauges
 from check.soak.drivers import TIMEOUT_S
 
-# Only the last node is ever killed: a node has to grow old to show a leak.
+# Only the last node is ever killed, because a node has to run for a long time to show a leak.
 NODES = 4
 _SAMPLE_S, _FAULT_S = 2, 20
 
@@ -29,7 +29,7 @@ class SoakRunner:
         self._actor = self._await_actor()
 
     def run(self, seconds: float) -> None:
-        """Samples are taken between two fresh drivers, while the old one works on."""
+        """Runs fresh drivers one after another, and takes samples between them. The long-lived driver never stops."""
         faults = itertools.cycle([self._kill_worker, self._kill_worker, self._replace_node])
         began = sampled = harmed = time.monotonic()
         for turn in itertools.count():
@@ -92,4 +92,4 @@ class SoakRunner:
         return self._cluster.launch(machine, [sys.executable, "-m", "check.soak", command, machine.address, *arguments])
 
     def _note(self, event: str, **fields: Any) -> None:
-        recorder.append(self._cluster.history, "conductor", event, **fields)
+        recorder.append(self._cluster.history, "runner", event, **fields)
