@@ -1,7 +1,7 @@
 """Runs the main job on Treadle, Ray, Dask and Spark, keeps the figures as JSON, and draws the README's chart from them.
 
     python compare.py                       everything that is installed: about 20 minutes, and 60 GiB for Ray
-    python compare.py treadle dask          only these; the others keep the figures that they have
+    python compare.py treadle dask          only these systems; the others keep their old figures
     python compare.py --peers-python PATH   Ray, Dask and Spark are in another environment
     python compare.py --draw                only the chart, from the JSON
 
@@ -31,9 +31,9 @@ Results = dict[str, Any]
 class Contender:
     label: str
     colour: str
-    # The size goes last.
+    # The script and its options. The job's size is appended as the last argument.
     command: str
-    # The first one's version is recorded.
+    # The packages that must be installed. The version of the first is recorded.
     packages: tuple[str, ...]
     nodes: int = 0
 

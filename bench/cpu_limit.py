@@ -1,4 +1,4 @@
-"""Many jobs of long tasks on one node: how many run at once, what memory they take, and whether short tasks get past.
+"""Measures many jobs of long tasks on one node: how many run at once, their memory, and the delay of short tasks.
 
     python cpu_limit.py                                  forty jobs of 3 s tasks on 8 CPUs
     python cpu_limit.py --seconds 3600 --watch 10        tasks of an hour, watched for ten seconds
@@ -24,7 +24,7 @@ from treadle.cluster_utils import Cluster
 
 WARM_UP_CALLS = 5
 SHORT_TASK_EVERY_S = 0.05
-SHORT_TASK_PATIENCE_S = 5
+SHORT_TASK_TIMEOUT_S = 5
 
 
 @treadle.remote
@@ -60,14 +60,14 @@ def job(args: argparse.Namespace, address: str, log: Path, start) -> None:
 def time_short_task(number: int, seconds: float) -> float:
     started = time.monotonic()
     try:
-        assert treadle.get(short.remote(number, seconds), timeout=SHORT_TASK_PATIENCE_S) == number
+        assert treadle.get(short.remote(number, seconds), timeout=SHORT_TASK_TIMEOUT_S) == number
     except treadle.exceptions.GetTimeoutError:
         return float("inf")
     return time.monotonic() - started
 
 
 def memory_mib(pid: int) -> float:
-    """The proportional set size of a process and its descendants, in which shared pages count once."""
+    """Returns the proportional set size of a process and its descendants, in which shared pages count once."""
     try:
         lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
         children = [child for it in Path(f"/proc/{pid}/task").glob("*/children") for child in it.read_text().split()]

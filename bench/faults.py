@@ -1,12 +1,13 @@
-"""The main job under faults, each at a random moment with a fresh seed. Cuts and disks need root.
+"""Runs the main job under faults, each at a random moment with a fresh seed. Partitions and disk faults need root.
 
     python faults.py                          every drill, on 32 nodes: about half an hour
-    python faults.py 'kill*' --repeats 5      those that match
+    python faults.py 'kill*' --repeats 5      the drills that match a pattern
     python faults.py --size 600 --brief       a smaller job, and waits of seconds where the promises say minutes
 
-A drill in `tests/drills/faults.py` strikes one run of `shuffle.py`, and is judged against an undisturbed run made just
-before it on the same nodes. The others lose what cannot be recomputed, while `shuffle.py` runs over and over beside
-them. Each trial prints a line of JSON, and the last line sums up. The status is 1 if any trial failed.
+A drill in `tests/drills/faults.py` injects a fault into one run of `shuffle.py`, and is judged against an undisturbed
+run made just before it on the same nodes. The other drills put data that cannot be recomputed at risk, while
+`shuffle.py` runs repeatedly as background load. Each trial prints a line of JSON, and the last line is a summary. The
+exit status is 1 if any trial failed.
 """
 
 import argparse
@@ -36,7 +37,7 @@ from faultkit import Fleet
 Figures = dict[str, Any]
 
 
-def strike_the_job(fault: Fault, args: argparse.Namespace) -> Figures:
+def inject_into_the_job(fault: Fault, args: argparse.Namespace) -> Figures:
     trial = drill(fault, args.nodes, args.size, args.form)
     if fault.limit is None:
         return dataclasses.asdict(trial)
@@ -63,8 +64,8 @@ def all_drills(brief: bool) -> dict[str, Callable[[argparse.Namespace], Figures]
         "ten-kills": partial(copies.kill_one_by_one, 10, 3 if brief else 30),
         "drain-half": copies.drain,
     }
-    struck = {name: partial(strike_the_job, fault) for name, fault in FAULTS.items()}
-    return struck | {name: partial(beside_the_job, exercise) for name, exercise in exercises.items()}
+    injected = {name: partial(inject_into_the_job, fault) for name, fault in FAULTS.items()}
+    return injected | {name: partial(beside_the_job, exercise) for name, exercise in exercises.items()}
 
 
 def parse_args() -> argparse.Namespace:
@@ -72,9 +73,9 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("drills", nargs="*", default=["*"], help=f"patterns for: {', '.join(all_drills(False))}")
     parser.add_argument("--nodes", type=int, default=32)
     parser.add_argument("--size", type=int, default=2000, help="the number of maps, and of reduces")
-    parser.add_argument("--form", choices=["returns", "puts"], default="returns", help="of the job that is struck")
+    parser.add_argument("--form", choices=["returns", "puts"], default="returns", help="of the job that gets the fault")
     parser.add_argument("--repeats", type=int, default=1)
-    parser.add_argument("--brief", action="store_true", help="shorten the long cut, and the gaps between kills")
+    parser.add_argument("--brief", action="store_true", help="shorten the long partition, and the gaps between kills")
     return parser.parse_args()
 
 

@@ -1,9 +1,9 @@
-"""What Treadle costs in memory, disk and processes. Each case starts its own nodes and checks its answers.
+"""Measures Treadle's memory, disk and processes. Each case starts its own nodes and checks its answers.
 
     python footprint.py                 every case
     python footprint.py idle pending    some of them
 
-Each prints one line of JSON. The exit status is 1 if an answer was wrong or a figure missed its limit.
+Each case prints one line of JSON. The exit status is 1 if an answer was wrong or a figure missed its limit.
 """
 
 import argparse
@@ -47,7 +47,7 @@ def disk_bytes(nodes: Iterable[Node]) -> int:
 
 
 def family_bytes() -> int:
-    """The nodes, their workers and this driver. A page that several of them share counts once."""
+    """Returns the memory of the nodes, their workers and this driver. A page that several share counts once."""
     total = 0
     for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
         with contextlib.suppress(OSError):
@@ -107,7 +107,7 @@ def pending(count: int = 1_000_000) -> dict:
 
 
 def chained(count: int = 1_000_000) -> dict:
-    """So do a million that each wait for a different input, beyond the 32 bytes that name it."""
+    """A million tasks that each wait for a different input cost at most 400 bytes each, plus 32 for the input's id."""
     with Cluster(initialize_head=True, connect=True) as cluster:
         refs = [treadle.remote(resources={"late": 1})(lambda number: number).remote(number) for number in range(1000)]
         identity = treadle.remote(lambda value: value)
@@ -121,7 +121,7 @@ def chained(count: int = 1_000_000) -> dict:
 
 
 def scattered() -> dict:
-    """Dropping one task's returns in random order costs under 3 microseconds each, be there 20,000 or 200,000."""
+    """Dropping one task's returns in random order costs under 3 microseconds each, for 20,000 and for 200,000."""
 
     def cpu_us_each(count: int) -> tuple[float, bool]:
         refs = treadle.remote(num_returns=count)(lambda: list(range(count))).remote()
@@ -276,7 +276,7 @@ def main() -> int:
     names = parser.parse_args().cases
     if unknown := set(names) - set(CASES):
         parser.error(f"no such case: {', '.join(unknown)}")
-    if len(names) > 1:  # A process each, so that none measures a heap that another has grown.
+    if len(names) > 1:  # Each case gets its own process, so that none measures a heap that another has grown.
         return max(subprocess.run([sys.executable, __file__, name]).returncode != 0 for name in names)
     report = {"case": names[0], **CASES[names[0]]()}
     print(json.dumps(report))

@@ -1,4 +1,4 @@
-"""What benchmarks do on this machine: run a command, start nodes as an operator would, and weigh a process."""
+"""Helpers for the benchmarks that run on one machine: running a command, starting nodes and measuring memory."""
 
 import contextlib
 import os
@@ -15,7 +15,7 @@ MIB = 1 << 20
 
 
 def output_of(*command: object) -> list[str]:
-    """The lines that a command prints, run where Spark can import the job. Its failure ends the benchmark."""
+    """Runs a command in bench/, where Spark can import the job, and returns its output. A failure is fatal."""
     words = list(map(str, command))
     done = subprocess.run(words, cwd=BENCH, stdout=subprocess.PIPE, text=True)
     if done.returncode != 0:
@@ -25,9 +25,9 @@ def output_of(*command: object) -> list[str]:
 
 @contextlib.contextmanager
 def cluster(nodes: int, *options: str) -> Iterator[str | None]:
-    """Nodes of one CPU, in a state folder of their own, so that `init()` finds these and no others.
+    """Starts nodes of one CPU in a state folder of their own, so that `init()` finds these and no others.
 
-    Gives the first one's address. With none, each `init()` starts a node for itself.
+    It yields the first node's address. If `nodes` is 0, each `init()` starts a node for itself.
     """
     with tempfile.TemporaryDirectory(prefix="treadle-") as home, patch.dict(os.environ, TREADLE_HOME=home):
         os.environ.pop("TREADLE_ADDRESS", None)
@@ -38,12 +38,12 @@ def cluster(nodes: int, *options: str) -> Iterator[str | None]:
 
 
 def fields(path: str, *names: str) -> int:
-    """The sum, in bytes, of these lines of a file in /proc."""
+    """Returns the sum, in bytes, of the named lines of a file in /proc."""
     return sum(int(line.split()[1]) << 10 for line in Path(path).read_text().splitlines() if line.startswith(names))
 
 
 def own_bytes(pid: int) -> int:
-    """A process's anonymous memory, and all of each shared-memory file that it has open, mapped or not."""
+    """Returns a process's anonymous memory, plus each shared-memory file that it has open, whether mapped or not."""
     files = {}
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):

@@ -1,10 +1,10 @@
-"""The main job in each of its settings, with fresh seeds and a new driver for every run, against its limits.
+"""Times the main job in each of its settings against its limits. Every run has a fresh seed and a new driver.
 
     python bench/main_job.py                  every setting
     python bench/main_job.py nodes_32 puts    some of them
 
-Prints a line of JSON for each. A limit applies to the median; the first run after `treadle up` and the worst are given
-too. Nothing is left warm between runs but the nodes themselves: each waits until the stores are idle again.
+The script prints a line of JSON for each setting. A limit applies to the median, and the first and worst runs are
+given too. Only the nodes themselves stay warm between runs, because each run waits until the stores are idle again.
 """
 
 import argparse
@@ -87,7 +87,7 @@ def on_nodes(nodes: int, runs: int, limit: float) -> Report:
 
 
 def against_plain(runs: int, limit: float, options: list[str], plain: list[str], work: float = 1) -> Report:
-    """Alternates the two, and compares the time for each unit of `work`."""
+    """Alternates runs with the `plain` options and with `options`, and compares their times for each unit of `work`."""
     with cluster(32) as running:
         pairs = [(running.shuffle(*plain), running.shuffle(*options)) for _ in range(runs)]
     ratios = [other["wall_s"] / work / base["wall_s"] for base, other in pairs]

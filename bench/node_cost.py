@@ -1,4 +1,4 @@
-"""What the main job costs the nodes that serve it: CPU seconds, page faults, packets and bytes spilled.
+"""Measures what the main job costs the nodes that serve it: CPU seconds, page faults, packets and bytes spilled.
 
     python node_cost.py                          ten nodes like one-core machines of 4 GiB, as in the analysts' night
     python node_cost.py --nodes 400 --pause 1    one job after another on a large cluster
@@ -6,7 +6,7 @@
 Each job prints one line of JSON. The driver's node is shown apart from the median of the others. Each node has its own
 loopback address, so the cluster takes them for separate machines. Only TCP packets are counted, by `ss`.
 
-Any further options are shuffle.py's.
+Any further options are passed to shuffle.py.
 """
 
 import argparse
@@ -32,7 +32,7 @@ STARTS_AT_ONCE = 8
 
 @contextlib.contextmanager
 def machines(count: int, store: str) -> Iterator[tuple[str, list[psutil.Process]]]:
-    """Gives the first node's address, and all the nodes with that one first."""
+    """Starts the nodes, and yields the first node's address and all the nodes' processes, with that node first."""
 
     def start(nth: int, *options: str) -> str:
         listen = f"--listen=127.1.{nth // 200}.{nth % 200 + 1}"
@@ -59,7 +59,7 @@ def pin(nodes: list[psutil.Process]) -> None:
 
 
 def usage(node: psutil.Process) -> Counter:
-    """What a node and its workers have used so far. Workers that have ended are counted with their parent."""
+    """Returns what a node and its workers have used so far. Workers that have ended are counted with their parent."""
     used = Counter()
     for process in (node, *node.children(recursive=True)):
         with contextlib.suppress(OSError):
@@ -72,7 +72,7 @@ def usage(node: psutil.Process) -> Counter:
 
 
 def traffic() -> dict[int, Counter]:
-    """By process, what its open connections have carried in both directions."""
+    """Returns, for each pid, what the process's open connections have carried in both directions."""
     carried = defaultdict(Counter)
     for line in output_of("ss", "--tcp", "--info", "--processes", "--numeric", "--oneline"):
         for pid in re.findall(r"pid=(\d+)", line):

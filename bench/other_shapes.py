@@ -1,12 +1,12 @@
-"""Jobs shaped unlike the main one, so that its speed is known to come from general mechanisms.
+"""Times jobs of other shapes than the main job, to show that its speed comes from general mechanisms.
 
     python other_shapes.py                              every shape, on a node of its own
     python other_shapes.py --nodes 32 join tree         some of them, on 32 nodes of one CPU
     python other_shapes.py --address HOST:PORT          on a running cluster on this machine
     python other_shapes.py --runtime ray > ray.json     the same programs on Ray
-    python other_shapes.py --against ray.json           and no shape may be slower than it was there
+    python other_shapes.py --against ray.json           fail if any shape is slower than in that file
 
-Each prints one line of JSON. The exit status is 1 if an answer was wrong or a figure missed its limit.
+Each shape prints one line of JSON. The exit status is 1 if an answer was wrong or a figure missed its limit.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""How well tasks are placed on 32 nodes of one CPU: alone, with one slow node, and with 40 jobs at once.
+"""Measures how well tasks are placed on 32 nodes of one CPU: alone, with one slow node, and with 40 jobs at once.
 
     python placement.py
 

@@ -1,6 +1,6 @@
 """Runs the drills of tests/drills/repair.py at full size, and prints what was lost and how long it took.
 
-python repair.py restart paused drain chase      the first of these needs root
+python repair.py restart paused drain chase      `restart` needs root
 """
 
 import argparse

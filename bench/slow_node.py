@@ -1,19 +1,19 @@
-"""What one bad machine costs the main job, on ten networked nodes for each job, with a core each. It needs root.
+"""Measures what one bad machine costs the main job. Each job has ten networked nodes of one core. This needs root.
 
-    python slow_node.py [--jobs 1] [--size 2000] [--rounds 3] [HARM ...]
+    python slow_node.py [--jobs 1] [--size 2000] [--rounds 3] [FAULT ...]
 
-Each run has a fresh cluster, which first runs the jobs unharmed to warm up. The harm comes `--at` seconds into their
-second round, to a node that has no driver, and lasts until they end. The time is that of the slowest job.
+Each run has a fresh cluster, which first runs the jobs with no fault to warm up. The fault begins `--at` seconds into
+their second round, on a node that has no driver, and lasts until they end. The time is that of the slowest job.
 
     none        nothing happens
     stopped     the node and its workers are stopped for 90 ms in every 100
-    quota       they are given a CPU quota of 10 ms in every 100 (this needs the first version of control groups)
-    crowded     nine other programs spin on their core
-    slow_link   its link carries 150 Mbit/s each way, and loses nothing
-    dead        its machine loses power, without a word to anyone
+    quota       the node and its workers get a CPU quota of 10 ms in every 100 (this needs cgroups v1)
+    crowded     nine other programs spin on the node's core
+    slow_link   the node's link carries 150 Mbit/s each way, and loses nothing
+    dead        the node's machine loses power, and sends no packet to say so
     all_slow    every node is stopped for 90 ms in every 100, for 5 s, which must get none of them listed as degraded
 
-Every answer is checked. Prints a line of JSON for each run, and then the times for each harm.
+Every answer is checked. The script prints a line of JSON for each run, and then the times for each fault.
 """
 
 import argparse
@@ -38,7 +38,7 @@ NODES_A_JOB = 10
 ALL_SLOW_FOR_S = 5
 SLOW_LINK_MBIT_S = 150
 CPU_GROUPS = Path("/sys/fs/cgroup/cpu")
-HARMS = ["none", "stopped", "quota", "crowded", "slow_link", "dead", "all_slow"]
+FAULTS = ["none", "stopped", "quota", "crowded", "slow_link", "dead", "all_slow"]
 
 
 @contextlib.contextmanager
@@ -71,15 +71,15 @@ def crowded(node: int) -> Iterator[None]:
             program.wait()
 
 
-def harmed(harm: str, fleet: Fleet) -> contextlib.AbstractContextManager[None]:
+def under_fault(fault: str, fleet: Fleet) -> contextlib.AbstractContextManager[None]:
     victim = fleet.members[-1]
-    if lasting := {"stopped": slowed, "quota": under_quota, "crowded": crowded}.get(harm):
+    if lasting := {"stopped": slowed, "quota": under_quota, "crowded": crowded}.get(fault):
         return lasting(victim.pid)
-    if harm == "slow_link":
+    if fault == "slow_link":
         fleet.network.throttle(victim.host, SLOW_LINK_MBIT_S)
-    elif harm == "dead":
+    elif fault == "dead":
         fleet.power_off(victim.host)
-    elif harm == "all_slow":
+    elif fault == "all_slow":
         with slowed(*(node.pid for node in fleet.members)):
             time.sleep(ALL_SLOW_FOR_S)
     return contextlib.nullcontext()
@@ -94,37 +94,39 @@ def pin(fleet: Fleet) -> None:
                 os.sched_setaffinity(int(thread), {core})
 
 
-def run(harm: str, job: Shuffle, args: argparse.Namespace) -> dict:
+def run(fault: str, job: Shuffle, args: argparse.Namespace) -> dict:
     with Fleet(networked=True, object_store_memory="3GiB") as fleet:
         homes = fleet.start(NODES_A_JOB * args.jobs)[: args.jobs]
         if not args.unpinned:
             pin(fleet)
-        for this_round in "none", harm:
+        for this_round in "none", fault:
             with contextlib.ExitStack() as stack:
                 runs = [stack.enter_context(job.running(home)) for home in homes]
                 time.sleep(args.at)
-                with harmed(this_round, fleet):
+                with under_fault(this_round, fleet):
                     wall_s = max(it.finish() for it in runs)
         counts = [node.metrics() for node in fleet.answering()]
     names = ["found_slow", "transfers_hedged"]
-    return {"harm": harm, "wall_s": wall_s} | {name: sum(it.get(f"{name}_total", 0) for it in counts) for name in names}
+    return {"harm": fault, "wall_s": wall_s} | {
+        name: sum(it.get(f"{name}_total", 0) for it in counts) for name in names
+    }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("harms", nargs="*", default=HARMS)
+    parser.add_argument("faults", nargs="*", default=FAULTS)
     parser.add_argument("--jobs", type=int, default=1, help="how many run at once")
     parser.add_argument("--size", type=int, default=2000)
     parser.add_argument("--at", type=float, default=2.5)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--unpinned", action="store_true", help="let every node use any core")
     args = parser.parse_args()
-    times: dict[str, list[float]] = {harm: [] for harm in args.harms}
+    times: dict[str, list[float]] = {fault: [] for fault in args.faults}
     for _ in range(args.rounds):
         job = Shuffle(args.size, random.randrange(2**32))
-        for harm in args.harms:
-            report = run(harm, job, args)
-            times[harm].append(report["wall_s"])
+        for fault in args.faults:
+            report = run(fault, job, args)
+            times[fault].append(report["wall_s"])
             print(json.dumps(report), flush=True)
     print(json.dumps(times))
 

@@ -1,4 +1,6 @@
-"""The main job's maps, and reducers that each read a random twentieth of their column. For weighing where copies go.
+"""Times the main job's maps with reducers that each read a random twentieth of their column.
+
+It shows what the placement of second copies costs a job that reads only a few of its pieces.
 
 python bench/sparse_readers.py [ADDRESS]
 """

@@ -1,4 +1,4 @@
-"""The main job on far more nodes than cores, and how often the failure detector raised a false alarm meanwhile.
+"""Runs the main job on far more nodes than cores, and counts the failure detector's false alarms.
 
     python starved.py                         100 nodes on 3 cores, in the form in which everyone borrows from everyone
     python starved.py --nodes 400 --cores 12 --size 2000

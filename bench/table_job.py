@@ -1,4 +1,4 @@
-"""The main job with tables as its pieces, in each of its settings, against its limits.
+"""Times the main job with tables as its pieces, in each of its settings, against its limits.
 
     python bench/table_job.py                    every setting, three times, on 32 local nodes
     python bench/table_job.py polars --runs 1    one of them, once

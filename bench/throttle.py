@@ -37,7 +37,8 @@ def slowed(*nodes: int) -> Iterator[None]:
         while not done.is_set():
             send(processes, signal.SIGSTOP)
             resume_at = time.monotonic() + STOPPED_S
-            # The list is renewed while they are stopped, so that making it does not lengthen their turn.
+            # The list is refreshed while the processes are stopped, so that listing does not lengthen their running
+            # time.
             stopped, processes = processes, with_descendants(nodes)
             time.sleep(max(0, resume_at - time.monotonic()))
             send(stopped, signal.SIGCONT)

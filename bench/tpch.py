@@ -1,4 +1,4 @@
-"""Seven queries of TPC-H, as the same Dask programs on Treadle and on dask.distributed, and as SQL on DuckDB.
+"""Times seven TPC-H queries, as the same Dask programs on Treadle and on dask.distributed, and as SQL on DuckDB.
 
     python tpch.py make FOLDER --scale 10 --partitions 200     writes the tables, and DuckDB's answers
     python tpch.py treadle FOLDER                              on local nodes that share this machine's cores

@@ -42,7 +42,7 @@ def main() -> None:
                 seconds.append(time.perf_counter() - started)
                 assert totals == [sum(range(count)) for count in range(1, options.cpus + 1)]
                 memory = sum(process.memory_full_info().pss for process in node.children(recursive=True))
-            while any(zygote.children() for zygote in node.children()):  # A zygote is charged for those it has reaped.
+            while any(zygote.children() for zygote in node.children()):  # A zygote's CPU time includes reaped workers.
                 time.sleep(0.05)
         cpu_seconds = sum(sum(zygote.cpu_times()[:4]) for zygote in node.children())
     finally:

@@ -1,6 +1,7 @@
-"""The build backend: maturin's, with the daemon added.
+"""The build backend, which is maturin's with the daemon added.
 
-maturin builds an extension or a program, never both, so the daemon is built first and left where maturin packs it.
+maturin builds an extension or a program, never both, so this builds the daemon first and leaves it where maturin will
+pack it.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""The crates that are built into the daemon and the extension. Their licences ask that their notices go with them."""
+"""Collects the licence notices of the crates that are built into the daemon and the extension, to ship in the wheel."""
 
 import json
 import subprocess
@@ -10,7 +10,7 @@ NOTICE_FILES = ("LICENSE", "LICENCE", "COPYING", "COPYRIGHT", "NOTICE")
 
 
 def shipped_crates() -> list[dict[str, Any]]:
-    """As `cargo metadata` describes them, without our own."""
+    """Returns the third-party crates that are linked in, as `cargo metadata` describes them."""
     packages = "--package=treadle-node", "--package=treadle-py"
     tree = _cargo("tree", "--edges=normal,no-proc-macro", "--prefix=none", *packages)
     linked = {tuple(line.split()[:2]) for line in tree.splitlines()}

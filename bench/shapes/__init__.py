@@ -1,1 +1,1 @@
-"""The programs that other_shapes.py runs. Each takes a `Trial`, and says whether its answer was right."""
+"""The programs that other_shapes.py runs. Each takes a `Trial`, and returns whether its answer was right."""

@@ -1,4 +1,4 @@
-"""Things that analysts write every day, each of which leans on a different part of the runtime."""
+"""Patterns that analysts write every day, each of which stresses a different part of the runtime."""
 
 import importlib
 from zlib import crc32
@@ -9,7 +9,7 @@ from .trial import Trial
 
 
 def tree_reduction(trial: Trial, leaves: int = 4096) -> bool:
-    """Histograms of 8 to 512 KiB, added in pairs. The whole graph is submitted at once."""
+    """Adds histograms of 8 to 512 KiB in pairs. The whole graph is submitted at once."""
 
     def histogram(seed: int, bins: int) -> np.ndarray:
         return np.arange(bins) * seed % 1009
@@ -58,7 +58,7 @@ def iterations(trial: Trial, rounds: int = 100, shards: int = 64, weights: int =
 
 
 def tied_to_nodes(trial: Trial, size: int = 300) -> bool:
-    """A shuffle in which every task is told its node, and says where it ran."""
+    """Runs a shuffle in which every task is pinned to a node, and reports where it ran."""
     ray = trial.ray
     on_node = importlib.import_module(f"{ray.__name__}.util.scheduling_strategies").NodeAffinitySchedulingStrategy
     nodes = [node["NodeID"] for node in ray.nodes() if node["Alive"]]
@@ -81,7 +81,7 @@ def tied_to_nodes(trial: Trial, size: int = 300) -> bool:
 
 
 def options_each_call(trial: Trial, count: int = 20_000) -> bool:
-    """Every call has its own name and keyword arguments, and at most 200 are out at a time."""
+    """Every call has its own name and keyword arguments, and at most 200 calls are pending at a time."""
     ray, numbers = trial.ray, [trial.rng.getrandbits(40) for _ in range(count)]
     task = ray.remote(lambda number, *, settings: number * settings["scale"])
     pending, found = [], []

@@ -15,7 +15,7 @@ class Shard:
         self.latest: dict[int, int] = {}
 
     def add(self, client: int, turn: int, key: int, amount: int) -> bool:
-        """Says whether the client's calls have come in order."""
+        """Adds to a counter, and returns whether this client's calls have arrived in order."""
         self.totals[key] += amount
         in_order, self.latest[client] = self.latest.get(client, -1) < turn, turn
         return in_order

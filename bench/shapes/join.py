@@ -1,6 +1,6 @@
-"""A sparse, ragged join: each block of two tables has rows for a few partitions, of any type, and now and then large.
+"""A sparse join. Each block of two tables has pieces for a few partitions, of mixed types and occasionally large.
 
-Its CPU time for each edge may be three times the main job's, which it then runs on the same cluster.
+The join may use three times as much CPU time for each piece as the main job, which is then run on the same cluster.
 """
 
 import random
@@ -49,7 +49,7 @@ def join_partition(left_count: int, *pieces: object) -> int:
 
 
 def plan(trial: Trial) -> list[tuple[int, str, list[int]]]:
-    """Each block's table, seed and partitions. Low partitions are in many blocks, and high ones in few."""
+    """Returns each block's table, seed and partitions. Low partitions are in many blocks, and high ones in few."""
     weights = np.cumsum(1 / np.sqrt(np.arange(1, PARTITIONS + 1))).tolist()
     blocks = []
     for table, count in enumerate(BLOCKS):

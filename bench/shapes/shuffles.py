@@ -1,4 +1,4 @@
-"""Shuffles of other pieces than the main job's small bytes."""
+"""Shuffles whose pieces differ in size or type from the main job's small byte strings."""
 
 import random
 from collections.abc import Callable

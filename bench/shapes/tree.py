@@ -1,4 +1,4 @@
-"""A recursive tree: each task splits its range unevenly, submits the parts and blocks until they are back."""
+"""A recursive tree of tasks. Each task splits its range unevenly, submits the parts and blocks on their results."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""One run of one shape: its seed, its clocks and its limits."""
+"""Holds the seed, the timers and the limits of one run of one shape."""
 
 import contextlib
 import random
@@ -45,7 +45,7 @@ class Trial:
             self.missed.append(f"{name} is over {most}")
 
     def _cpu_s(self) -> dict[int, float]:
-        """What this process and each that descends from it has used. One that ends on the clock is not counted."""
+        """Returns the CPU time of this process and each descendant. A process that ends while timed is not counted."""
         if self.whole_machine:
             times = psutil.cpu_times()
             return {0: times.user + times.nice + times.system + times.irq + times.softirq}

@@ -9,7 +9,7 @@ import time
 from .trial import Trial
 
 WAVES, SHORT_A_SLOT, LONG_S, LATEST_START_S = 4, 60, 1.5, 0.3
-# The first kind are brief enough to be handed out many at a time.
+# The lengths of short tasks in alternate waves. Tasks of length 0 are brief enough to be dispatched in batches.
 SHORT_S = [0, 0.0005]
 
 

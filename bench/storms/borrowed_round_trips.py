@@ -1,4 +1,4 @@
-"""The calm between storms: how long a borrower takes to learn of one object, when nothing else is going on.
+"""Measures how long a borrower takes to get one object from its owner, on a cluster that is otherwise idle.
 
 The last line printed is the result, as JSON.
 """

@@ -13,9 +13,9 @@ from heartbeats import Heartbeats, total
 import treadle
 from treadle import _native
 
-# For each node: an outcome and a fetch, and a fetch again for a node that was idle long enough to drop its copy.
+# The owner may send each node an outcome, the value, and the value again if the node dropped its copy while idle.
 MESSAGES_A_NODE = 4
-# For each submitter, which is a borrower: lending the ref, confirming its hold, and ending the loan.
+# Each submitter is a borrower, so the owner also sends it the ref and confirms its borrow, and later its release.
 MESSAGES_A_SUBMITTER = 4
 
 

@@ -15,7 +15,7 @@ import signal
 import time
 
 from harness import (
-    PATIENCE_S,
+    TIMEOUT_S,
     Gate,
     GateBrokeError,
     Report,
@@ -115,7 +115,7 @@ def overlap(first: range, second: range) -> range:
 
 
 def hand_out(args, gate: Gate, owners: list, waiters: list) -> tuple[list[range], list[int]]:
-    """Has the tasks submitted and lent. Returns each waiter's share and its pid."""
+    """Has the owners submit the tasks and pass the refs to the waiters. Returns each waiter's share and its pid."""
     wanted = shares(args.tasks, args.waiters)
     lots = [
         [
@@ -176,7 +176,7 @@ def storm(args, report: Report) -> None:
     finally:
         signal_frozen(signal.SIGCONT)
     down_for_long = time.monotonic() - released > GIVE_UP_AFTER_S - 1
-    treadle.get(waits[-1], timeout=PATIENCE_S)
+    treadle.get(waits[-1], timeout=TIMEOUT_S)
     after = get([owner.figures.remote() for owner in owners])
     small_gets.stop(report)
     heartbeats.stop(report, node_is_down=args.freeze_node, may_give_up=down_for_long)

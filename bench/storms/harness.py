@@ -1,7 +1,7 @@
-"""What the storms share: a cluster, a gate, a reader of small objects, and the report.
+"""The code that the storms share: a cluster, a gate that releases tasks, a reader of small objects, and the report.
 
-A storm checks two things apart. A wrong answer is listed under "wrong", and ends it with status 1. A figure over its
-limit is listed under "missed", and ends it with status 3: that says as much about the machine as about the runtime.
+A storm reports two kinds of failure separately. A wrong answer is listed under "wrong", and gives exit status 1. A
+figure over its limit is listed under "missed", and gives exit status 3, since a slow machine can cause that too.
 """
 
 import argparse
@@ -22,7 +22,7 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 WINDOW_S = 10
 SMALL_GET_LIMIT_MS = 250
-PATIENCE_S = 300
+TIMEOUT_S = 300
 
 
 def parser(doc: str) -> argparse.ArgumentParser:
@@ -37,7 +37,7 @@ def parser(doc: str) -> argparse.ArgumentParser:
 
 @contextlib.contextmanager
 def joined(args: argparse.Namespace) -> Iterator[Cluster | None]:
-    """Makes this process a driver. Gives the cluster if it was started here."""
+    """Connects this process as a driver. It yields the cluster if it started one, and otherwise None."""
     with contextlib.nullcontext() if args.address else Cluster() as cluster:
         if cluster:
             for _ in range(args.nodes):
@@ -48,7 +48,7 @@ def joined(args: argparse.Namespace) -> Iterator[Cluster | None]:
 
 
 def living_nodes() -> list[dict]:
-    """This driver's own node first."""
+    """Returns the living nodes, with this driver's own node first."""
     here = treadle.get_runtime_context().get_node_id()
     return sorted((node for node in treadle.nodes() if node["Alive"]), key=lambda node: node["NodeID"] != here)
 
@@ -58,14 +58,14 @@ def on(node: dict, remote, soft: bool = False, **options):
 
 
 def get(refs):
-    return treadle.get(refs, timeout=PATIENCE_S)
+    return treadle.get(refs, timeout=TIMEOUT_S)
 
 
 def until(condition, what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"After {PATIENCE_S} s, still waiting until {what}")
+            raise TimeoutError(f"After {TIMEOUT_S} s, still waiting until {what}")
         time.sleep(0.1)
 
 
@@ -127,7 +127,7 @@ class Gate:
 
 
 def small_objects(count: int) -> list[tuple[treadle.ObjectRef, bytes]]:
-    """Values that only this process can serve, each with its ref."""
+    """Puts small values, which only this process can serve, and returns each ref with its value."""
     return [(treadle.put(value), value) for value in (os.urandom(512) for _ in range(count))]
 
 
@@ -158,7 +158,7 @@ class SmallGets:
     """Another process reads small objects from their owners on a schedule, each timed from when it was due."""
 
     A_SECOND = 50
-    # So many that a node has dropped one from its cache long before it is read again.
+    # There are enough objects that a node has dropped each from its cache long before it is read again.
     OBJECTS = 2000
 
     def __init__(self, node: dict, objects: list) -> None:

@@ -1,4 +1,4 @@
-"""Reading the nodes' metrics, and judging their heartbeats in every ten-second window, node by node.
+"""Reads the nodes' metrics, and judges each node's heartbeats in every ten-second window.
 
 Handling is a node's own delay, from the kernel's receipt of a heartbeat until the answer is sent. A round trip also
 includes the network and the other node.
@@ -40,7 +40,7 @@ _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def scrape(url: str, timeout: float = WINDOW_S) -> Sample:
-    """Empty if the node does not answer."""
+    """Returns a node's metrics, or nothing if the node does not answer."""
     try:
         with _direct.open(url, timeout=timeout) as response:
             lines = response.read().decode().splitlines()
@@ -59,7 +59,7 @@ def total(nodes: list[dict], name: str) -> float:
 
 
 def p99_ms(before: Sample, after: Sample, latency: Latency) -> float:
-    """The upper edge of the bucket that holds it. An unanswered heartbeat is beyond them all, as is a silent node."""
+    """Returns the upper edge of the p99's bucket. An unanswered heartbeat or a silent node is infinitely slow."""
     if not before or not after:
         return math.inf
     names = [name for name in after if name.startswith(f"{latency.histogram}_bucket")]
@@ -71,7 +71,7 @@ def p99_ms(before: Sample, after: Sample, latency: Latency) -> float:
 
 
 def p99s_by_window(rounds: Rounds, latency: Latency) -> list[list[float]]:
-    """Each node's, for the window that begins at each round."""
+    """Returns each node's p99 for the window that begins at each round."""
     windows = []
     for started, before in rounds[:-1]:
         ended, after = next((later for later in rounds if later[0] >= started + WINDOW_S), rounds[-1])
@@ -96,7 +96,7 @@ def _record(nodes: list[dict], pipe: Connection) -> None:
 
 
 class Heartbeats:
-    """Scrapes from a process of its own, which a busy driver cannot hold up."""
+    """Scrapes the nodes from a separate process, which a busy driver cannot delay."""
 
     def __init__(self, nodes: list[dict]) -> None:
         self._nodes = nodes

@@ -1,4 +1,4 @@
-"""A node dies with 200,000 separate tasks waiting on it. Each has its answer, or a typed error, within 30 seconds.
+"""A node dies with 200,000 tasks waiting on it. Each task must have its answer, or a typed error, within 30 seconds.
 
     python node_death.py [ROLE ...]                            kills a node of its own for each role
     python node_death.py --address A --victim HOST ROLE        waits until someone else takes that node down
@@ -7,8 +7,8 @@ The roles of the node:
     owner     a process there owns each task's input, which is pending
     holder    it has the first copy of each task's input
     host      the tasks would rather run there, and are queued behind one that never ends
-    only      the same, but they may run nowhere else
-    actor     they are calls to an actor there, which is stuck in the first
+    only      the tasks are queued there likewise, and may run nowhere else
+    actor     the tasks are calls to an actor there, which hangs in the first call
 
 With --address, a line on standard error says when all is ready. The fault may be of any kind: it is timed from the
 node's last answer at its metrics address. The last line printed is the result, as JSON.
@@ -46,27 +46,27 @@ def read_piece(piece, _gate):
 
 
 @treadle.remote
-def stick_on(node_id, number):
+def hang_on(node_id, number):
     if treadle.get_runtime_context().get_node_id() == node_id:
         signal.pause()
     return number
 
 
 @treadle.remote(num_cpus=0)
-class Lodger:
+class VictimActor:
     def submit(self, gate, count):
         return [echo.remote(number, gate[0]) for number in range(count)]
 
-    def stick(self):
+    def hang(self):
         signal.pause()
 
 
 def as_owner(victim, gate, count):
-    lodger = on(victim, Lodger).remote()
-    inputs = get(lodger.submit.remote([gate.ref], count))
+    actor = on(victim, VictimActor).remote()
+    inputs = get(actor.submit.remote([gate.ref], count))
     refs = [echo.remote(ref) for ref in inputs]
     until(lambda: total(living_nodes()[:1], "treadle_subscriptions") >= count, "every input has been subscribed")
-    return refs, exceptions.OwnerDiedError, lodger
+    return refs, exceptions.OwnerDiedError, actor
 
 
 def as_holder(victim, gate, count):
@@ -77,23 +77,23 @@ def as_holder(victim, gate, count):
 
 
 def as_host(victim, _gate, count):
-    task = on(victim, stick_on, soft=True)
+    task = on(victim, hang_on, soft=True)
     return [task.remote(victim["NodeID"], number) for number in range(count)], None, None
 
 
 def as_only_host(victim, _gate, count):
-    task = on(victim, stick_on)
+    task = on(victim, hang_on)
     errors = (exceptions.TaskUnschedulableError, exceptions.NodeDiedError)
     return [task.remote(victim["NodeID"], number) for number in range(count)], errors, None
 
 
 def as_actors_host(victim, gate, count):
-    lodger = on(victim, Lodger).remote()
-    get(lodger.submit.remote([gate.ref], 0))
-    return [lodger.stick.remote() for _ in range(count)], exceptions.RayActorError, lodger
+    actor = on(victim, VictimActor).remote()
+    get(actor.submit.remote([gate.ref], 0))
+    return [actor.hang.remote() for _ in range(count)], exceptions.RayActorError, actor
 
 
-# Each returns the tasks' refs, the error that they must end in if any, and what must be kept alive.
+# Each role's function returns the tasks' refs, the error that they must end in if any, and a handle to keep alive.
 ROLES = {"owner": as_owner, "holder": as_holder, "host": as_host, "only": as_only_host, "actor": as_actors_host}
 
 

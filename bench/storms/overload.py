@@ -1,6 +1,6 @@
-"""A job that asks for far more than the cluster has, and what that does to it and to the others.
+"""Runs a job that asks for far more than the cluster has, and measures the effect on that job and on others.
 
-    refuse    it submits tasks that cannot start until it is blocked and then refused; all that were taken then run
+    refuse    it submits tasks that cannot start until it is blocked and then refused; the accepted tasks then run
     flood     it submits short tasks without pause, under neighbours.py
     hog       it holds every slot with tasks that compute for an hour, under neighbours.py
     share     it floods while a second job fills the cluster too, and that job's rate is compared with its own alone
@@ -33,18 +33,18 @@ SHARE_TASK_S = 0.02
 
 
 @treadle.remote
-def echo(_gate, number, _ballast):
+def echo(_gate, number, _padding):
     return number
 
 
 @treadle.remote
-def tell(_gate, witness, _ballast):
-    get(witness.note.remote())
+def count_run(_gate, counter, _padding):
+    get(counter.note.remote())
 
 
 @treadle.remote(num_cpus=0)
-def open_after(gate, fuse):
-    treadle.wait(fuse)
+def open_after(gate, blocker):
+    treadle.wait(blocker)
     gate.open()
 
 
@@ -57,7 +57,7 @@ def compute(seconds):
 
 
 @treadle.remote(num_cpus=0)
-class Witness:
+class RunCounter:
     notes = 0
 
     def note(self):
@@ -66,20 +66,20 @@ class Witness:
 
 
 def refuse(args, report: Report, nodes: list[dict]) -> None:
-    gate, witness, refs, ballast = Gate(), on(nodes[0], Witness).remote(), [], bytes(args.argument_bytes)
-    # A driver that is being refused cannot call the gate's keeper either, but it can cancel.
-    fuse = echo.remote(gate.ref, 0, b"")
-    open_after.remote(gate, [fuse])
+    gate, counter, refs, padding = Gate(), on(nodes[0], RunCounter).remote(), [], bytes(args.argument_bytes)
+    # A driver that is being refused cannot call the actor that opens the gate, but it can still cancel a task.
+    blocker = echo.remote(gate.ref, 0, b"")
+    open_after.remote(gate, [blocker])
     try:
         while peak_mib() < 2 * DRIVER_LIMIT_MIB:
             for number in range(len(refs), len(refs) + 1000):
                 asked = time.monotonic()
-                refs.append(echo.remote(gate.ref, number, ballast))
+                refs.append(echo.remote(gate.ref, number, padding))
     except BackpressureError:
         report.figure("refuse_blocked_s", time.monotonic() - asked)
     report.check("the driver is blocked, and then refused", report.get("refuse_blocked_s", 0) > 1)
     try:
-        tell.remote(gate.ref, witness, ballast)
+        count_run.remote(gate.ref, counter, padding)
         report.check("the next task is refused too", False)
     except BackpressureError:
         pass
@@ -87,17 +87,17 @@ def refuse(args, report: Report, nodes: list[dict]) -> None:
     report.figure("refuse_driver_mib", peak_mib(), DRIVER_LIMIT_MIB)
 
     released = time.monotonic()
-    treadle.cancel(fuse)
+    treadle.cancel(blocker)
     report.check("every task that was taken runs", get(refs) == list(range(len(refs))))
     report.figure("refuse_drain_s", time.monotonic() - released)
-    get(tell.remote(gate.ref, witness, ballast))
+    get(count_run.remote(gate.ref, counter, padding))
     until(lambda: not total(nodes, "treadle_tasks_running") + total(nodes, "treadle_tasks_queued"), "all is quiet")
-    report.check("a refused task never runs", get(witness.note.remote()) == 2)
+    report.check("a refused task never runs", get(counter.note.remote()) == 2)
     report.figure("refuse_driver_peak_mib", peak_mib(), DRIVER_LIMIT_MIB)
 
 
 def flood(seconds: float) -> dict:
-    """Keeps one ref in a hundred, to check."""
+    """Submits short tasks without pause, and keeps one ref in a hundred to check the answers."""
     end, kept = time.monotonic() + seconds, deque()
     while time.monotonic() < end:
         kept.append([compute.remote(0.001) for _ in range(100)][-1])

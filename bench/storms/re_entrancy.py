@@ -1,6 +1,8 @@
-"""Threads, destructors, the collector, signal handlers and future callbacks all call get, wait, put and remote while
-objects become ready, first in the driver and then in a task. Then the driver holds the GIL for a minute, while other
-processes read its objects and wait for its tasks.
+"""Checks that the API can be called from anywhere without a deadlock, and that an owner works while it holds the GIL.
+
+Threads, destructors, the garbage collector, signal handlers and future callbacks all call get, wait, put and remote
+while objects become ready, first in the driver and then in a task. Then the driver holds the GIL for a minute, while
+other processes read its objects and wait for its tasks.
 
 If anything hangs, every thread's stack is printed and the status is 1. The last line printed is the result, as JSON.
 """
@@ -14,7 +16,7 @@ import signal
 import threading
 import time
 
-from harness import PATIENCE_S, Gate, Report, SmallGets, get, joined, living_nodes, on, parser, small_objects
+from harness import TIMEOUT_S, Gate, Report, SmallGets, get, joined, living_nodes, on, parser, small_objects
 from heartbeats import Heartbeats
 
 import treadle
@@ -28,7 +30,7 @@ def double(value):
     return value * 2
 
 
-class Tangle:
+class ReentrantCallers:
     def __init__(self) -> None:
         self.numbers = itertools.count()
         # Appending is atomic, and a lock of our own would be the very deadlock that is being looked for.
@@ -37,7 +39,7 @@ class Tangle:
 
     def call_everything(self, caller: str) -> None:
         number = next(self.numbers)
-        # Now and then a value that is too large to stay with its owner.
+        # One value in fifty is too large to stay in its owner's memory.
         value = number.to_bytes(100_000, "little") if number % 50 == 0 else number
         try:
             ref = double.remote(treadle.put(value))
@@ -55,45 +57,45 @@ class Tangle:
         self.call_everything("signal")
         signal.setitimer(signal.ITIMER_REAL, SIGNAL_EVERY_S)
 
-    def stir(self, deadline: float) -> None:
+    def call_until(self, deadline: float) -> None:
         while time.monotonic() < deadline:
             called_back = threading.Event()
             future = double.remote(1).future()
             future.add_done_callback(lambda _: self.call_everything("future_callback"))
             future.add_done_callback(lambda _, event=called_back: event.set())
-            Mortal(self, "destructor")
-            in_a_cycle = Mortal(self, "collector")
+            CallsWhenDestroyed(self, "destructor")
+            in_a_cycle = CallsWhenDestroyed(self, "collector")
             in_a_cycle.cycle = in_a_cycle
             self.call_everything("thread")
             called_back.wait()
 
 
-class Mortal:
-    def __init__(self, tangle: Tangle, caller: str) -> None:
-        self.tangle, self.caller, self.ref = tangle, caller, double.remote(2)
+class CallsWhenDestroyed:
+    def __init__(self, callers: ReentrantCallers, caller: str) -> None:
+        self.callers, self.caller, self.ref = callers, caller, double.remote(2)
 
     def __del__(self) -> None:
-        self.tangle.call_everything(self.caller)
+        self.callers.call_everything(self.caller)
 
 
-def tangle(threads: int, seconds: float) -> collections.Counter:
-    """Must run in a main thread. Counts the calls, by caller and by whether they were right."""
-    knot, deadline, thresholds = Tangle(), time.monotonic() + seconds, gc.get_threshold()
+def run_callers(threads: int, seconds: float) -> collections.Counter:
+    """Counts the calls by caller and by whether they were right. It must run in a main thread, for its signals."""
+    callers, deadline, thresholds = ReentrantCallers(), time.monotonic() + seconds, gc.get_threshold()
     gc.set_threshold(10, 2, 1000)
-    gc.callbacks.append(knot.on_collection)
-    signal.signal(signal.SIGALRM, knot.on_signal)
+    gc.callbacks.append(callers.on_collection)
+    signal.signal(signal.SIGALRM, callers.on_signal)
     signal.setitimer(signal.ITIMER_REAL, SIGNAL_EVERY_S)
-    others = [threading.Thread(target=knot.stir, args=(deadline,)) for _ in range(threads)]
+    others = [threading.Thread(target=callers.call_until, args=(deadline,)) for _ in range(threads)]
     for thread in others:
         thread.start()
-    knot.stir(deadline)
+    callers.call_until(deadline)
     for thread in others:
         thread.join()
     signal.signal(signal.SIGALRM, signal.SIG_IGN)
-    gc.callbacks.remove(knot.on_collection)
+    gc.callbacks.remove(callers.on_collection)
     gc.set_threshold(*thresholds)
     gc.collect()
-    return collections.Counter(knot.calls)
+    return collections.Counter(callers.calls)
 
 
 @treadle.remote(num_cpus=0)
@@ -131,10 +133,10 @@ def main() -> None:
     args = options.parse_args()
     with joined(args):
         report, nodes = Report(args), living_nodes()
-        faulthandler.dump_traceback_later(2 * args.seconds + args.gil + PATIENCE_S, exit=True)
+        faulthandler.dump_traceback_later(2 * args.seconds + args.gil + TIMEOUT_S, exit=True)
         heartbeats = Heartbeats(nodes)
-        in_a_task = treadle.remote(max_retries=0)(tangle)
-        for place, run in (("driver", tangle), ("task", lambda *sizes: get(in_a_task.remote(*sizes)))):
+        in_a_task = treadle.remote(max_retries=0)(run_callers)
+        for place, run in (("driver", run_callers), ("task", lambda *sizes: get(in_a_task.remote(*sizes)))):
             calls = run(args.threads, args.seconds)
             report[f"{place}_calls"] = {caller: count for (caller, _), count in calls.items()}
             report.check(f"{place}: every caller calls, and is right", set(calls) == {(it, True) for it in CALLERS})

@@ -1,5 +1,7 @@
-# treadle key cluster.key && kubectl create secret generic treadle --from-file cluster.key
-# kubectl apply --filename treadle.yaml
+# A Treadle cluster with one node in each pod of a StatefulSet. To start it:
+#
+#   treadle key cluster.key && kubectl create secret generic treadle --from-file cluster.key
+#   kubectl apply --filename treadle.yaml
 #
 # A driver in another pod needs the same secret as TREADLE_KEY_FILE, and TREADLE_ADDRESS=treadle:7400.
 apiVersion: v1
@@ -22,7 +24,7 @@ metadata:
   name: treadle
 spec:
   serviceName: treadle
-  replicas: 4 # Two or more.
+  replicas: 4 # A second copy of each object needs at least two nodes.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app: treadle}
@@ -30,12 +32,12 @@ spec:
     metadata:
       labels: {app: treadle}
     spec:
-      # SIGTERM drains the node: this is how long it has to move its copies.
+      # SIGTERM drains the node, and this is how long the node has to move its copies.
       terminationGracePeriodSeconds: 600
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000}
-      # Pods on one machine look like two machines, and so may hold both copies of an object.
+      # Two pods on one machine would look like two machines, and so might hold both copies of an object.
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -60,10 +62,10 @@ spec:
             - {name: links, containerPort: 7400}
             - {name: heartbeats, containerPort: 7400, protocol: UDP}
             - {name: http, containerPort: 7401}
-          # The node sizes its slots and its store from these.
+          # The node takes its number of CPUs and the size of its store from these limits.
           resources:
             limits: {cpu: "4", memory: 16Gi}
-          # A restarted pod is ready once the copies that went with the old one are replaced. Rolling updates and the
+          # A restarted pod is ready once the copies that the old pod held are replaced. Rolling updates and the
           # disruption budget wait for that before they stop the next pod.
           readinessProbe:
             httpGet: {path: /ready, port: http}
@@ -74,7 +76,7 @@ spec:
             - {name: state, mountPath: /state}
       volumes:
         - {name: key, secret: {secretName: treadle, defaultMode: 0440}}
-        # A node believes nothing on an old disk, so none needs to outlive its pod.
+        # A node never reads the files of an earlier node, so the volume need not outlive its pod.
         - {name: state, emptyDir: {}}
 ---
 apiVersion: policy/v1

@@ -1,4 +1,4 @@
-# promtool test rules alerts.test.yml
+# Tests of the alerts. Run them with: promtool test rules alerts.test.yml
 rule_files: [alerts.yml]
 tests:
   - name: each alert fires for the node in trouble, and not for the healthy one

@@ -1,4 +1,5 @@
-# Add this to rule_files, beside the scrape_configs that `treadle prometheus` prints.
+# Prometheus alerts for a Treadle cluster.
+# Add this file to rule_files, beside the scrape_configs that `treadle prometheus` prints.
 groups:
   - name: treadle
     rules:
@@ -14,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No node answers, or none of those that Prometheus asks for the list.
+          summary: No node answers, or Prometheus cannot reach any of the nodes from which it gets the list of targets.
 
       - alert: TreadleNodeLost
         expr: sum(increase(treadle_peers_lost_total[10m])) > 0
@@ -59,7 +60,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has the only copy of some objects. The other nodes may be full or cut off."
+          summary: "{{ $labels.instance }} has the only copy of some objects. The other nodes may be full or unreachable."
 
       - alert: TreadleDrainStuck
         expr: treadle_draining == 1

@@ -13,11 +13,11 @@ set -euo pipefail
 
 shared=$(mktemp --directory "$PWD/treadle-$SLURM_JOB_ID.XXXX")
 export TREADLE_KEY_FILE=$shared/cluster.key
-# Ending srun would kill the nodes. Interrupted, they clear their files.
+# Ending srun would kill the nodes at once. They are sent SIGINT instead, so that they delete their files.
 trap 'scancel --quiet --signal=INT "$SLURM_JOB_ID" || true; wait; rm -r "$shared"' EXIT
 treadle key "$TREADLE_KEY_FILE" >/dev/null
 
-# Runs on each machine. Every node takes any free port and prints its address, so clusters can share machines.
+# This function runs on each machine. A node takes any free port and prints its address, so clusters can share machines.
 node() {
     local options=(--listen 0.0.0.0 --cpus "$SLURM_CPUS_ON_NODE")
     if ((SLURM_NODEID > 0)); then
