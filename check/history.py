@@ -4,12 +4,12 @@ import contextlib
 import json
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 # The longest allowed wait, and the longest silence that must cause no error.
 BOUND_S, PAUSE_S = 30, 10
@@ -34,6 +34,7 @@ _SMALL_BYTES = 1024
 Event = dict[str, Any]
 Process = tuple[str, int]
 Findings = Iterator[str]
+_Key = TypeVar("_Key")
 
 
 def process_of(event: Event) -> Process:
@@ -175,10 +176,7 @@ class History:
         return cls(event for path in folder.rglob("*.jsonl") for event in _events(path))
 
     def grouped(self, kind: str, key: str) -> dict[str, list[Event]]:
-        groups = defaultdict(list)
-        for event in self.events[kind]:
-            groups[event[key]].append(event)
-        return groups
+        return _indexed(self.events[kind], lambda event: [event[key]])
 
     def saved_at(self, name: str) -> float:
         """Returns when a client was first told that the object was saved."""
@@ -257,14 +255,14 @@ class History:
         return self.death_of(process, alive) < time
 
     def proven_lead(self, host: str, other: str) -> float:
-        """Returns a lower bound on how far one host's clock is ahead of another's. It is 0 if they share a clock."""
+        """Returns a lower bound on how far one host's clock is ahead of another's. It is 0 for a shared clock."""
         return min(self._leads.get((host, other), 0), SKEW_S)
 
     def driver_of(self, name: str) -> Process:
         return self.jobs[name.partition("/")[0]]
 
     def nodes_of(self, process: Process, start: float, end: float) -> set[str]:
-        """Returns the nodes that a process used in that period: its host's, unless it is a driver attached elsewhere."""
+        """Returns the nodes that a process used in that period. Only a driver can use a node on another host."""
         moves = [event for event in self._moves.get(process, []) if event["time"] <= end]
         earlier = max(0, sum(event["time"] < start for event in moves) - 1)
         return {event["node"] for event in moves[earlier:]} or {process[0]}
@@ -312,25 +310,15 @@ class History:
 
     @cached_property
     def _attempts(self) -> dict[str, list[Event]]:
-        attempts = defaultdict(list)
-        for event in self.events["started"]:
-            attempts[event["names"][0]].append(event)
-        return attempts
+        return _indexed(self.events["started"], lambda event: [event["names"][0]])
 
     @cached_property
     def _receipts(self) -> dict[str, list[Event]]:
-        receipts = defaultdict(list)
-        for event in self.events["received"]:
-            for name in event["names"]:
-                receipts[name].append(event)
-        return receipts
+        return _indexed(self.events["received"], lambda event: event["names"])
 
     @cached_property
     def _moves(self) -> dict[Process, list[Event]]:
-        moves = defaultdict(list)
-        for event in self.events["attached"]:
-            moves[process_of(event)].append(event)
-        return moves
+        return _indexed(self.events["attached"], lambda event: [process_of(event)])
 
     @cached_property
     def _confirmed(self) -> dict[tuple[Process, str], float]:
@@ -361,11 +349,7 @@ class History:
 
     @cached_property
     def _made(self) -> dict[str, list[Event]]:
-        made = defaultdict(list)
-        for event in self.events["made"]:
-            for name in event["digests"]:
-                made[name].append(event)
-        return made
+        return _indexed(self.events["made"], lambda event: event["digests"])
 
     @cached_property
     def _participants(self) -> dict[str, set[Process]]:
@@ -405,6 +389,15 @@ class History:
                 request.end = event["time"]
                 request.answer = event if event["event"] == "answer" else {}
         return list(requests.values())
+
+
+def _indexed(events: Iterable[Event], keys_of: Callable[[Event], Iterable[_Key]]) -> dict[_Key, list[Event]]:
+    """Lists each event under each of its keys, in order. A key with no events gives an empty list."""
+    index = defaultdict(list)
+    for event in events:
+        for key in keys_of(event):
+            index[key].append(event)
+    return index
 
 
 def _fault(event: Event) -> Fault:

@@ -102,7 +102,7 @@ QUEUES: Cases = {
         [*ONLY_COPY, fault("cut", 6, 44, "n3"), *get(5, 46)],
         [*ONLY_COPY, fault("cut", 6, 44, "n1"), *get(5, 46)],
     ),
-    "a borrower that is cut off waits until the heal": (
+    "a borrower that is isolated waits until the heal": (
         [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n3"), *get(5, 46, "n1")],
         [*BEHIND_A_QUEUE, fault("cut", 6, 44, "n1"), *get(5, 46, "n1")],
     ),
@@ -180,7 +180,7 @@ FURTHER_FAULTS: Cases = {
         call_of(30, FROZEN_ACTOR, OTHER_KILL, restarts=True),
         call_of(40, FROZEN_ACTOR, OTHER_KILL, restarts=True),
     ),
-    "an unrelated node is killed while an actor that cannot restart is cut off": (
+    "an unrelated node is killed while an actor that cannot restart is isolated": (
         call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL, restarts=True),
         call_of(50, fault("cut", 6, 70, "n1"), OTHER_KILL),
     ),
@@ -220,7 +220,7 @@ LATE_HEALS: Cases = {
         loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n1"), *outages("n4", "n2", "n3")),
         loss("n4", *DRAWN, HEALED, fault("drain", 3, 4, "n2"), *outages("n4", "n2", "n3")),
     ),
-    "the reader's own cut moves no copy": (
+    "the reader's own partition moves no copy": (
         loss("n4", *DRAWN, fault("cut", 5, 20, "n4"), *outages("n4", "n1", "n3")),
         loss("n4", *DRAWN, fault("cut", 5, 20, "n4"), *outages("n4", "n2", "n3")),
     ),
@@ -251,8 +251,8 @@ GROUPS, PAIR = partial_partition(["n3", "n4"], ["n1", "n2"]), partial_partition(
 BORROWED = [declare(INPUT, 0, "n1"), made(INPUT, "n1"), declare(X, pure=True, inputs=[INPUT])]
 OWN = [declare(INPUT, 0, pure=True), *BORROWED[1:]]
 NEW_ACTOR = [event("actor", 20, actor="job/a", restarts=False, retries=False), declare(X, 22, actor="job/a")]
-OWNER_PARTED = loss("n4", *DRAWN, GROUPS)
-INPUTS_OWNER_PARTED = loss("n0", *BORROWED, partial_partition(["n0"], ["n1"]))
+OWNER_PARTITIONED = loss("n4", *DRAWN, GROUPS)
+INPUTS_OWNER_PARTITIONED = loss("n0", *BORROWED, partial_partition(["n0"], ["n1"]))
 UNSEEN_CUTS: Cases = {
     "the reader reaches the owner": (loss("n4", declare(X, 1, "n1"), PAIR), loss("n2", declare(X, 1, "n1"), PAIR)),
     "a driver has left the node that is partitioned": (
@@ -263,17 +263,20 @@ UNSEEN_CUTS: Cases = {
         loss("n4", *NEW_ACTOR, event("born", 21, "n1", 7, actor="job/a"), PAIR),
         loss("n4", *NEW_ACTOR, event("born", 21, "n2", 7, actor="job/a"), PAIR),
     ),
-    "the owner reaches one copy": (OWNER_PARTED, loss("n4", *DRAWN, PAIR)),
+    "the owner reaches one copy": (OWNER_PARTITIONED, loss("n4", *DRAWN, PAIR)),
     "it has two copies": (loss("n4", declare(X, 1, "n4", copies=1), DRAWN[1], PAIR), loss("n4", *DRAWN, PAIR)),
-    "the owner can compute it again": (OWNER_PARTED, loss("n4", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS)),
-    "the owner can pass a copy round": (INPUTS_OWNER_PARTED, loss("n0", *OWN, PAIR)),
-    "a task could run where it reaches its input's owner": (INPUTS_OWNER_PARTED, loss("n0", *BORROWED, PAIR)),
-    "copies beyond the cut cancel nothing": (OWNER_PARTED, [*DRAWN, GROUPS, *get(30, 31, "n4", error=CANCELLED)]),
-    "what was saved during the cut is lost long after": (
-        [*OWNER_PARTED, *get(12, 13, digests={X: ""})],
+    "the owner can compute it again": (OWNER_PARTITIONED, loss("n4", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS)),
+    "the owner can relay a copy": (INPUTS_OWNER_PARTITIONED, loss("n0", *OWN, PAIR)),
+    "a task could run where it reaches its input's owner": (INPUTS_OWNER_PARTITIONED, loss("n0", *BORROWED, PAIR)),
+    "copies beyond the partition cancel nothing": (
+        OWNER_PARTITIONED,
+        [*DRAWN, GROUPS, *get(30, 31, "n4", error=CANCELLED)],
+    ),
+    "what was saved during the partition is lost long after": (
+        [*OWNER_PARTITIONED, *get(12, 13, digests={X: ""})],
         loss("n4", *DRAWN, *get(12, 13, digests={X: ""}), GROUPS, at=100),
     ),
-    "the cut has healed": (loss("n4", *DRAWN, *SAVED, GROUPS, at=52), loss("n4", *DRAWN, *SAVED, GROUPS, at=54)),
+    "the partition has healed": (loss("n4", *DRAWN, *SAVED, GROUPS, at=52), loss("n4", *DRAWN, *SAVED, GROUPS, at=54)),
 }
 
 
@@ -284,14 +287,14 @@ def after_a_move(time: float, *, pure: bool = False) -> list[Event]:
     return [declare(X, pure=pure), made(X, "n1"), GROUPS, *moves, *told]
 
 
-def missed_input(owner: str, cut: Event = PAIR, **fields: Any) -> list[Event]:
-    return loss("n0", declare(INPUT, 0, owner, **fields), *BORROWED[1:], cut)
+def missed_input(owner: str, partition: Event = PAIR, **fields: Any) -> list[Event]:
+    return loss("n0", declare(INPUT, 0, owner, **fields), *BORROWED[1:], partition)
 
 
 WAYS_ROUND: Cases = {
-    "the owner's node can fetch it": (OWNER_PARTED, loss("n4", declare(X), DRAWN[1], GROUPS)),
-    "the owner's node can fetch a result that can be computed again": (OWNER_PARTED, loss("n4", *RESULT, GROUPS)),
-    "the owner's node can fetch an only copy": (OWNER_PARTED, loss("n4", declare(X, copies=1), DRAWN[1], PAIR)),
+    "the owner's node can fetch it": (OWNER_PARTITIONED, loss("n4", declare(X), DRAWN[1], GROUPS)),
+    "the owner's node can fetch a result that can be computed again": (OWNER_PARTITIONED, loss("n4", *RESULT, GROUPS)),
+    "the owner's node can fetch an only copy": (OWNER_PARTITIONED, loss("n4", declare(X, copies=1), DRAWN[1], PAIR)),
     "an owner beside the reader can compute it again": (
         loss("n3", *DRAWN, GROUPS),
         loss("n3", declare(X, 1, "n4", pure=True), DRAWN[1], GROUPS),
@@ -302,17 +305,17 @@ WAYS_ROUND: Cases = {
     ),
     "the owner had left the reader's side": (after_a_move(21), after_a_move(12)),
     "it had left, and could compute it again too": (after_a_move(21), after_a_move(12, pure=True)),
-    "the owner of a borrowed input reaches both sides": (INPUTS_OWNER_PARTED, missed_input("n2", copies=1)),
+    "the owner of a borrowed input reaches both sides": (INPUTS_OWNER_PARTITIONED, missed_input("n2", copies=1)),
     "the owner of a task's own input with one copy reaches both sides": (
-        INPUTS_OWNER_PARTED,
+        INPUTS_OWNER_PARTITIONED,
         missed_input("n0", copies=1),
     ),
     "no task is sent where its own owner cannot reach": (
-        INPUTS_OWNER_PARTED,
+        INPUTS_OWNER_PARTITIONED,
         missed_input("n1", partial_partition(["n4"], ["n0", "n1"])),
     ),
     "no task is sent to a host with no node": (
-        INPUTS_OWNER_PARTED,
+        INPUTS_OWNER_PARTITIONED,
         missed_input("n1", partial_partition(["far"], ["n1"])),
     ),
 }
@@ -334,24 +337,36 @@ def on_an_actor(
 
 
 dead, unavailable = partial(on_an_actor, "ActorDiedError"), partial(on_an_actor, "ActorUnavailableError")
-CUT, FREEZE, KILL = (fault(kind, 10, 48, "n1") for kind in ("cut", "freeze", "kill"))
+PARTITION, FREEZE, KILL = (fault(kind, 10, 48, "n1") for kind in ("cut", "freeze", "kill"))
 FROM_OWNER, BORN = partial_partition(["n0"], ["n1"]), event("born", 12, "n1", 7, actor="job/a")
 MORE_NODES = event("cluster", 0, nodes=NODES)
 STARTS: Cases = {
-    "a cut kills a starting actor": (unavailable(CUT), dead(CUT)),
+    "a partition kills a starting actor": (unavailable(PARTITION), dead(PARTITION)),
     "a freeze kills a starting actor": (unavailable(FREEZE), dead(FREEZE)),
-    "a partial cut kills a starting actor": (unavailable(FROM_OWNER), dead(FROM_OWNER)),
-    "only its node's death kills a starting actor": (dead(KILL), dead(CUT, fault("kill", 2, 3, "n1"))),
-    "a cut kills an actor that has started": (unavailable(BORN, CUT), dead(BORN, CUT)),
-    "its node is not yet given up on": (unavailable(CUT), unavailable(CUT, at=20)),
-    "a node beyond a partial cut is not yet given up on": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, at=20)),
-    "a short cut holds up a start": (unavailable(CUT), unavailable(fault("cut", 10, 13, "n1"))),
-    "a cut of a host with no node holds up a start": (unavailable(CUT), unavailable(fault("cut", 10, 48, "far"))),
-    "a cut that the actor's owner does not see holds up a start": (unavailable(FROM_OWNER), unavailable(PAIR)),
+    "a partial partition kills a starting actor": (unavailable(FROM_OWNER), dead(FROM_OWNER)),
+    "only its node's death kills a starting actor": (dead(KILL), dead(PARTITION, fault("kill", 2, 3, "n1"))),
+    "a partition kills an actor that has started": (unavailable(BORN, PARTITION), dead(BORN, PARTITION)),
+    "its node is not yet given up on": (unavailable(PARTITION), unavailable(PARTITION, at=20)),
+    "a node beyond a partial partition is not yet given up on": (
+        unavailable(FROM_OWNER),
+        unavailable(FROM_OWNER, at=20),
+    ),
+    "a short partition holds up a start": (unavailable(PARTITION), unavailable(fault("cut", 10, 13, "n1"))),
+    "a partition of a host with no node holds up a start": (
+        unavailable(PARTITION),
+        unavailable(fault("cut", 10, 48, "far")),
+    ),
+    "a partition that the actor's owner does not see holds up a start": (unavailable(FROM_OWNER), unavailable(PAIR)),
     "it could start elsewhere": (unavailable(FROM_OWNER), unavailable(FROM_OWNER, restarts=True)),
-    "it had started within reach": (unavailable(CUT), unavailable(BORN | {"host": "n2"}, fault("cut", 12.5, 48, "n1"))),
-    "it started within reach during a cut": (unavailable(BORN, CUT), unavailable(BORN | {"host": "n2"}, CUT)),
-    "it started within reach during a partial cut": (
+    "it had started within reach": (
+        unavailable(PARTITION),
+        unavailable(BORN | {"host": "n2"}, fault("cut", 12.5, 48, "n1")),
+    ),
+    "it started within reach during a partition": (
+        unavailable(BORN, PARTITION),
+        unavailable(BORN | {"host": "n2"}, PARTITION),
+    ),
+    "it started within reach during a partial partition": (
         unavailable(BORN, FROM_OWNER),
         unavailable(BORN | {"host": "n2"}, FROM_OWNER),
     ),
@@ -361,39 +376,45 @@ STARTS: Cases = {
         unavailable(FROM_OWNER, created=50, called=50, at=51),
     ),
     "it is unavailable 12 s after it was sent": (
-        unavailable(CUT, created=14, called=14, at=27),
-        unavailable(CUT, created=14, called=14, at=26),
+        unavailable(PARTITION, created=14, called=14, at=27),
+        unavailable(PARTITION, created=14, called=14, at=26),
     ),
     "it is unavailable 10 s after it was sent, among many nodes": (
-        unavailable(CUT, MORE_NODES, created=14, called=14, at=26),
-        unavailable(CUT, MORE_NODES, created=14, called=14, at=24),
+        unavailable(PARTITION, MORE_NODES, created=14, called=14, at=26),
+        unavailable(PARTITION, MORE_NODES, created=14, called=14, at=24),
     ),
-    "a node is given up on well after a cut of 7 s": (
+    "a node is given up on well after a partition of 7 s": (
         unavailable(fault("cut", 10, 21, "n1"), created=10, at=24),
         unavailable(fault("cut", 10, 17, "n1"), created=10, at=24),
     ),
-    "a starting actor is lost": (unavailable(CUT), on_an_actor("ObjectLostError", CUT)),
-    "it has not started after the heal": (unavailable(CUT, called=52, at=55), unavailable(CUT, called=54, at=55)),
+    "a starting actor is lost": (unavailable(PARTITION), on_an_actor("ObjectLostError", PARTITION)),
+    "it has not started after the heal": (
+        unavailable(PARTITION, called=52, at=55),
+        unavailable(PARTITION, called=54, at=55),
+    ),
     "it does not carry on after the heal": (
-        unavailable(BORN, CUT, called=52, at=55),
-        unavailable(BORN, CUT, called=54, at=55),
+        unavailable(BORN, PARTITION, called=52, at=55),
+        unavailable(BORN, PARTITION, called=54, at=55),
     ),
     "it started on a node that lives": (unavailable(KILL), unavailable(BORN | {"host": "n2"}, KILL)),
 }
 DEATHS: Cases = {
-    "its node is only cut off": (dead(KILL), dead(CUT)),
+    "its node is only isolated": (dead(KILL), dead(PARTITION)),
     "its node is only frozen": (dead(BORN, KILL), dead(BORN, FREEZE)),
     "its node is only partitioned from its owner": (dead(KILL), dead(FROM_OWNER)),
     "only a disk is damaged": (dead(KILL), dead(fault("damage", 10, 13, "n1"))),
-    "its caller is cut off": (dead(KILL, reader="n1"), dead(CUT, reader="n1")),
-    "its owner is cut off": (
+    "its caller is isolated": (dead(KILL, reader="n1"), dead(PARTITION, reader="n1")),
+    "its owner is isolated": (
         dead(fault("power", 12, 48, "n0"), restarts=True, reader="n2"),
         dead(fault("cut", 12, 48, "n0"), restarts=True, reader="n2"),
     ),
     "another node is killed": (dead(BORN, KILL), dead(BORN | {"host": "n2"}, KILL)),
     "its node was killed before it started there": (dead(BORN, KILL), dead(BORN, fault("kill", 9, 10, "n1"))),
-    "a node is killed well before": (dead(fault("kill", 9, 10, "n1")), dead(fault("kill", 7, 8, "n1"), CUT)),
-    "a node is killed only afterwards": (dead(fault("kill", 20, 21, "n1")), dead(CUT, fault("kill", 50, 51, "n1"))),
+    "a node is killed well before": (dead(fault("kill", 9, 10, "n1")), dead(fault("kill", 7, 8, "n1"), PARTITION)),
+    "a node is killed only afterwards": (
+        dead(fault("kill", 20, 21, "n1")),
+        dead(PARTITION, fault("kill", 50, 51, "n1")),
+    ),
     "another job's driver is killed": (
         dead(kill_owner(12)),
         dead(kill_owner(12), event("hello", 0, "n1", job="other")),
@@ -428,8 +449,11 @@ def kill(time: float, *nodes: str, **fields: Any) -> Event:
 
 TWO_KILLS = lost_after(kill(10, "n2"), kill(40, "n1"))
 FINAL_LOSSES: Cases = {
-    "a cut that healed, and one kill 29 s later": (TWO_KILLS, lost_after(fault("cut", 10, 11, "n2"), kill(40, "n1"))),
-    "a long cut, and one kill": (TWO_KILLS, lost_after(fault("cut", 10, 39, "n2"), kill(40, "n1"))),
+    "a partition that healed, and one kill 29 s later": (
+        TWO_KILLS,
+        lost_after(fault("cut", 10, 11, "n2"), kill(40, "n1")),
+    ),
+    "a long partition, and one kill": (TWO_KILLS, lost_after(fault("cut", 10, 39, "n2"), kill(40, "n1"))),
     "a stalled disk, and one kill": (TWO_KILLS, lost_after(fault("stall", 10, 13, "n2"), kill(40, "n1"))),
     "a pause, and one kill": (TWO_KILLS, lost_after(fault("freeze", 10, 39, "n2"), kill(40, "n1"))),
     "a drain, and one kill": (TWO_KILLS, lost_after(fault("drain", 10, 39, "n2"), kill(40, "n1"))),
@@ -463,7 +487,7 @@ FINAL_LOSSES: Cases = {
         lost_after(fault("damage", 10, 24, "n1"), of=SAVED_ONCE),
         lost_after(fault("stall", 10, 24, "n1"), of=SAVED_ONCE),
     ),
-    "a copy that was alone behind a cut, long after the heal": (
+    "a copy that was alone behind a partition, long after the heal": (
         lost_after(fault("cut", 1.5, 20, "n1"), kill(30, "n1")),
         lost_after(fault("cut", 1.5, 20, "n1"), kill(60, "n1")),
     ),
@@ -483,11 +507,11 @@ FINAL_LOSSES: Cases = {
         [*PUT, kill(10, "n2"), *get(9, 10.5, "n2", error=LOST)],
         [*PUT, kill(10, "n2"), *get(12, 13, "n2", error=LOST)],
     ),
-    "an owner that was only cut off": (
+    "an owner that was only isolated": (
         lost_after(kill_owner(10), of=LENT),
         lost_after(fault("cut", 10, 48, "n1"), of=LENT),
     ),
-    "a pending task whose owner was cut off": (
+    "a pending task whose owner was isolated": (
         lost_after(kill_owner(10), of=[declare(X, 1, "n1", pure=True)]),
         lost_after(fault("cut", 10, 48, "n1"), of=[declare(X, 1, "n1", pure=True)]),
     ),
@@ -520,19 +544,19 @@ HEIRS: Cases = {
 
 CALLER = [NEW_ACTOR[0], BORN, declare(INPUT), declare(X, pure=True, needs=[INPUT], calls="job/a")]
 PASSING_ERRORS: Cases = {
-    "a short cut of the reader": (
+    "a short partition of the reader": (
         lost_after(fault("cut", 10, 24, "n0"), at=23),
         lost_after(fault("cut", 17, 24, "n0"), at=23),
     ),
-    "a short cut of the owner": (
+    "a short partition of the owner": (
         lost_after(fault("cut", 10, 24, "n1"), of=LENT, at=23),
         lost_after(fault("cut", 23, 24, "n1"), of=LENT, at=23),
     ),
-    "a short partial cut": (
+    "a short partial partition": (
         lost_after(partial_partition(["n0"], ["n1"]), of=LENT, at=20),
         lost_after(partial_partition(["n0"], ["n1"], end=13), of=LENT, at=12),
     ),
-    "a cut that has only just begun": (
+    "a partition that has only just begun": (
         lost_after(fault("cut", 10, 48, "n1"), of=LENT, at=23),
         lost_after(fault("cut", 10, 48, "n1"), of=LENT, at=12),
     ),
@@ -544,7 +568,7 @@ PASSING_ERRORS: Cases = {
         lost_after(fault("cut", 10, 48, "n2"), reader="n2", at=48),
         lost_after(fault("freeze", 10, 48, "n2"), reader="n2", at=48),
     ),
-    "a driver whose node is cut off, and which could move": (
+    "a driver whose node is isolated, and which could move": (
         lost_after(fault("cut", 10, 48, "n3"), event("hello", 0, job="job", via="n3"), at=30),
         lost_after(fault("cut", 10, 48, "n3"), event("attached", 0, node="n3"), at=30),
     ),
@@ -552,7 +576,7 @@ PASSING_ERRORS: Cases = {
         lost_after(fault("cut", 10, 48, "n1"), of=LENT, reader="n2", at=30),
         lost_after(fault("cut", 10, 48, "n0"), of=LENT, reader="n2", at=30),
     ),
-    "a reader that is cut off with the value in its hands": (
+    "a reader that is isolated with the value in its hands": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
         lost_after(fault("cut", 10, 48, "n0"), of=SMALL_PUT, at=30),
     ),
@@ -560,7 +584,7 @@ PASSING_ERRORS: Cases = {
         lost_after(fault("loss", 10, 48, "n1"), of=SAVED_ONCE, at=30),
         lost_after(fault("loss", 10, 48, "n1"), at=30),
     ),
-    "a cut gives an error that calls itself final": (
+    "a partition gives an error that calls itself final": (
         [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=LOST, is_final=False)],
         [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=LOST, is_final=True)],
     ),
@@ -576,11 +600,11 @@ PASSING_ERRORS: Cases = {
         loss("n0", *CALLER, started(X, 11, "n3"), started(X, 12, "n4"), PAIR),
         loss("n0", *CALLER, started(X, 11, "n4"), started(X, 12, "n3"), PAIR),
     ),
-    "a task that is wholly cut off can start elsewhere": (
+    "a task that is wholly isolated can start elsewhere": (
         loss("n0", *CALLER, started(X, 9, "n4"), fault("loss", 10, 48, "n4")),
         loss("n0", *CALLER, started(X, 9, "n4"), fault("cut", 10, 48, "n4")),
     ),
-    "a cut gives another kind of error": (
+    "a partition gives another kind of error": (
         lost_after(fault("cut", 10, 48, "n0"), at=30),
         [*PUT, fault("cut", 10, 48, "n0"), *get(30, 31, error=["ClusterUnreachableError", "RayError"])],
     ),

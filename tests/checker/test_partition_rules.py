@@ -32,13 +32,13 @@ def call(start: float, end: float, error: list[str] | None = None) -> list[Event
 
 
 # The driver's node, n0, reaches both sides of this partition.
-CUT = fault("cut", 10, 48, "n1", "n2", "n3", sides=[["n1"], ["n2", "n3"]])
-BASE = [event("cluster", 0, nodes=["n0", "n1", "n2", "n3"]), event("hello", 0, job="job"), CUT]
+PARTITION = fault("cut", 10, 48, "n1", "n2", "n3", sides=[["n1"], ["n2", "n3"]])
+BASE = [event("cluster", 0, nodes=["n0", "n1", "n2", "n3"]), event("hello", 0, job="job"), PARTITION]
 BASE += saved("job/two", "n2", 2) + saved("job/one", "n2", 1) + saved("job/next", "n2", 1) + saved("job/other", "n3", 1)
 FIRST, UNREAD = get("job/one", 11, 23), get("job/two", 11, 29, error=LOST)
 READS: Cases = {
     "a reader is told of a loss": (get("job/two", 11, 23), UNREAD),
-    "the way round is slow": (get("job/two", 11, 28), get("job/two", 11, 30)),
+    "the relay is slow": (get("job/two", 11, 28), get("job/two", 11, 30)),
     "a reader hangs": (
         get("job/two", 11, 23),
         [get("job/two", 11, 23)[0], event("waiting", 40, request="job/two 11")],

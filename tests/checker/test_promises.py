@@ -77,7 +77,7 @@ SOUND = [
 ]
 BYE = event("bye", 200, stuck=0, working=["n0", "n1"])
 OWNER_DIED = request("get", "job/lent", 7, 8, blamed=["job/lent"], error=["OwnerDiedError", *LOST["error"]], message="")
-CUT = fault("cut", 5, 40, "n1")
+PARTITION = fault("cut", 5, 40, "n1")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
 
 BROKEN = {
@@ -94,8 +94,8 @@ BROKEN = {
         "thirty_seconds",
         [fault("kill", 6, 9, "n0"), *request("get", "job/lent", 5, 37, blamed=["job/lent"], **LOST)],
     ),
-    "waiting out a cut": ("thirty_seconds", [fault("cut", 6, 50, "outside"), *pending("job/slow", 5, 49)]),
-    "a later fault is no excuse": ("thirty_seconds", [fault("kill", 40, 41, "n0"), *pending("job/slow", 5, 45)]),
+    "waiting out a partition": ("thirty_seconds", [fault("cut", 6, 50, "outside"), *pending("job/slow", 5, 49)]),
+    "a later fault adds no time": ("thirty_seconds", [fault("kill", 40, 41, "n0"), *pending("job/slow", 5, 45)]),
     "a late interruption": ("thirty_seconds", request("get", "job/slow", 5, 36, WORKER, interrupted="SystemExit")),
     "a driver is interrupted": ("errors_are_typed", request("get", "job/slow", 5, 6, interrupted="SystemExit")),
     "a foreign error": (
@@ -119,17 +119,23 @@ BROKEN = {
         [fault("cut", 5, 40, "outside"), lost("job/put", 90)[0] | {"again": True}, lost("job/put", 90)[1]],
     ),
     "not recomputed": ("no_needless_error", [fault("kill", 5, 6, "n0", "n1"), *lost("job/pure", 7)]),
-    "unreadable after a cut": ("no_needless_error", [fault("cut", 5, 125, "outside"), *lost("job/put", 131)]),
+    "unreadable after a partition": ("no_needless_error", [fault("cut", 5, 125, "outside"), *lost("job/put", 131)]),
     "unreadable after a late heal": (
         "no_needless_error",
-        [CUT, *outage(5, 70, "outside", "n0"), *lost("job/lent", 76)],
+        [PARTITION, *outage(5, 70, "outside", "n0"), *lost("job/lent", 76)],
     ),
-    "another pair heals late": ("no_needless_error", [CUT, *outage(5, 70, "outside", "n1"), *lost("job/lent", 60)]),
+    "another pair heals late": (
+        "no_needless_error",
+        [PARTITION, *outage(5, 70, "outside", "n1"), *lost("job/lent", 60)],
+    ),
     "one end gets through": (
         "no_needless_error",
-        [CUT, outage(5, 70, "outside", "n0")[0], outage(5, 41, "outside", "n0")[1], *lost("job/lent", 60)],
+        [PARTITION, outage(5, 70, "outside", "n0")[0], outage(5, 41, "outside", "n0")[1], *lost("job/lent", 60)],
     ),
-    "an outage with no cut": ("no_needless_error", [CUT, *outage(50, 70, "outside", "n0"), *lost("job/lent", 60)]),
+    "an outage with no partition": (
+        "no_needless_error",
+        [PARTITION, *outage(50, 70, "outside", "n0"), *lost("job/lent", 60)],
+    ),
     "an actor dies of another's fault": ("no_needless_error", [fault("kill", 5, 6, "n1"), *lost("job/reply", 7)]),
     "given up in a pause": ("healthy_nodes_stay", [fault("freeze", 5, 15, "n0"), event("given_up", 14, node="n0")]),
     "refused, and run": (
@@ -162,9 +168,9 @@ ALLOWED = {
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
     "the owner is let go": [event("released", 6, actor="job/mortal"), *OWNER_DIED],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
-    "the reader is cut off": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],
+    "the reader is isolated": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],
     "a flood is refused": [flooded(760), refusal(5, 15)],
-    "a heal comes late": [CUT, *outage(5, 70, "outside", "n0"), *lost("job/lent", 60)],
+    "a heal comes late": [PARTITION, *outage(5, 70, "outside", "n0"), *lost("job/lent", 60)],
     "the waiter is frozen": [fault("freeze", 6, 50, processes=[DRIVER]), *pending("job/slow", 5, 51)],
     "an actor moves": [*RESTART, call(3, 31, "second"), *lost("job/reply", 25)],
 }

@@ -90,7 +90,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         request(3, error=DIED),
         request(4, error=NO_ROOM),
     ),
-    "a cut-off driver's task fails for good": (
+    "an isolated driver's task fails for good": (
         work_rules.failures_have_a_cause,
         [fault("cut", 2, 40, "n0"), *request(20, error=LOST), *ONCE, *request(21, "job/once", error=DIED)],
         request(22, error=DIED),
@@ -142,7 +142,7 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [event("hello", 0, job="job", floods=True), FREEZE, event("refused", 20, start=1)],
         [event("refused", 34, start=19.1)],
     ),
-    "a cut partitions nobody": (
+    "a partition separates nobody": (
         work_rules.partitions_were_real,
         [event("probing", 0), fault("cut", 5, 10, "n1"), *outage(5, 10, "n0", "n1")],
         [fault("cut", 20, 30, "n1")],
@@ -184,17 +184,17 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [declare("job/y"), event("cancelled", 5, name="job/y"), *request(6, "job/y", "wait", ready=["job/y"])],
         request(3, "job/y", "wait", ready=["job/y"]),
     ),
-    "a late heal excuses for a host that the actor had left": (
+    "a late heal is counted for a host that the actor had left": (
         rules.no_needless_error,
         MOVED + request(22, "job/call", error=LOST),
         request(30, "job/call", error=LOST),
     ),
-    "an actor dies of a cut": (
+    "an actor dies of a partition": (
         work_rules.actors_outlast_partitions,
         MOVED,
         request(8, "job/call", error=["ActorDiedError"]),
     ),
-    "an owner stays out of reach after its cut": (
+    "an owner stays out of reach after its partition": (
         rules.no_needless_error,
         LOAN + request(33, "job/loan", error=LOST),
         request(40, "job/loan", error=LOST),

@@ -34,6 +34,8 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 pub use self::growth::{Growth, grow};
 use self::host::Host;
+#[cfg(test)]
+pub use self::shuffle::template;
 pub use self::shuffle::{Shuffled, shuffle};
 
 /// The length of one step, which is also the latency of every frame.

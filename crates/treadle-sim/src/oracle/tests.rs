@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use treadle_core::protocol::failure::{Failure, Loss};
-use treadle_core::protocol::ids::{Attempt, FunctionId, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::outcome::Outcome;
 use treadle_core::protocol::replica_locations::ReplicaLocations;
-use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
+use treadle_core::protocol::task::{Kind, Strategy, Template};
 use treadle_core::protocol::time::Time;
 
 use super::{End, Inventory, Oracle, Outage, Replica, Waiter};
+use crate::lockstep::template;
 use crate::python::{Call, CallEnd};
 use crate::world::{Site, Sites};
 
@@ -79,21 +80,7 @@ impl Fixture {
     fn submit(&mut self, owner: OwnerId, kind: Kind, strategy: Strategy, actor: Option<RecordId>) -> RecordId {
         self.last_serial += 1;
         let id = RecordId { owner, serial: self.last_serial, item: 0 };
-        let template = Template {
-            kind,
-            function: FunctionId([0; 16]),
-            name: String::new(),
-            returns: Returns::Fixed(1),
-            demand: Default::default(),
-            strategy,
-            retries: 1,
-            max_calls: 0,
-            timeout: None,
-            second_copy: true,
-            may_be_passed: false,
-            details: Default::default(),
-            preload: Default::default(),
-        };
+        let template = Template { kind, strategy, retries: 1, ..template(1) };
         self.oracle.submitted(id, Arc::new(template), Vec::new(), actor, None);
         id
     }
