@@ -7,6 +7,8 @@
 # make fuzz    feeds mutated inputs to every decoder for MINUTES
 # make check-attacks   attacks real nodes without the key; needs root
 # make check-libraries runs queries in Modin and Daft, in an environment of their own
+# make check-wheel     installs a wheel into a clean environment, and runs the quick start from it
+# make check-versions  builds the commit OLDER, and checks that it and this build refuse each other
 # make format  rewrites what the format checks would refuse
 
 PYTHON ?= python3
@@ -19,11 +21,12 @@ CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
 DURATION ?= 440
 SEED ?= 1
 MINUTES ?= 60
+OLDER ?= 73a7cff
 
 BIN := .venv/bin
 BUILT := $(or $(CARGO_TARGET_DIR),target)/$(PROFILE)
 
-.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries soak fuzz demo docs format clean
+.PHONY: build test lint test-rust test-python check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
@@ -68,6 +71,15 @@ check-libraries: build
 	.venv-libraries/bin/python packaging/develop.py daft modin
 	.venv-libraries/bin/pip install --quiet pytest pytest-timeout
 	.venv-libraries/bin/pytest check/libraries
+
+check-wheel: build
+	TREADLE_PROFILE=$(PROFILE) $(BIN)/pytest check/wheel
+
+check-versions: build
+	rm -rf target/older && mkdir -p target/older
+	git archive $(OLDER) | tar --extract --touch --directory target/older
+	env -u CARGO_TARGET_DIR $(MAKE) --directory target/older --assume-old=$(BIN)/treadle build PROFILE=$(PROFILE)
+	$(BIN)/pytest --capture=no check/versions
 
 demo: build
 	$(BIN)/python examples/demo.py

@@ -16,13 +16,14 @@ tests/project/test_python_layers.py holds the package to that.
 | `_objects` | `get`, `put` and `wait`, and refs as futures, awaitables and generators. |
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
 | `_options`, `_runtime_env`, `_serialization`, `_daemon` | Option checks, job set-up, pickling, node processes. |
+| `job_config` | A job's settings as one object. |
 | `_native`, `exceptions`, `_terminal` | The Rust extension, the error classes, and escaping for terminals. |
 """
 
 import importlib
 from typing import TYPE_CHECKING
 
-from treadle import actor, exceptions, util
+from treadle import _native, actor, exceptions, job_config, util
 from treadle._native import ObjectRef
 from treadle._objects.as_completed import AsCompleted, as_completed
 from treadle._objects.generator import ObjectRefGenerator
@@ -56,6 +57,8 @@ else:
         return __all__
 
 
+__version__ = _native.VERSION
+
 __all__ = [
     "AsCompleted",
     "Context",
@@ -75,6 +78,7 @@ __all__ = [
     "init",
     "install_as_ray",
     "is_initialized",
+    "job_config",
     "kill",
     "method",
     "nodes",

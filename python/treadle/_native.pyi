@@ -22,6 +22,8 @@ from treadle._native_types import ExplanationStep, Identity, MemberState, NodeRe
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
 
+VERSION: str
+
 # ---- What the extension needs from Python
 
 _Problem: TypeAlias = Literal[
@@ -32,7 +34,7 @@ _Problem: TypeAlias = Literal[
     "stopped",  # The cluster has ended this job. Every call raises this, until `disconnect`.
     "corrupt",  # No copy of a value passes its checksum.
     "unreachable",  # `connect_driver` found no node, or could not reach it.
-    "refused",  # The key is missing or wrong, or the node speaks another protocol version.
+    "refused",  # The key is missing or wrong, or the node runs another version of Treadle.
 ]
 
 @type_check_only

@@ -249,7 +249,7 @@ class ClusterUnreachableError(RayError, ConnectionError):
 
 
 class AuthenticationError(RayError, ConnectionError):
-    """The cluster's key is missing, or is not the one that the node has."""
+    """The cluster's key is missing, or is not the one that the node has, or the node runs another version."""
 
 
 class UnsupportedError(RayError, NotImplementedError, ValueError):

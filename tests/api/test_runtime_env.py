@@ -81,6 +81,7 @@ def test_py_modules_may_be_folders_files_wheels_or_modules(shared_cluster, tmp_p
 
 def test_what_is_excluded_ignored_or_circular_stays_behind(shared_cluster, tmp_path):
     junk = ["a.log", "sub/b.tmp", "big/c", ".git/HEAD", "env/pyvenv.cfg", "__pycache__/d.pyc"]
+    junk += [".venv/lib/g.py", "sub/venv/h.py"]
     kept = {".gitignore": "*.log", "sub/.gitignore": "*.tmp", "e.tmp": "", "sub/f.py": ""}
     project = write(tmp_path / "project", dict.fromkeys(junk, "") | kept)
     (project / "sub/circle").symlink_to(project)

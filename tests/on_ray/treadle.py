@@ -3,5 +3,5 @@
 import importlib
 import sys
 
-for name in ("", ".actor", ".cluster_utils", ".exceptions", ".util", ".util.scheduling_strategies"):
+for name in ("", ".actor", ".cluster_utils", ".exceptions", ".job_config", ".util", ".util.scheduling_strategies"):
     sys.modules[f"treadle{name}"] = importlib.import_module(f"ray{name}")

@@ -30,6 +30,10 @@ def program_of(page):
     return "\n".join(steps)
 
 
+def promised_by(program):
+    return re.findall(r"^\s*print\(.*\)  # (.*)$", program, re.MULTILINE)
+
+
 def output_of(script, folder):
     path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
     environment = os.environ | {"PATH": path, "PYTHONUNBUFFERED": "1"}
@@ -43,7 +47,7 @@ PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] 
 def test_a_pages_code_prints_what_it_says(page, tmp_path):
     program = program_of(page)
     (tmp_path / "page.py").write_text(program)
-    promised = re.findall(r"^\s*print\(.*\)  # (.*)$", program, re.MULTILINE)
+    promised = promised_by(program)
     assert [line for line in output_of("page.py", tmp_path).splitlines() if line in promised] == promised
 
 

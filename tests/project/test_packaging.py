@@ -1,6 +1,5 @@
 """What a newcomer meets first: the README's example, and the installed command."""
 
-import os
 import re
 import subprocess
 import sys
@@ -31,16 +30,3 @@ def test_the_console_script_becomes_the_native_program():
         name, python = Path(node.exe()).name, node.environ()["TREADLE_PYTHON"]
         started.terminate()
     assert (name, python) == ("treadle", sys.executable)
-
-
-@pytest.mark.skipif("TREADLE_TEST_INSTALL" not in os.environ, reason="a release build: set TREADLE_TEST_INSTALL")
-@pytest.mark.timeout(1800)
-def test_pip_installs_both_the_extension_and_the_daemon(tmp_path):
-    output_of("git", "clone", ROOT, tmp_path / "source")
-    output_of(sys.executable, "-m", "venv", tmp_path / "venv")
-    output_of(tmp_path / "venv/bin/pip", "install", tmp_path / "source")
-    try:
-        output_of(tmp_path / "venv/bin/treadle", "up", "--nodes=2")
-        assert output_of(tmp_path / "venv/bin/python", "-c", EXAMPLE) == "7\n"
-    finally:
-        output_of(tmp_path / "venv/bin/treadle", "down")

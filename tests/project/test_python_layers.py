@@ -10,7 +10,7 @@ PACKAGE = Path(__file__).parents[2] / "python" / "treadle"
 LAYERS = [
     {"_native", "_native_types", "_terminal"},
     {"exceptions"},
-    {"util.scheduling_strategies"},
+    {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
     {"_session"},
     {"_objects"},

@@ -3,10 +3,10 @@
 use std::io;
 use std::path::PathBuf;
 
-use treadle_core::PROTOCOL_VERSION;
 use treadle_core::protocol::wire;
 
 use crate::discovery::DiscoveryError;
+use crate::version::Version;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -22,8 +22,8 @@ pub enum Error {
     MissingKey,
     #[error("the other side has a different cluster key. Use the key file that the cluster was started with")]
     WrongKey,
-    #[error("the other side speaks protocol {theirs}, not {PROTOCOL_VERSION}. Install the same Treadle everywhere")]
-    WrongVersion { theirs: u32 },
+    #[error("the other side is {theirs}, but this side is {}. Install the same version everywhere", Version::OURS)]
+    WrongVersion { theirs: Version },
     #[error("the other side is not Treadle. Check the address and port")]
     NotTreadle,
     #[error("the other side belongs to user {uid}. Connect over TCP with the cluster key instead")]

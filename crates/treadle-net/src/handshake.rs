@@ -6,7 +6,6 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use treadle_core::PROTOCOL_VERSION;
 use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
@@ -14,6 +13,7 @@ use treadle_core::protocol::wire;
 
 use crate::error::{Error, Result};
 use crate::key::{ClusterKey, Proof, Purpose};
+use crate::version::Version;
 
 /// The identity of the side that dialled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,13 +77,13 @@ const SHORTEST_DRIVER_IDENTITY: usize = 10 << 10;
 /// The first bytes that each side sends. This layout must never change, or different versions could not recognise each
 /// other.
 struct Greeting {
-    version: u32,
+    version: Version,
     proof: Proof,
 }
 
 impl Greeting {
     async fn send(stream: &mut impl Duplex, proof: Proof) -> Result<()> {
-        send_all(stream, &[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &proof].concat()).await
+        send_all(stream, &[&MAGIC[..], &Version::OURS.0.to_le_bytes(), &proof].concat()).await
     }
 
     async fn receive(stream: &mut impl Duplex) -> Result<Self> {
@@ -92,13 +92,13 @@ impl Greeting {
         if magic != MAGIC {
             return Err(Error::NotTreadle);
         }
-        let mut greeting = Self { version: stream.read_u32_le().await?, proof: Proof::default() };
+        let mut greeting = Self { version: Version(stream.read_u32_le().await?), proof: Proof::default() };
         stream.read_exact(&mut greeting.proof).await?;
         Ok(greeting)
     }
 
     fn check(&self, key: &ClusterKey, purpose: Purpose, binding: &Binding) -> Result<()> {
-        if self.version != PROTOCOL_VERSION {
+        if self.version != Version::OURS {
             return Err(Error::WrongVersion { theirs: self.version });
         }
         key.accepts(purpose, binding, &self.proof).then_some(()).ok_or(Error::WrongKey)

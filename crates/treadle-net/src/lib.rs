@@ -20,6 +20,7 @@ mod spin;
 mod system;
 mod tls;
 pub mod token;
+mod version;
 
 pub use client::{Connection, Receiver, Sender, connect, connect_tls, connect_unix};
 pub use error::{Error, Result};
@@ -29,3 +30,4 @@ pub use link::{AuthenticatedCaller, Connector, Link, ProgressMeter};
 pub use socket::listen;
 pub use spin::Spin;
 pub use system::{BURST_STACK_BYTES, cores, host_name, now, pid_namespace, random, unix_seconds};
+pub use version::Version;

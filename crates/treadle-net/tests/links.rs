@@ -15,13 +15,13 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::UnixListener;
-use treadle_core::PROTOCOL_VERSION;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::wire::{Blob, Blobs, DeduplicatedBlob, SHARE_FROM_BYTES};
 use treadle_net::memory::{self, Buffer, fill_blocks};
 use treadle_net::{
-    AuthenticatedCaller, ClusterKey, Connection, Connector, Error, Hello, Result, Welcome, connect_tls, connect_unix,
+    AuthenticatedCaller, ClusterKey, Connection, Connector, Error, Hello, Result, Version, Welcome, connect_tls,
+    connect_unix,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -204,13 +204,13 @@ fn a_caller_with_another_key_is_told_so() {
 
 #[test]
 fn a_caller_with_another_version_is_told_ours_and_nothing_else() {
-    let answer = Server::start().answer_to(&greeting(PROTOCOL_VERSION + 1, &[1; 32]));
-    assert_eq!(answer, greeting(PROTOCOL_VERSION, &[0; 32]));
+    let answer = Server::start().answer_to(&greeting(Version::OURS.0 + 1, &[1; 32]));
+    assert_eq!(answer, greeting(Version::OURS.0, &[0; 32]));
 }
 
 #[test]
 fn a_server_of_another_version_or_without_the_key_learns_nothing_of_us() {
-    for version in [PROTOCOL_VERSION + 1, PROTOCOL_VERSION] {
+    for version in [Version::OURS.0 + 1, Version::OURS.0] {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("socket");
         let listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
@@ -221,8 +221,8 @@ fn a_server_of_another_version_or_without_the_key_learns_nothing_of_us() {
             caller.read_to_end(&mut heard).unwrap()
         });
         match connect_unix(&path, &ClusterKey::generate(), Hello::Admin, TIMEOUT).unwrap_err() {
-            Error::WrongVersion { theirs } => assert_eq!((theirs, version), (PROTOCOL_VERSION + 1, theirs)),
-            Error::WrongKey => assert_eq!(version, PROTOCOL_VERSION),
+            Error::WrongVersion { theirs } => assert_eq!((theirs.0, version), (Version::OURS.0 + 1, theirs.0)),
+            Error::WrongKey => assert_eq!(version, Version::OURS.0),
             other => panic!("{other}"),
         }
         assert_eq!(impostor.join().unwrap(), 0);
@@ -247,7 +247,7 @@ fn a_malformed_frame_closes_only_its_link() {
 #[test]
 fn strangers_get_nothing_whatever_they_say() {
     let server = Server::start();
-    let blank = greeting(PROTOCOL_VERSION, &[0; 32]);
+    let blank = greeting(Version::OURS.0, &[0; 32]);
     proptest!(|(plausible in 0..=blank.len(), rest in vec(any::<u8>(), 0..200))| {
         let words = [&blank[..plausible], &rest].concat();
         prop_assert!(blank.starts_with(&server.answer_to(&words)));

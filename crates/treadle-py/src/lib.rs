@@ -66,6 +66,9 @@ mod _native {
 
     use pyo3::prelude::*;
 
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+
     /// Removes the `__all__` that PyO3 makes. Nothing imports `*` from this module, and the stub would have to repeat
     /// it.
     #[pymodule_init]

@@ -21,6 +21,8 @@ from treadle._runtime_env.job_setup import CodePackage
 from treadle.exceptions import RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
+# A `working_dir` leaves out folders with these names, even if they have no pyvenv.cfg, as Conda's do not.
+_VIRTUAL_ENVS = (".venv/", "venv/")
 
 
 class PackedArchive(NamedTuple):
@@ -39,7 +41,7 @@ def pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
     excludes, packed = runtime_env.get("excludes") or (), []
     if (working_dir := runtime_env.get("working_dir")) is not None:
         path = _locate("working_dir", working_dir)
-        packed.append(PackedArchive(path, True, archives.pack(path, under="", excludes=excludes)))
+        packed.append(PackedArchive(path, True, archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])))
     for module in runtime_env.get("py_modules") or ():
         path = _locate("py_modules", _path_of(module) if isinstance(module, ModuleType) else module)
         packed.append(PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes)))

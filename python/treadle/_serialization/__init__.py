@@ -8,5 +8,6 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `pickling` | Pickles values and function definitions with cloudpickle, and holds the registered serializers. |
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
 | `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
+| `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `errors` | Pickles a task's exception, and builds the exception that `get` raises for any failed object. |
 """

@@ -1,8 +1,9 @@
 """Pickles the values that the extension has no faster encoding for.
 
-The result is what cloudpickle would write, except for tables and where a serializer is registered. A task may return
-thousands of small values, so picklers are reused, and the common case (an instance of an importable class) is decided
-here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its buffers.
+The result is what cloudpickle would write, except for tables, for code and where a serializer is registered. A task
+may return thousands of small values, so picklers are reused, and the common case (an instance of an importable class)
+is decided here, before cloudpickle's slower checks. The extension collects the refs inside a value, and lays out its
+buffers.
 """
 
 from __future__ import annotations
@@ -11,13 +12,13 @@ import copyreg
 import pickle
 import sys
 from collections.abc import Callable
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 
 import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import tables
+from treadle._serialization import code, tables
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -107,6 +108,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return NotImplemented
             if (reduced := super().reducer_override(obj)) is not NotImplemented:
                 return reduced
+        if kind is CodeType:
+            return code.reduce_code(obj)
         if reducer := serializers.get(kind) or _CLOUDPICKLE_REDUCERS.get(kind):
             self._kinds.add(kind)
             return reducer(obj)
@@ -153,6 +156,8 @@ class DefinitionPickler(_Pickler):
         return pickled
 
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is CodeType:
+            return code.reduce_code_with_source(obj)
         reduced = super().reducer_override(obj)
         if type(obj) is ModuleType:
             self.modules.add(obj.__name__)

@@ -17,6 +17,7 @@ from treadle import _native, _options
 from treadle._options import checks
 from treadle._runtime_env.job_setup import JobSetup
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
+from treadle.job_config import JobConfig
 
 if TYPE_CHECKING:
     from treadle._daemon import Node
@@ -32,7 +33,6 @@ _UNSUPPORTED = {
     "dashboard_host",
     "dashboard_port",
     "include_dashboard",
-    "job_config",
     "labels",
     "local_mode",
     "logging_config",
@@ -96,6 +96,7 @@ def init(
     object_store_memory: float | None = None,
     namespace: str | None = None,
     runtime_env: Mapping[str, Any] | None = None,
+    job_config: JobConfig | None = None,
     key_file: str | os.PathLike[str] | None = None,
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
@@ -113,8 +114,12 @@ def init(
     """
     _check_ray_keywords(ray_keywords)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory)
+    job_config = job_config or JobConfig()
+    if not isinstance(job_config, JobConfig):
+        raise TypeError(f"job_config must be a JobConfig, not {type(job_config).__name__}.")
+    namespace = job_config.ray_namespace if namespace is None else namespace
     _options.checked("actor", {"namespace": namespace})
-    runtime_env = runtime_env or {}
+    runtime_env = runtime_env or job_config.runtime_env
     checks.runtime_env("runtime_env", runtime_env)
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
@@ -123,6 +128,7 @@ def init(
             packed = _pack(runtime_env)
             env_vars = dict(runtime_env.get("env_vars") or {})
             setup = JobSetup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
+            setup.module_path[:0] = map(os.path.abspath, job_config.code_search_path)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
             _begin_job(setup, packed)

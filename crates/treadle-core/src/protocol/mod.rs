@@ -20,5 +20,5 @@ pub mod time;
 pub mod timing;
 pub mod wire;
 
-/// The handshake refuses a peer that has another version.
-pub const PROTOCOL_VERSION: u32 = 9;
+/// Raise this whenever the encoding of a message changes. The handshake refuses a peer that has another version.
+pub const PROTOCOL_VERSION: u32 = 10;

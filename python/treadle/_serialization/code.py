@@ -1,0 +1,42 @@
+"""Pickles code objects so that a traceback or a profile in a worker names the right file, and can quote its lines.
+
+Cloudpickle 3.1.3 replaces each code object's file name with a placeholder. A worker also lacks the source of a
+notebook's cells, and that of any script which is only on the driver's machine.
+"""
+
+from __future__ import annotations
+
+import linecache
+import os
+from collections.abc import Callable
+from types import CodeType
+from typing import Any
+
+import cloudpickle
+
+_PLACEHOLDER = "<dynamic-code>"
+
+
+def reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
+    """Returns what cloudpickle's reducer returns, but with the code's real file name."""
+    constructor, fields = cloudpickle.Pickler.dispatch_table[CodeType](code)
+    return constructor, tuple(code.co_filename if field == _PLACEHOLDER else field for field in fields)
+
+
+def reduce_code_with_source(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
+    """Like `reduce_code`, and also sends the lines of source that the code was compiled from."""
+    last = max((number for _, _, number in code.co_lines() if number is not None), default=0)
+    lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : last]
+    return _restore_with_source, (reduce_code(code)[1], lines)
+
+
+def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
+    code = CodeType(*fields)
+    name, start = code.co_filename, code.co_firstlineno - 1
+    if lines and not os.path.exists(name):
+        known = linecache.getlines(name)
+        known = known + ["\n"] * (start - len(known))
+        known[start : start + len(lines)] = lines
+        # `linecache` never checks an entry against the disk if the entry has no modification time.
+        linecache.cache[name] = (0, None, known, name)
+    return code
