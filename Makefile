@@ -73,7 +73,7 @@ check-libraries: build
 	.venv-libraries/bin/pytest check/libraries
 
 check-wheel: build
-	TREADLE_PROFILE=$(PROFILE) $(BIN)/pytest check/wheel
+	TREADLE_PROFILE=$(PROFILE) PYTHONPATH=tests $(BIN)/pytest check/wheel
 
 check-versions: build
 	rm -rf target/older && mkdir -p target/older

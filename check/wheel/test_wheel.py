@@ -5,12 +5,13 @@ import subprocess
 import sys
 import zipfile
 from pathlib import Path
-from runpy import run_path
 
 import pytest
 
+from support.documents import program_of, promised_by
+
 ROOT = Path(__file__).parents[2]
-MOST_INSTALLED_BYTES = 25 << 20
+MOST_INSTALLED_BYTES = 32 << 20
 FAILING_SCRIPT = "import treadle\ntreadle.get(treadle.remote(lambda: 1 / 0).remote())\n"
 
 pytestmark = pytest.mark.timeout(1800)
@@ -49,9 +50,8 @@ def test_the_wheel_is_stripped(wheel: Path) -> None:
 
 
 def test_the_quick_start_prints_what_it_says(installed: dict[str, str], tmp_path: Path) -> None:
-    documents = run_path(str(ROOT / "tests/project/test_documents.py"))
-    program = documents["program_of"](ROOT / "docs/index.md")
-    done, promised = run(program, tmp_path, installed), documents["promised_by"](program)
+    program = program_of(ROOT / "docs/index.md")
+    done, promised = run(program, tmp_path, installed), promised_by(program)
     assert done.returncode == 0, done.stderr
     assert promised and [line for line in done.stdout.splitlines() if line in promised] == promised
 

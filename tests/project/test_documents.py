@@ -13,25 +13,11 @@ from pathlib import Path
 import pytest
 
 import treadle
+from support.documents import program_of, promised_by
 
 pytestmark = pytest.mark.treadle_only("these are Treadle's documents")
 
 ROOT = Path(__file__).parents[2]
-BLOCK = re.compile(r"^(?:<!-- (run|not run)[^\n]*-->\n)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
-
-
-def program_of(page):
-    steps = []
-    for remark, language, code in BLOCK.findall(page.read_text()):
-        if language == "python" and remark != "not run":
-            steps.append(code)
-        elif remark == "run":
-            steps.append(f"import subprocess\nsubprocess.run(['sh', '-ec', {code!r}], check=True)\n")
-    return "\n".join(steps)
-
-
-def promised_by(program):
-    return re.findall(r"^\s*print\(.*\)  # (.*)$", program, re.MULTILINE)
 
 
 def output_of(script, folder):
