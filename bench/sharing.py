@@ -1,4 +1,4 @@
-"""Several shuffles at once on this machine's nodes, with every answer checked.
+"""Times several shuffles at once on this machine's nodes, and checks every answer.
 
     python bench/sharing.py equal        ten equal jobs that start together, on one cluster of 100 nodes
     python bench/sharing.py separate     the same jobs, each on a cluster of ten nodes of its own
@@ -55,7 +55,7 @@ class Job:
 
 @contextlib.contextmanager
 def cluster(nodes: int, args: argparse.Namespace) -> Iterator[tuple[str, str]]:
-    """Gives its address and its state folder. A node's store is the same size however the nodes are grouped."""
+    """Yields a cluster's address and state folder. A node's store is the same size however the nodes are grouped."""
     store = f"--object-store-memory={local.fields('/proc/meminfo', 'MemTotal') // 2 // args.nodes}"
     with local.cluster(nodes, store) as address:
         yield address, os.environ["TREADLE_HOME"]

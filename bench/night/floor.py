@@ -1,8 +1,8 @@
-"""The parts of the main job's floor on a cluster. None uses the runtime.
+"""Measures the main job's unavoidable costs on a cluster, without using the runtime.
 
     python floor.py refs                                          on the driver's host
-    python floor.py exchange --start TIME --me N --hosts A B C    on every host, N being its place in the list
-    python floor.py grid_exchange ...                             likewise
+    python floor.py exchange --start TIME --me N --hosts A B C    on every host, where N is its index in the list
+    python floor.py grid_exchange ...                             on every host, with the same options
 
 `refs` makes a bare Python object for each piece, and transposes them. `exchange` moves the job's bytes from every host
 to every other, over plain TCP connections that were opened before the agreed time. `grid_exchange` moves them twice,
@@ -65,13 +65,13 @@ def receive(link: socket.socket, space: memoryview) -> int:
 
 
 def row_and_column(me: int, hosts: int) -> list[range]:
-    """In the squarest grid that the hosts fill."""
+    """Returns this host's row and column in the squarest grid that the hosts fill exactly."""
     width = max(it for it in range(1, math.isqrt(hosts) + 1) if hosts % it == 0)
     return [range(me - me % width, me - me % width + width), range(me % width, hosts, width)]
 
 
 def exchange(args: argparse.Namespace, hops: list[range]) -> None:
-    """In each hop, this host shares out its part of the job's bytes among a group that it is in."""
+    """Runs the timed rounds. In each hop, this host divides its part of the job's bytes among one group of hosts."""
     peers = {peer for group in hops for peer in group} - {args.me}
     links = connect(args.hosts, args.me, peers, args.port, by=args.start)
     part, working = args.size**2 * args.mean_bytes // len(args.hosts), set(links.values())

@@ -1,8 +1,8 @@
-"""What a node costs as the cluster grows, on this one machine. Prints a line of JSON for each size.
+"""Measures what a node costs as a cluster on this machine grows. It prints a line of JSON for each size.
 
     unshare --user --map-root-user --net sh -c 'ip link set lo up; python growth.py 10 100 1000'
 
-Traffic and connections are those of the whole network namespace, so give it one of its own, as above.
+Traffic and connections are those of the whole network namespace, so run this in a new one, as above.
 """
 
 import argparse
@@ -41,7 +41,7 @@ def connection_ends() -> int:
 
 
 def cpu_s(pid: int) -> float:
-    return time.clock_gettime(~pid << 3 | 2)  # What clock_getcpuclockid gives; /proc counts only whole ticks.
+    return time.clock_gettime(~pid << 3 | 2)  # This is clock_getcpuclockid's id. /proc counts only whole ticks.
 
 
 def idle_costs(pids: list[int]) -> dict:

@@ -1,10 +1,10 @@
-"""One side of a cut through the cluster. Run it in each half; cut at the agreed time, and heal --seconds later.
+"""Checks one side of a partition. Run it in each half, partition at the agreed time, and heal --seconds later.
 
     python halves.py --start TIME --seconds 60 --address HOST:PORT
 
-Beforehand it has every node make two values: one that lineage can make again, and one that it cannot. During the cut
-each must give its exact bytes or an error. After the heal every node must run a task again, under the identity that it
-had, and every value must be there.
+Beforehand, every node makes two values: one that can be recomputed, and one that cannot. During the partition, each
+value must give its exact bytes or an error. After the heal, every node must run a task again under its old identity,
+and every value must be readable.
 """
 
 import os
@@ -19,9 +19,9 @@ import treadle
 from treadle.exceptions import GetTimeoutError, RayError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-# Too large to travel to the owner with the seal.
+# A value of this size stays in the stores, and is not sent inline to its owner.
 VALUE_BYTES = 1 << 18
-# How long after the agreed time the cut is sure to be in place. Figures count from the agreed time.
+# The partition is certainly in place this long after the agreed time. Figures count from the agreed time.
 LEEWAY_S = 3
 PATIENCE_S = 55
 

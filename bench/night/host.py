@@ -2,7 +2,7 @@
 
     python host.py --start TIME --seconds 60 [--metrics URL ...]
 
-One machine that read hundreds of nodes' metrics each second would itself be the slowest of them.
+Each host watches itself, because one machine that scraped hundreds of nodes each second would become the slowest.
 """
 
 import math
@@ -49,7 +49,7 @@ def idle_s() -> float:
 
 
 def stolen_s() -> float:
-    """How long a virtual machine has been kept waiting for its cores."""
+    """Returns how long this virtual machine has been kept waiting for its cores."""
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
@@ -69,7 +69,7 @@ def slow_heartbeats(rounds: Rounds, latency: Latency = ROUND_TRIP) -> int:
 
 
 def troubled_seconds(rounds: Rounds) -> list[int]:
-    """Hosts that list the same second were probably slow to each other."""
+    """Returns the seconds with slow or missed heartbeats. Hosts that share one were probably slow to each other."""
     troubled = (pair for pair in map(list, pairwise(rounds)) if slow_heartbeats(pair) or growth(pair, MISSED))
     return [round(ended - rounds[0][0]) for _, (ended, _) in troubled][:MOST_MOMENTS]
 

@@ -1,8 +1,8 @@
-"""Runs the main job once for each seed, from the agreed time. Any further options are shuffle.py's.
+"""Runs the main job once for each seed, from the agreed time. Further options are passed to shuffle.py.
 
     python jobs.py --start TIME --seeds 1 2 3 --address HOST:PORT [--size 5000] [--form puts] [--runtime ray]
 
-The answers are not checked here, where that would take minutes: summary.py checks their digests.
+Checking the answers on a small host would take minutes, so summary.py checks their digests afterwards.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""One host of the night: starting its nodes, and the harm that it can do to itself. Cuts need root and `nft`."""
+"""Starts one host's nodes, and injects the faults that a host can inflict on itself. Partitions need root and `nft`."""
 
 import json
 import os
@@ -18,7 +18,8 @@ from throttle import slowed
 
 FIRST_PORT, FIRST_HTTP_PORT, LAST_PORT = 7400, 7450, 7499
 TRIES_TO_JOIN = 12
-# Only what comes in is dropped, since a sender is told of its own firewall. So both sides of a cut must make it.
+# Only incoming packets are dropped, because a sender gets an error from its own firewall. Both sides of a partition
+# must therefore install these rules.
 CUT = """
 table ip night {{
     set others {{ type ipv4_addr; elements = {{ {others} }}; }}
@@ -75,10 +76,10 @@ class Machine:
     def kill_nodes(self) -> None:
         for pid in self.pids:
             os.kill(pid, signal.SIGKILL)
-        subprocess.run(["treadle", "down"], stdout=subprocess.DEVNULL, check=True)  # Clears away what they left.
+        subprocess.run(["treadle", "down"], stdout=subprocess.DEVNULL, check=True)  # This deletes their files.
 
     def cut(self, side: Iterable[int]) -> None:
-        """Parts the hosts of `side` from the rest."""
+        """Partitions the hosts of `side` from the rest."""
         side = set(side)
         others = (host for nth, host in enumerate(self.hosts) if (nth in side) != (self.me in side))
         rules = CUT.format(others=", ".join(map(socket.gethostbyname, others)), ports=f"{FIRST_PORT}-{LAST_PORT}")

@@ -1,4 +1,4 @@
-"""Opening one plain TCP connection between each pair of hosts that wants one, without a rush."""
+"""Opens one plain TCP connection between each pair of hosts that needs one, spreading the dials over time."""
 
 import asyncio
 import contextlib
@@ -8,15 +8,15 @@ import time
 PLACE_BYTES = 4
 PATIENCE_S = 4
 PAUSE_S = 0.5
-# First tries are spread over this share of the time. The rest is for second ones.
+# First tries are spread over this share of the time, and the rest is left for retries.
 FIRST_TRIES = 0.6
 
 Links = dict[int, socket.socket]
 
 
 def connect(hosts: list[str], me: int, peers: set[int], port: int, by: float) -> Links:
-    """Returns those that stand shortly before the Unix time `by`, each under its peer's place among the hosts."""
-    # Everyone dials the nearest ahead of it first, so no host is called by many at once.
+    """Returns the connections that are open shortly before the Unix time `by`, keyed by the peer's index."""
+    # Each host dials the hosts after it in the list in order, so that no host is dialled by many at once.
     ahead = {peer: (peer - me) % len(hosts) for peer in peers}
     to_dial = sorted((it for it in peers if (ahead[it], me) < (len(hosts) - ahead[it], it)), key=ahead.get)
     links, seconds = {}, by - time.time() - PAUSE_S

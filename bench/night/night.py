@@ -1,10 +1,10 @@
-"""This host's part in the night. Every host runs the same command but for --me, and keeps to the same timetable.
+"""Runs this host's part of the night. Every host runs the same command except for --me, on the same timetable.
 
     python night.py --hosts A B C --me N --key-file FILE --out FOLDER up
     python night.py --hosts A B C --me N --key-file FILE --out FOLDER --start TIME headline cut many=150
 
 Each run has a fixed number of seconds, which NAME=SECONDS changes, so that the hosts need not talk to each other. Its
-lines go to FOLDER/NAME.jsonl. Jobs start from the first hosts, and harm comes to the last. `up` starts the nodes at
+lines go to FOLDER/NAME.jsonl. Jobs start from the first hosts, and faults hit the last. `up` starts the nodes at
 once, and `down` ends them after the last run.
 """
 
@@ -24,12 +24,12 @@ from timetable import BENCH, parser, record, sleep_until
 
 import treadle
 
-# Programs are started this long before their run, and all that it started has ended this long before the next.
+# Programs are started this long before their run, and must have ended this long before the next run's programs start.
 LEAD_S = 3
 ANALYSTS = 40
 JOIN_PATIENCE_S = 150
 OUTAGE_S = 10
-# Harm that is to outlast the jobs ends this long before their run does, so that the next run has every host.
+# A fault that outlasts the jobs ends this long before their run does, so that the next run has every host.
 REJOIN_S = 5
 HALVES_APART_S = 60
 MIXED_SIZES = [1.0, 0.7, 0.5, 0.35, 0.2]
@@ -77,7 +77,7 @@ class Run:
         self.machine.heal()
 
     def lose(self, victims: range, silent_for: float, down_for: float) -> None:
-        """The victims' nodes end without a word to anyone, and later new ones take their place."""
+        """Kills the victims' nodes behind a partition, so that no peer is told, and later starts new nodes there."""
         self.machine.cut(victims)
         if self.machine.me in victims:
             time.sleep(0.2)  # The others' firewalls must be up, or they would hear its links close.
@@ -90,7 +90,7 @@ class Run:
             self.machine.start_nodes()
 
     def job_in_trouble(self) -> float:
-        """A job to compare with, and then another. Returns in the middle of that, with how long harm may last."""
+        """Starts a baseline job and then a second job. Returns during the second, with how long a fault may last."""
         self.jobs()
         self.jobs(after=self.seconds * 0.3)
         self.at(self.seconds * 0.3 + self.args.mid_job)
@@ -98,7 +98,7 @@ class Run:
 
 
 def floor(run: Run, *exchanges: tuple[str, float, float]) -> None:
-    """Each exchange has a start, and a time for each round. They are stretched to fill the run."""
+    """Runs floor.py. Each exchange has a start and a time for each round, which are scaled to fill the run."""
     _, last_start, last_gap = exchanges[-1]
     machine, step = run.machine, run.seconds / (last_start + ROUNDS * last_gap)
     if machine.me == 0:

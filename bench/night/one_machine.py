@@ -1,4 +1,4 @@
-"""The night on this machine: each host is a network namespace that is pinned to a core of its own. It needs root.
+"""Runs the night on this machine, as root. Each host is a network namespace that is pinned to a core of its own.
 
     python one_machine.py --hosts 10 --out FOLDER -- --jobs 1 --peak 5 troubled=40 death
 

@@ -7,7 +7,7 @@ from matplotlib import pyplot
 
 RESULTS = Path(__file__).parent / "results"
 SOURCES = {"processes on one machine": "growth.jsonl", "simulated": "growth-simulated.jsonl"}
-# Each panel's figure in each source, where that source has it.
+# For each panel, the name of its figure in each source, or None if that source does not have it.
 PANELS = {
     "Idle bytes a second from a node\n(simulated: frames only, no headers or heartbeats)": (
         "idle_bytes_a_second",

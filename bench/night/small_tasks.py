@@ -1,4 +1,4 @@
-"""One of neighbours.py's analysts, on a host of its own, from the agreed time until the time is up or it gets SIGTERM.
+"""Runs one of neighbours.py's analysts on this host, from the agreed time until the time is up or it gets SIGTERM.
 
     python small_tasks.py --start TIME --seconds 60 --address HOST:PORT
 
@@ -19,7 +19,7 @@ import neighbours
 
 
 def note_when_due(timed: list[tuple[float, float]]) -> None:
-    """The analyst tells only how long each task took. To know which ran beside a job, we listen in on its collector."""
+    """Wraps the analyst's collector to record when each task was due, which neighbours.py does not report."""
     collect, epoch = neighbours.collect, time.time() - time.monotonic()
 
     def collect_and_note(ray, ref, number, due, _latencies) -> None:

@@ -1,4 +1,4 @@
-"""Checks the answers of one run and sums it up, from the lines that its programs printed on all the hosts.
+"""Checks the answers of one run and summarises it, from the lines that its programs printed on all the hosts.
 
     python summary.py FILE ...
 
@@ -54,7 +54,7 @@ def of_small_tasks(lines: list[dict]) -> dict:
 
 
 def of_small_tasks_beside(lines: list[dict], jobs: list[dict]) -> dict:
-    """Only those that were due while a job ran, so that the quiet after it does not flatter them."""
+    """Summarises only the small tasks that were due while a job ran, so that idle time does not flatter the result."""
     timed = [(it["start"] + due, ms) for it in lines for due, ms in zip(it["due_s"], it["ms"], strict=True)]
     beside = [ms for due, ms in timed if any(job["launched"] <= due <= job["exited"] for job in jobs)]
     sent_until = min(it["start"] + max(it["due_s"]) for it in lines)

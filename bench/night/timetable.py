@@ -1,4 +1,4 @@
-"""What the night's programs share: an agreed start, and results as lines of JSON."""
+"""The code that the night's programs share: an agreed start time, and results as lines of JSON."""
 
 import argparse
 import json
@@ -21,6 +21,6 @@ def sleep_until(moment: float) -> None:
 
 
 def record(kind: str, **figures: object) -> None:
-    """In one write, so that programs can share a file."""
+    """Prints one line of results in a single write, so that several programs can share a file."""
     sys.stdout.write(json.dumps({"kind": kind, "host": socket.gethostname(), **figures}) + "\n")
     sys.stdout.flush()
