@@ -7,6 +7,7 @@ nav:
   - Working on a cluster: working.md
   - Data frames: dataframes.md
   - Running a cluster: cluster.md
+  - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
   - Known bugs: known-bugs.md
   - Coming from Ray: ray.md
