@@ -1,33 +1,51 @@
-//! A node's part in a roll call (`owner/borrowing/grace`): to say who else must answer.
+//! A node's part in a borrow barrier: it tells the owner that runs the barrier which other endpoints must answer.
+//!
+//! An owner runs a barrier before it releases what a dead borrower had, to show that nobody still has a borrow to
+//! register. The node keeps no state for a barrier, and leaves retrying to the owner.
 
-use super::Node;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
-use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{NodeToOwner, RequestId};
+use crate::protocol::member::MemberStatus;
 
-impl Node {
-    /// A ref may be on its way to or from a node that is out of touch, so while there is one the call goes unanswered.
-    pub(super) fn on_list_barrier_participants(&mut self, caller: OwnerId, id: RequestId, job: JobId, first: bool) {
-        let counts = |&node: &NodeId| {
-            !self.transport.is_dead(node.into()) && self.membership.status(node) != MemberStatus::Expired
-        };
-        let others = self
-            .membership
-            .member_states()
-            .map(|member_state| member_state.member.id)
-            .filter(|&node| node != self.me.id);
-        let others: Vec<NodeId> = others.filter(counts).collect();
-        let is_in_touch = |&node: &NodeId| {
-            self.membership.status(node) != MemberStatus::Silent && self.health(node.into()) == Health::Healthy
-        };
-        if !others.iter().all(is_in_touch) {
-            return;
-        }
-        let workers = self.workers.all.iter().filter(|(_, worker)| worker.job == job && worker.attached);
-        let mut endpoints: Vec<Endpoint> = workers.map(|(&id, _)| id.into()).collect();
-        if first {
-            endpoints.extend(others.into_iter().map(Endpoint::Node).chain([job.driver.into()]));
-        }
-        self.tell_owner(caller, NodeToOwner::BarrierParticipants { id, endpoints });
+/// Lists the job's workers on this node. The first node that an owner asks also lists the other nodes and the driver.
+///
+/// Returns `None` while any member is unreachable, because a ref may be on its way to or from that member.
+pub(super) fn participants(
+    ctx: &Context,
+    peers: &Peers,
+    job: JobId,
+    workers: impl Iterator<Item = OwnerId>,
+    is_first: bool,
+) -> Option<Vec<Endpoint>> {
+    let is_another_member =
+        |&node: &NodeId| node != ctx.me() && !ctx.is_dead(node) && peers.status(node) != MemberStatus::Expired;
+    let others: Vec<NodeId> =
+        peers.membership().member_states().map(|state| state.member.id).filter(is_another_member).collect();
+    if others.iter().any(|&node| peers.status(node) == MemberStatus::Silent || !peers.is_healthy(ctx, node)) {
+        return None;
+    }
+    let mut participants: Vec<Endpoint> = workers.map(Endpoint::Owner).collect();
+    if is_first {
+        participants.extend(others.into_iter().map(Endpoint::Node).chain([job.driver.into()]));
+    }
+    Some(participants)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+    use crate::node::testing::{cluster_with, driver, node};
+
+    #[test]
+    fn a_barrier_waits_for_a_suspect_member_but_not_for_a_dead_one() {
+        let ((mut ctx, mut cluster), job) = (cluster_with([node(1), node(2)]), JobId { driver: driver() });
+        cluster.on_connection_refused(&ctx, node(2));
+        assert_eq!(participants(&ctx, cluster.peers(), job, iter::empty(), true), None);
+        cluster.publish_death(&mut ctx, node(2));
+        let expected = vec![node(1).into(), driver().into()];
+        assert_eq!(participants(&ctx, cluster.peers(), job, iter::empty(), true), Some(expected));
     }
 }

@@ -1,43 +1,48 @@
-//! Byte credit: it bounds the memory that a node spends on data that it loads from disk or relays for others.
+//! Byte credit, which bounds the memory that a node spends on data that it loads from disk or proxies for other nodes.
 //!
-//! Work waits here until its bytes are granted. A grant is returned when its consumer has acknowledged the data, since
-//! the transport keeps the data in memory until then. The credit guarantees three things:
+//! An item of work waits here until its bytes are granted. A grant is returned when its consumer has acknowledged the
+//! data, because the transport keeps the data in memory until then. The credit guarantees three things:
 //!
 //! - The bytes that answering consumers hold exceed the limit by at most one item. So an item that is larger than the
-//!   whole limit is granted, and nothing else is until it has been returned.
-//! - Consumers take turns, and each has only a share of the limit, so a slow one does not stop the others. What a silent
-//!   consumer holds is not counted against the others, and it is granted nothing more until it answers.
-//! - Small items have a credit of their own, and never wait for large ones.
+//!   whole limit is granted, and no other item is granted until that one has been returned.
+//! - Consumers take turns, and each gets only a share of the limit, so a slow consumer does not stop the others. The
+//!   bytes that a silent consumer holds do not count against the others, and that consumer is granted nothing more
+//!   until it answers.
+//! - Small items have a pool of their own, and never wait for large items.
 //!
-//! It cannot deadlock as long as no work waits for a second grant from the same credit while it holds one. That is why
-//! relaying, which waits for another node's disk, does not share a credit with loading.
+//! The credit cannot deadlock as long as no work waits for a second grant from the same credit while it holds one. That
+//! is why proxying, which waits for another node's disk, does not share a credit with loading.
 
 use std::collections::VecDeque;
 
 use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
 use crate::protocol::ids::Endpoint;
+use crate::protocol::member::Health;
 use crate::transport::{Receipt, Transport};
 
-/// The limit for large items. With the limit for small ones and one item of overshoot, it leaves about half of the 128 MiB
-/// that a node may use beside its store for everything else.
+/// The limit for large items. Together with the limit for small items and one item of overshoot, it leaves about half
+/// of the 128 MiB that a node may use beside its store for everything else.
 const LARGE_LIMIT_BYTES: u64 = 48 << 20;
 const SMALL_LIMIT_BYTES: u64 = 12 << 20;
 const SMALL_ITEM_BYTES: u64 = 256 << 10;
 /// One consumer may hold this fraction of a limit, or one item if that is more.
 const SHARES: u64 = 6;
 
-/// Whom the bytes are for.
+/// Says whom the bytes are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Consumer {
     /// Another node, or one of this node's processes.
     Reader(Endpoint),
-    /// Data that stays in the node for now and is bounded by other means, such as the inputs of a task with no worker yet.
+    /// Data that stays in the node for now and is bounded by other means, such as the inputs of a task with no worker
+    /// yet.
     Staging,
     /// Repair and compaction, which bound what they keep themselves.
     Maintenance,
 }
 
-/// Bytes that have been granted. Return it with [`ByteCredit::release`] or [`ByteCredit::release_on_delivery`].
+/// Bytes that have been granted. Return the grant with [`ByteCredit::release`] or [`ByteCredit::release_on_delivery`].
 #[derive(Debug)]
 #[must_use]
 pub(crate) struct Grant {
@@ -56,10 +61,10 @@ pub(crate) struct ByteCredit<T> {
 #[derive(Debug)]
 struct Pool<T> {
     limit: u64,
-    /// The sum of what the consumers that are not silent hold.
+    /// The total bytes that are held by consumers that are not silent.
     held: u64,
     accounts: Map<Consumer, Account<T>>,
-    /// The consumers that have items waiting, the next to be served first.
+    /// The consumers that have items waiting, in the order in which they will be served.
     turns: VecDeque<Consumer>,
 }
 
@@ -89,7 +94,7 @@ impl<T> ByteCredit<T> {
         account.waiting.push_back((bytes, item));
     }
 
-    /// The next item that may start now.
+    /// Returns the next item that may start now.
     pub fn grant_next(&mut self) -> Option<(Grant, T)> {
         self.small.grant_next().or_else(|| self.large.grant_next())
     }
@@ -104,7 +109,8 @@ impl<T> ByteCredit<T> {
         }
     }
 
-    /// Releases the grant once its consumer has acknowledged all that will have been sent to it by the next `settle`.
+    /// Releases the grant once its consumer has acknowledged everything that has been sent to the consumer by the next
+    /// `settle`.
     pub fn release_on_delivery(&mut self, grant: Grant) {
         self.undelivered.push((grant, None));
     }
@@ -123,13 +129,46 @@ impl<T> ByteCredit<T> {
         }
     }
 
-    /// The parties that hold credit or wait for it.
-    pub fn readers(&self) -> impl Iterator<Item = Endpoint> {
+    pub fn has_grants_to_settle(&self) -> bool {
+        self.undelivered.last().is_some_and(|(_, receipt)| receipt.is_none())
+    }
+
+    /// Keeps the readers that have fallen silent from using up the credit of the other readers. Call it at each tick.
+    pub fn review_readers(&mut self, ctx: &Context, peers: &mut Peers) {
+        for reader in self.readers().collect::<Vec<_>>() {
+            // A dead reader's credit comes back at once, so its queue is left to drain.
+            let is_silent = matches!(peers.health(ctx, reader), Health::Suspect | Health::GivenUp);
+            peers.watch(ctx, reader);
+            self.set_silent(reader, is_silent);
+            // Other processes may be waiting for the same pieces as a silent process, so its items must still be
+            // loaded. Its reads pause by themselves.
+            if is_silent && matches!(reader, Endpoint::Owner(_)) {
+                self.reassign_waiting(Consumer::Reader(reader), Consumer::Staging);
+            }
+        }
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &T> {
+        let accounts = self.small.accounts.values().chain(self.large.accounts.values());
+        accounts.flat_map(|account| &account.waiting).map(|(_, item)| item)
+    }
+
+    /// `in_use` are the grants that the caller holds. A grant that was dropped without being released would leak
+    /// credit.
+    pub fn check_invariants<'g>(&'g self, in_use: impl Iterator<Item = &'g Grant>) {
+        let granted: u64 = in_use.chain(self.undelivered.iter().map(|(grant, _)| grant)).map(|grant| grant.bytes).sum();
+        let held: u64 = self.small.accounts.values().chain(self.large.accounts.values()).map(|it| it.held).sum();
+        assert_eq!(granted, held, "byte credit has leaked");
+        self.small.check_invariants();
+        self.large.check_invariants();
+    }
+
+    fn readers(&self) -> impl Iterator<Item = Endpoint> {
         let consumers = self.small.accounts.keys().chain(self.large.accounts.keys());
         consumers.filter_map(|consumer| if let Consumer::Reader(endpoint) = consumer { Some(*endpoint) } else { None })
     }
 
-    pub fn set_silent(&mut self, reader: Endpoint, is_silent: bool) {
+    fn set_silent(&mut self, reader: Endpoint, is_silent: bool) {
         for pool in [&mut self.small, &mut self.large] {
             let account = pool.accounts.get_mut(&Consumer::Reader(reader));
             if let Some(account) = account.filter(|account| account.is_silent != is_silent) {
@@ -139,8 +178,8 @@ impl<T> ByteCredit<T> {
         }
     }
 
-    /// Moves the items that wait for one consumer to the queue of another.
-    pub fn reassign_waiting(&mut self, from: Consumer, to: Consumer) {
+    /// Moves the items that wait for one consumer to the queue of another consumer.
+    fn reassign_waiting(&mut self, from: Consumer, to: Consumer) {
         let mut moved = Vec::new();
         for pool in [&mut self.small, &mut self.large] {
             pool.turns.retain(|&consumer| consumer != from);
@@ -187,7 +226,18 @@ impl<T> Pool<T> {
         Some((Grant { consumer, bytes }, item))
     }
 
-    /// The second half of the limit is kept for consumers that hold nothing, so that it takes many slow ones to use it up.
+    fn check_invariants(&self) {
+        let held: u64 = self.accounts.values().filter(|account| !account.is_silent).map(|account| account.held).sum();
+        assert_eq!(self.held, held, "a credit pool has miscounted its grants");
+        for (consumer, account) in &self.accounts {
+            let turns = self.turns.iter().filter(|&turn| turn == consumer).count();
+            assert_eq!(turns, usize::from(!account.waiting.is_empty()), "a consumer's turn does not match its queue");
+            assert!(account.held > 0 || turns > 0, "an unused credit account is kept: for {consumer:?}");
+        }
+    }
+
+    /// The second half of the limit is kept for consumers that hold nothing, so that it takes many slow consumers to
+    /// use up the limit.
     fn may_take_more(&self, account: &Account<T>) -> bool {
         let is_within_share = account.held + account.waiting[0].0 <= self.limit / SHARES;
         !account.is_silent && (account.held == 0 || (is_within_share && self.held < self.limit / 2))
@@ -209,7 +259,7 @@ mod tests {
         NodeId::from_bits(number).into()
     }
 
-    /// Each of these readers asks for a hundred items, which are named after it.
+    /// Each reader asks for a hundred items, and each item is the number of its reader.
     fn asked_by(readers: u64) -> ByteCredit<u64> {
         let mut credit = ByteCredit::default();
         for number in 0..readers {

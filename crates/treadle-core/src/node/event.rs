@@ -1,4 +1,4 @@
-//! What goes into a node, and what comes out.
+//! What the shell gives a node, and what the node asks the shell to do.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,84 +15,94 @@ use crate::protocol::wire::Blob;
 
 #[derive(Debug)]
 pub enum Event {
-    /// `link` is who is at the other end of the link, not who wrote the frame.
+    /// `link` is the endpoint at the other end of the link, which need not be the endpoint that wrote the frame.
     Frame { link: Endpoint, frame: Frame },
-    /// A handshake with this node succeeded, in either direction.
+    /// A handshake with this member succeeded, whichever side dialled.
     HandshakeCompleted(Arc<Member>),
-    /// The node at the address that we were told to join through is this one.
+    /// This member answered at the address through which the node was told to join.
     JoinThrough(Arc<Member>),
-    /// Nothing listens at this node's address. A firewall can say that too, so it is no proof of death.
+    /// Nothing listens at that node's address. A firewall can also refuse a connection, so this is no proof of death.
     Refused(NodeId),
-    /// Another node answers at its address, or nothing does and the address is loopback.
+    /// A different node answers at that node's address, or the address is loopback and nothing answers there.
     ProvedDead(NodeId),
-    /// A node called our address, but wanted another node, and no link was made.
+    /// A node dialled this node's address but wanted a different node, so no link was made.
     MisdirectedDial { caller: Arc<Member>, wanted: NodeId },
     /// These nodes answered a heartbeat after these round trips, and their core loops are making progress.
     Heartbeats(Vec<(NodeId, Duration)>),
-    /// A heartbeat from this node carried a notice.
+    /// A heartbeat from that node carried a stall notice.
     StallNotice(NodeId, StallNotice),
-    /// How our link to a node has fared. Every bad sample is reported, and good ones while a test transfer is under way.
+    /// The shell has sampled the link to a node. It reports every bad sample, and reports good samples while a test
+    /// transfer is under way.
     LinkSample { node: NodeId, lane: Lane, sample: LinkSample },
     /// A speed test has ended. `burned` is the CPU time that the test itself used.
     SpeedMeasured { speed: Speed, burned: Duration },
-    /// A worker that we started, or a driver, has a link to us. `moves` counts a driver's earlier attachments.
+    /// A worker that this node started, or a driver, now has a link to this node. `moves` counts a driver's earlier
+    /// attachments.
     Attached { owner: OwnerId, moves: u32 },
-    /// Bytes have come from this driver that do not yet make a frame. At most once a beat.
+    /// Bytes have come from this driver that do not yet make a whole frame. The shell says so at most once in each
+    /// heartbeat interval.
     MidFrame(OwnerId),
-    /// A driver's link ended. That is only silence: a proxy or a firewall can close the link of a driver that lives.
+    /// A driver's link has closed. That is only silence, because a proxy or a firewall can close the link of a living
+    /// driver.
     Detached(OwnerId),
     /// The operating system says that a signal has stopped this worker.
     WorkerStopped(OwnerId),
-    /// The process is gone, or could not be started. Comes after the last frame that it sent.
+    /// The process has exited, or could not be started. This event comes after the last frame that the process sent.
     Exited { owner: OwnerId, reason: String },
-    /// An I/O job is still moving bytes to or from the disk. A long job says so about once a beat.
+    /// An I/O job is still moving bytes to or from the disk. A long job says so about once in each heartbeat interval.
     IoProgress(IoJobId),
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.
     IoDone { id: IoJobId, results: Vec<IoResult> },
-    /// The machine is short of memory: retire idle workers.
+    /// The machine is short of memory, so the node should retire idle workers and shrink its cache.
     MemoryPressure,
-    /// End this job on every node, and tell its driver so.
+    /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
-    /// The machine is shutting down: drain with the default timeout, and leave at once if no other node is staying.
+    /// The machine is shutting down. The node drains with the default timeout, and leaves at once if no other node is
+    /// staying.
     Drain,
-    /// Take no more work, give the work that is here this long, move the copies to other nodes, and then leave.
+    /// The node takes no more work, gives its present work this long, moves its replicas to other nodes, and then
+    /// leaves.
     DrainWithin(Duration),
-    /// Tell the neighbours that this node is going, now.
+    /// The node tells its neighbours that it is leaving, and leaves at once.
     Leave,
 }
 
 #[derive(Debug)]
 pub enum Effect {
-    /// Frames for one link and lane stay in order. If the link is down, dial it; frames may be dropped meanwhile.
+    /// Frames for one link and lane must stay in order. If the link is down, the shell dials it, and may drop frames
+    /// meanwhile.
     Send { link: Endpoint, frame: Frame },
-    /// This node is dead: close its links, and stop dialling it.
+    /// That node is dead. The shell closes its links and stops dialling it.
     Forget(NodeId),
-    /// This node has left the membership, but may call again: close its links, and drop what is queued for it.
+    /// That node has left the membership, but may dial again. The shell closes its links and drops what is queued for
+    /// it.
     Disconnect(NodeId),
-    /// From now on, send heartbeats to exactly these nodes.
+    /// From now on, the shell sends heartbeats to exactly these nodes.
     Watch(Vec<Arc<Member>>),
     /// From now on, the heartbeats to exactly these nodes carry these notices.
     StallNotices(Vec<(NodeId, StallNotice)>),
-    /// Measure how much CPU time this node can get, adding no load beyond `enough`. Answered by `SpeedMeasured`.
+    /// The shell measures how much CPU time this node can get, adding no load beyond `enough`, and answers with
+    /// `SpeedMeasured`.
     TestSpeed { enough: Speed },
-    /// Answered by `Attached` or `Exited`. `preload` is from the template of the task that the worker is started for.
+    /// The shell answers with `Attached` or `Exited`. `preload` is from the template of the task for which the worker
+    /// is started.
     StartWorker { worker: OwnerId, preload: Blob },
-    /// Answered by `Exited`.
+    /// The shell answers with `Exited`.
     KillWorker(OwnerId),
-    /// Answered by `IoDone`. I/O jobs may run in any order, and at once.
+    /// The shell answers with `IoDone`. It may run I/O jobs concurrently and in any order.
     Io { id: IoJobId, job: IoJob },
-    /// Nobody reads this file any more.
+    /// The store no longer uses this file.
     Delete(FileId),
-    /// The node has the roster of the cluster that it joined.
+    /// The node has received the membership of the cluster that it joined.
     Joined,
-    /// The node has said goodbye: send what is queued, and exit.
+    /// The node has said goodbye. The shell sends what is queued, and exits.
     Left,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct IoJobId(pub u64);
 
-/// A spill file. Never reused by one run of a node, and never believed by another.
+/// Names a spill file. One run of a node never reuses an id, and no run trusts the files of another run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct FileId(pub u64);
 
@@ -107,7 +117,7 @@ pub enum IoJob {
     Pack(Vec<Extent>),
 }
 
-/// Which bytes of a new file are worth keeping in the kernel's cache. It affects only speed.
+/// Says which bytes of a new file are worth keeping in the kernel's page cache. It affects only speed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Caching {
     All,
@@ -131,11 +141,11 @@ impl Extent {
 
 pub type IoResult = Result<Bytes, IoError>;
 
-/// Why an I/O job failed, and so whether the copy that it was reading is still worth keeping.
+/// Says why an I/O job failed, and so whether the replica that the job was reading is still worth keeping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoError {
-    /// A spill file is missing, or is shorter than it was written. The copy in it is lost.
+    /// A spill file is missing, or is shorter than it was written. The replica in that file is lost.
     Damaged,
-    /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the copy.
+    /// Any other error, such as a lack of descriptors, memory or space, or an `EIO`. It says nothing about the replica.
     Transient,
 }

@@ -1,104 +1,238 @@
-//! Which part of the node each message is for.
+//! Routes what comes from outside the node: the shell's events, the frames on its links and the messages in those
+//! frames.
 
 use super::Node;
-use super::copying::replica_table::StripeId;
-use super::reading::gather::Purpose;
-use super::storing::compaction::LivePieces;
+use super::borrow_barrier;
+use super::event::Event;
+use super::replicator::Replica;
+use super::store::{LivePieces, PartId, StripeId};
+use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::message::{FetchStatus, Message, NodeToNode, NodeToOwner, OwnerToNode};
+use crate::protocol::message::{FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode};
+use crate::protocol::timing::TICK;
 
 impl Node {
-    pub(super) fn on_message(&mut self, from: Endpoint, message: Message) {
-        match (from, message) {
-            (Endpoint::Owner(owner), Message::OwnerToNode(message)) => self.on_owner_message(owner, message),
-            (Endpoint::Node(node), Message::NodeToNode(message)) => self.on_node_message(node, message),
-            (_, message) => debug_assert!(false, "{from:?} sent a node {message:?}"),
+    pub(super) fn on_event(&mut self, event: Event) {
+        let Self { ctx, cluster, store, reader, replicator, executor, drain, .. } = self;
+        match event {
+            Event::Frame { link, frame } => self.on_frame(link, frame),
+            Event::HandshakeCompleted(member) => cluster.on_handshake_completed(ctx, member),
+            Event::JoinThrough(member) => cluster.join_through(ctx, member),
+            Event::Refused(node) => cluster.on_connection_refused(ctx, node),
+            Event::ProvedDead(node) => cluster.publish_death(ctx, node),
+            Event::MisdirectedDial { caller, wanted } => cluster.on_misdirected_dial(caller, wanted),
+            Event::Heartbeats(round_trips) => cluster.on_heartbeats(ctx, round_trips),
+            Event::StallNotice(node, notice) => cluster.on_stall_notice(ctx, node, notice),
+            Event::LinkSample { node, lane, sample } => cluster.on_link_sample(ctx, node, lane, &sample),
+            Event::SpeedMeasured { speed, burned } => cluster.on_speed_measured(ctx, speed, burned),
+            Event::Attached { owner, moves } => cluster.on_attached(ctx, owner, moves),
+            Event::MidFrame(owner) => cluster.on_partial_frame(ctx, owner),
+            Event::Detached(owner) => cluster.on_detached(owner),
+            Event::WorkerStopped(worker) => cluster.on_worker_stopped(ctx, worker),
+            Event::Exited { owner, reason } => self.on_exited(owner, &reason),
+            Event::IoProgress(id) => store.on_io_progress(ctx, id),
+            Event::IoDone { id, results } => store.on_io_done(ctx, id, results),
+            Event::MemoryPressure => {
+                executor.retire_idle_workers(ctx);
+                reader.shrink_cache(ctx.now(), TICK);
+            }
+            Event::StopJob(job) => cluster.stop_job(ctx, job),
+            Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
+            Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
+            Event::Leave => drain.leave(ctx, cluster, executor),
+        }
+    }
+
+    fn on_exited(&mut self, owner: OwnerId, reason: &str) {
+        self.executor.on_worker_exited(&mut self.ctx, owner, reason);
+        self.cluster.on_exited(&mut self.ctx, owner);
+    }
+
+    fn on_frame(&mut self, link: Endpoint, frame: Frame) {
+        let Self { ctx, cluster, router, .. } = self;
+        // A worker's socket cannot fail in only one direction, so any frame counts as a round trip. The worker's answer
+        // to a ping may be far behind its other frames.
+        if matches!(link, Endpoint::Owner(owner) if !owner.is_driver()) {
+            cluster.on_round_trip(ctx, link);
+        }
+        match (frame, link) {
+            // A driver that was declared dead may have attached to a node that has not heard so. It must not wait for
+            // this node for ever.
+            (Frame::Packet(Packet { from: Endpoint::Owner(owner), .. }), _)
+                if owner.is_driver() && ctx.is_dead(owner) =>
+            {
+                cluster.fence(ctx, owner, link);
+            }
+            (Frame::Packet(packet), _) if packet.to == ctx.me().into() => self.on_packet(link, packet),
+            (Frame::Packet(packet), _) => router.forward(ctx, cluster.peers_mut(), packet),
+            (Frame::OwnerDied { owner, to }, _) => {
+                router.send_death_notice(ctx, cluster.peers_mut(), owner, to);
+                cluster.mark_dead(ctx, owner.into());
+            }
+            (Frame::Relay { node, routed_frame, interval }, Endpoint::Node(sender)) => {
+                router.relay(ctx, cluster.peers(), sender, node, routed_frame, interval);
+            }
+            (Frame::RelayStatus { node, status }, Endpoint::Node(relay)) => {
+                router.on_relay_status(ctx, relay, node, status)
+            }
+            (Frame::UseDirectLink { from }, Endpoint::Node(_)) => router.keep_direct_link(ctx, from),
+            (Frame::TestTransfer { lane, echo, .. }, Endpoint::Node(node)) => {
+                cluster.on_test_transfer(node, lane, echo)
+            }
+            (Frame::WatchRequest { watching }, Endpoint::Owner(owner)) => {
+                cluster.on_watch_request(ctx, owner, watching)
+            }
+            (Frame::KeepAlive, Endpoint::Owner(_)) => cluster.on_round_trip(ctx, link),
+            (Frame::Probes(probes), Endpoint::Node(link)) => {
+                for probe in probes {
+                    if probe.to != ctx.me() {
+                        router.relay_probe(ctx, link, probe);
+                    } else if let Some(reply) = cluster.on_probe(ctx, probe) {
+                        router.send_probe_reply(ctx, cluster.peers_mut(), reply);
+                    }
+                }
+            }
+            (Frame::Goodbye, Endpoint::Owner(owner)) => self.on_exited(owner, "it shut down"),
+            (frame, _) => debug_assert!(false, "{link:?} sent a node {frame:?}"),
+        }
+    }
+
+    fn on_packet(&mut self, link: Endpoint, packet: Packet) {
+        let (from, now) = (packet.from, self.ctx.now());
+        self.router.note_received(&mut self.ctx, self.cluster.peers(), link, &packet);
+        let delivery = self.ctx.transport.receive(now, packet);
+        if delivery.round_trip {
+            self.cluster.on_round_trip(&self.ctx, from);
+        }
+        for message in delivery.messages {
+            match (from, message) {
+                (Endpoint::Owner(owner), Message::OwnerToNode(message)) => self.on_owner_message(owner, message),
+                (Endpoint::Node(node), Message::NodeToNode(message)) => self.on_node_message(node, message),
+                (_, message) => debug_assert!(false, "{from:?} sent a node {message:?}"),
+            }
+            self.route_component_events();
         }
     }
 
     fn on_owner_message(&mut self, owner: OwnerId, message: OwnerToNode) {
-        use OwnerToNode::*;
+        let Self { ctx, cluster, subscriptions, sharing, store, reader, replicator, executor, .. } = self;
         match message {
-            DefineJob(job) => self.on_job(owner, job),
-            DefineFunction(id, code) => self.client(owner).define(id, code.0),
-            ForgetFunction(id) => self.client(owner).undefine(id),
-            DefineInputList { id, sources } => self.client(owner).set_input_list(id, &sources.0),
-            ForgetInputList(id) => self.client(owner).forget_input_list(id),
-            RunTasks { batch, specs } => self.on_run_tasks(owner, batch, specs),
-            RecallAttempt(attempt_id) => self.on_recall_attempt(attempt_id),
-            RecallQueuedTasks { demand, most } => self.on_recall_queued_tasks(owner, demand, most),
-            Cancel { attempt_id, force, children } => self.on_cancel(attempt_id, force, children),
-            StopActor { actor, epoch, force } => self.stop_actor(actor, epoch, force),
-            CrashActor { actor, epoch } => self.crash_actor(actor, epoch),
-            GrantLease { asked } => self.on_lease(owner, asked),
+            OwnerToNode::DefineJob(job) => executor.define_job(ctx, owner, job),
+            OwnerToNode::DefineFunction(id, code) => executor.client(owner).define_function(id, code.0),
+            OwnerToNode::ForgetFunction(id) => executor.client(owner).forget_function(id),
+            OwnerToNode::DefineInputList { id, sources } => executor.client(owner).define_input_list(id, &sources.0),
+            OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
+            OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, owner, batch, specs),
+            OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
+            OwnerToNode::RecallQueuedTasks { demand, most } => executor.recall_queued_tasks(ctx, owner, demand, most),
+            OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
+            OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
+            OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
+            OwnerToNode::GrantLease { asked } => executor.on_lease_granted(ctx, owner, asked),
+            OwnerToNode::AttemptEnded(report) => executor.on_worker_report(ctx, cluster.peers(), owner, report),
+            OwnerToNode::StandbyRecords { attempt_id, records } => {
+                executor.on_standby_records(ctx, attempt_id, records)
+            }
+            OwnerToNode::WorkerBlocked(is_blocked) => executor.on_worker_blocked(ctx, owner, is_blocked),
+            OwnerToNode::Reread { id, attempt_id } => {
+                executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)
+            }
+            OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
+            OwnerToNode::Put { attempt_id, segment, second_copy } => {
+                executor.on_put(ctx, attempt_id, segment, second_copy)
+            }
+            OwnerToNode::TaskCounts(counts) => executor.on_task_counts(owner, counts),
 
-            DeleteReplicas(attempt_id) => self.store.remove(attempt_id),
-            CompactReplicas { attempt_id, live, must_delete } => {
-                self.compact(attempt_id, LivePieces { indices: live, must_delete })
+            OwnerToNode::DeleteReplicas(attempt_id) => store.remove(attempt_id),
+            OwnerToNode::CompactReplicas { attempt_id, live, must_delete } => {
+                store.compact(attempt_id, LivePieces { indices: live, must_delete });
             }
-            DeleteOrphans { stamp, attempt_ids } => self.store.remove_older(stamp, &attempt_ids),
-            AddReplica { attempt_id, indices } => self.on_add_replica(attempt_id, indices),
-            FindReplicas(attempt_ids) => self.report_sought_replicas(owner, &attempt_ids),
-            FlushReports(id) => self.tell_owner(owner, NodeToOwner::ReportsFlushed(id)),
-            Outcomes(outcomes) => self.on_outcomes(owner, outcomes.0),
-            Fetched { id, pieces } => self.on_fetched(id, pieces, FetchStatus::Whole),
-            ListBarrierParticipants { id, job, first } => self.on_list_barrier_participants(owner, id, job, first),
-            AskReport(operation) => self.tell_owner(owner, NodeToOwner::Report(operation, self.report().into())),
-            Explain(operation, attempt_id) => {
-                self.tell_owner(owner, NodeToOwner::Explained(operation, self.explain(attempt_id).into()))
+            OwnerToNode::DeleteOrphans { stamp, attempt_ids } => store.remove_orphans(PartId(stamp), &attempt_ids),
+            OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
+            OwnerToNode::FlushReports(id) => ctx.send_to_owner(owner, NodeToOwner::ReportsFlushed(id)),
+            OwnerToNode::AddReplica { attempt_id, indices } => {
+                replicator.add_replica(ctx, store, StripeId { attempt_id, indices });
             }
-            AskHistory { operation, job, before } => {
-                self.tell_owner(owner, NodeToOwner::History(operation, self.history(job, before)))
+            OwnerToNode::SetStripeRow(row) => {
+                executor.job_of(owner).into_iter().for_each(|job| replicator.set_stripe_row(job, row.clone()));
             }
 
-            WatchRecords(records) => self.on_watch(owner, records.unfold()),
-            Read { id, sources, input_indices, verify } => {
-                self.gather(Purpose::Read(owner, id), &sources.into(), &input_indices, verify)
+            OwnerToNode::Read { id, sources, input_indices, verify } => {
+                reader.read(ctx, cluster.peers(), store, (owner, id), &sources.into(), &input_indices, verify);
             }
-            Put { attempt_id, segment, second_copy } => self.on_put(attempt_id, segment, second_copy),
-            Demand(demand) => self.on_demand(demand),
-            SetStripeRow(row) => self.on_set_stripe_row(owner, row),
-            SubscribeToMembership => self.on_subscribe_to_membership(owner),
-            TaskCounts(task_counts) => self.on_task_counts(owner, task_counts),
-            AttemptEnded(report) => self.on_worker_report(owner, report),
-            StandbyRecords { attempt_id, records } => self.on_standby_records(attempt_id, records),
-            WorkerBlocked(blocked) => self.on_blocked(owner, blocked),
-            Reread { id, attempt_id } => self.on_reread(owner, id, attempt_id),
-            ExitActor => self.on_exit_actor(owner),
+            OwnerToNode::Fetched { id, pieces } => {
+                reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, FetchStatus::Whole);
+            }
+
+            OwnerToNode::WatchRecords(records) => subscriptions.watch(ctx, owner, records.unfold()),
+            OwnerToNode::Outcomes(outcomes) => subscriptions.on_outcomes(ctx, owner, outcomes.0),
+            OwnerToNode::ListBarrierParticipants { id, job, first } => {
+                let workers = executor.attached_workers_of(job);
+                if let Some(endpoints) = borrow_barrier::participants(ctx, cluster.peers(), job, workers, first) {
+                    ctx.send_to_owner(owner, NodeToOwner::BarrierParticipants { id, endpoints });
+                }
+            }
+            OwnerToNode::Demand(demand) => sharing.declare_demand(ctx, cluster, demand),
+            OwnerToNode::SubscribeToMembership => cluster.subscribe_to_membership(ctx, owner),
+
+            OwnerToNode::AskReport(operation) => {
+                let report = self.report();
+                self.ctx.send_to_owner(owner, NodeToOwner::Report(operation, report.into()));
+            }
+            OwnerToNode::Explain(operation, attempt_id) => {
+                ctx.send_to_owner(owner, NodeToOwner::Explained(operation, executor.explain(ctx, attempt_id).into()));
+            }
+            OwnerToNode::AskHistory { operation, job, before } => {
+                ctx.send_to_owner(owner, NodeToOwner::History(operation, executor.history(ctx, job, before)));
+            }
         }
     }
 
     fn on_node_message(&mut self, node: NodeId, message: NodeToNode) {
-        use NodeToNode::*;
+        let Self { ctx, cluster, store, reader, replicator, drain, .. } = self;
         match message {
-            Join(member_state) => self.on_join(member_state),
-            Welcome(updates) => self.on_welcome(node, updates),
-            Introduction(updates) => self.on_introduction(node, updates),
-            AddNeighbour => self.gossip.on_add_neighbour(node),
-            RemoveNeighbour => self.gossip.on_remove_neighbour(node),
-            Gossip(updates) => self.on_gossip(node, updates),
-            AskSpeed => self.speed.on_asked(self.now, node),
-            Speed(speed) => self.speed.on_control_answered(self.now, node, speed),
+            NodeToNode::Join(state) => cluster.on_join(ctx, state),
+            NodeToNode::Welcome(updates) => cluster.on_welcome(ctx, node, updates),
+            NodeToNode::Introduction(updates) => cluster.on_introduction(ctx, node, updates),
+            NodeToNode::AddNeighbour => cluster.set_chosen_by(node, true),
+            NodeToNode::RemoveNeighbour => cluster.set_chosen_by(node, false),
+            NodeToNode::Gossip(updates) => cluster.on_gossip(ctx, node, updates),
+            NodeToNode::AskSpeed => cluster.on_speed_asked(ctx, node),
+            NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 
-            Push { id, attempt_id, job, indices, segment, origin } => {
-                self.note_job_of(attempt_id, job);
-                self.on_push(node, id, StripeId { attempt_id, indices }, segment, origin);
+            NodeToNode::Push { id, attempt_id, job, indices, segment, origin } => {
+                let replica = Replica { stripe: StripeId { attempt_id, indices }, segment };
+                store.note_job_of(ctx, attempt_id, job);
+                replicator.on_push(ctx, cluster.peers_mut(), store, (node, id), replica, origin);
             }
-            Pushed { id, push_result } => self.on_pushed(id, push_result),
-            ReplicaAdded { attempt_id, indices, replaces } => {
-                self.on_replica_added(node, StripeId { attempt_id, indices }, replaces);
+            NodeToNode::Pushed { id, push_result } => {
+                replicator.on_pushed(ctx, cluster.peers_mut(), store, id, push_result)
             }
-            ReplicaLost { attempt_id, indices } => self.on_replica_lost(node, StripeId { attempt_id, indices }),
-            AwaitRepairs(member_state) => self.on_await_repairs(member_state),
-            RepairsDone => self.catch_up.answered(node),
-            Leaving(member_state) => self.on_sibling_leaving(node, member_state),
-            LeavingNoted(member_state) => self.on_leaving_noted(node, member_state),
-            Fetch { id, pieces, options } => self.serve(node, id, &pieces, options),
-            ProxyFetch { id, pieces, options, expected_bytes } => {
-                self.on_proxy_fetch(node, id, pieces, options, expected_bytes)
+            NodeToNode::ReplicaAdded { attempt_id, indices, replaces } => {
+                replicator.on_replica_added(ctx, cluster.peers(), node, StripeId { attempt_id, indices }, replaces);
             }
-            Fetched { id, pieces, status } => self.on_fetched(id, pieces, status),
-            Redirect { id, to } => self.on_redirect(id, to),
+            NodeToNode::ReplicaLost { attempt_id, indices } => {
+                replicator.on_replica_lost(node, &StripeId { attempt_id, indices });
+            }
+            NodeToNode::AwaitRepairs(state) => {
+                // The joining node's state is merged first, so that the next assessment counts it as a target.
+                cluster.merge(ctx, GossipUpdate::Node(state), Some(node));
+                replicator.on_await_repairs(ctx, node);
+            }
+            NodeToNode::RepairsDone => replicator.on_repairs_done(node),
+            NodeToNode::Leaving(state) => drain.on_sibling_leaving(ctx, cluster, node, state),
+            NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
+
+            NodeToNode::Fetch { id, pieces, options } => {
+                reader.serve(ctx, cluster.peers(), store, (node, id), &pieces, options)
+            }
+            NodeToNode::ProxyFetch { id, pieces, options, expected_bytes } => {
+                reader.on_proxy_fetch(ctx, (node, id), pieces, options, expected_bytes);
+            }
+            NodeToNode::Fetched { id, pieces, status } => {
+                reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, status)
+            }
+            NodeToNode::Redirect { id, to } => reader.on_redirect(ctx, cluster.peers(), store, id, to),
         }
     }
 }

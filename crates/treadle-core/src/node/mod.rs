@@ -1,357 +1,178 @@
-//! One node: it relays for its processes, runs the tasks that owners place on it, and keeps copies for them.
-//! It decides nothing about any future; all of that is its owner's business.
+//! One node: it relays for its processes, runs the tasks that owners place on it, and stores replicas for those owners.
+//! A node never decides the outcome of a future. The future's owner does.
 //!
-//! The machine itself is `event` and `inbox`; `subscriptions` and `borrow_barrier` act for its processes; `credit` bounds the
-//! memory spent on loading and relaying. Each folder lists its own modules.
+//! [`Node`] only connects components. Each component has private state, and may call only the components that are
+//! listed above it here. Its signatures name the ones that it reads or changes. To reach a component that is listed
+//! below it, a component queues a typed event.
 //!
-//! - `cluster`: who is in the cluster, and who is answering.
-//! - `routes`: the way to every other party.
-//! - `sharing`: which nodes each job works on, when the cluster is busy.
-//! - `scheduling`: a task's wait for its inputs and a slot.
-//! - `running`: workers, and the tasks and actors in them.
-//! - `copying`: giving a result its second copy, and replacing copies that are lost.
-//! - `storing`: keeping copies, in memory and on disk.
-//! - `reading`: finding pieces, for tasks, gets and other nodes.
-//! - `insight`: what people are told of jobs and faults.
+//! - `context`: the time, the random numbers, the outbox and the counters, which every component is given.
+//! - `cluster`: which nodes are members, and which endpoints are answering.
+//! - `router`: which link each frame leaves on, and when.
+//! - `subscriptions`, `borrow_barrier` and `sharing`: three small services for owners.
+//! - `credit`: the bound on the memory that loading and proxying may use.
+//! - `store`: the replicas that this node holds, in memory and on disk.
+//! - `reader`: finds pieces for tasks, for `get` and for other nodes.
+//! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
+//! - `executor`: runs tasks and actors in workers.
+//! - `drain`: takes the node out of the cluster without losing anything.
+//!
+//! Only four files have an `impl Node`. This one has the public API, `inbox` routes what comes from outside,
+//! `component_events` routes what the components raise, and `schedule` lists all deferred and periodic work in order.
 
 mod borrow_barrier;
 mod cluster;
-mod copying;
+mod component_events;
+mod context;
 mod credit;
+mod drain;
 mod event;
+mod executor;
 mod inbox;
-mod insight;
-mod reading;
-mod routes;
-mod running;
-mod scheduling;
+mod incident;
+mod reader;
+mod replicator;
+mod router;
+mod schedule;
 mod sharing;
-mod storing;
+mod store;
 mod subscriptions;
+#[cfg(test)]
+mod testing;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-pub use self::event::*;
-pub use self::insight::incidents::Incident;
-use crate::Map;
-use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
-use crate::protocol::link_quality::StallNotice;
+use self::cluster::Cluster;
+use self::context::Context;
+use self::drain::Drain;
+pub use self::event::{Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
+use self::executor::Executor;
+pub use self::incident::Incident;
+use self::reader::Reader;
+use self::replicator::Replicator;
+use self::router::Router;
+use self::schedule::Ticker;
+use self::sharing::Sharing;
+use self::store::Store;
+use self::subscriptions::Subscriptions;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::job::JobStats;
 use crate::protocol::member::{Member, MemberState, MemberStatus};
-use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
-use crate::protocol::report::{Counters, NodeReport};
-use crate::protocol::resources::UNIT;
-use crate::protocol::time::{RunningClock, Time};
-use crate::protocol::timing::TICK;
-use crate::serial_map::SerialMap;
-use crate::transport::Transport;
-
-/// Ticks between the things that are done about once a minute.
-const TICKS_A_MINUTE: u64 = 240;
-/// Waking up is nearly all that an idle node costs. It rests a little longer than a beat, and so ticks when its
-/// heartbeats' answers have woken it anyway.
-const REST: Duration = Duration::from_millis(580);
+use crate::protocol::report::NodeReport;
+use crate::protocol::time::Time;
 
 #[derive(Debug)]
 pub struct Node {
-    me: Arc<Member>,
-    clock: RunningClock,
-    /// By the running clock, as is every time below but a lease.
-    now: Time,
-    next_tick: Time,
-    ticks: u64,
-    rng: fastrand::Rng,
-    last_id: u64,
-    effects: Vec<Effect>,
-    counters: Counters,
-    incidents: Vec<(Incident, u64)>,
-
-    transport: Transport,
-    links: routes::routing::Links,
-    latest_layout: routes::layout::Latest,
-    ways: routes::ways::Ways,
-    transit: routes::transit::Transit,
-    batcher: routes::batching::Batcher,
-    fan_out: routes::fan_out::FanOut,
-    membership: cluster::membership::Membership,
-    gossip: cluster::gossip::Gossip,
-    callers: cluster::reunion::Callers,
-    still_reachable: cluster::witness::StillHeard,
-    liveness: cluster::failure_detector::FailureDetector,
-    transfers: cluster::transfer_monitor::TransferMonitor,
-    /// What the heartbeats were last told to carry.
-    stall_notices: Vec<(NodeId, StallNotice)>,
-    speed: cluster::speed_monitor::SpeedMonitor,
-    outliers: cluster::outliers::OutlierDetector,
-    expiry: cluster::expiry::Expiry,
-    leaving: cluster::drain::Leaving,
-
-    store: storing::store::Store,
-    worker_jobs: storing::custody::WorkerJobs,
-    upkeep: storing::upkeep::Upkeep,
-    compaction: storing::compaction::Compaction,
-    io_jobs: storing::io::IoJobs,
-    disk: storing::disk_monitor::DiskMonitor,
-    told_of_stall: storing::disk_reports::ToldOfStall,
-    grid: copying::grid::Grid,
-    commits: copying::commit::Commits,
-    pushes: copying::replicate::Pushes,
-    replicas: copying::replica_table::ReplicaTable,
-    replicator: copying::replicator::Replicator,
-    catch_up: copying::catch_up::CatchUp,
-    repair_waiters: copying::catch_up::RepairWaiters,
-    gathering: reading::gather::Gathering,
-    pulls: reading::pull_manager::PullManager,
-    proxy_credit: credit::ByteCredit<reading::proxy::ProxyFetch>,
-    cache: reading::cache::Cache,
-    subscriptions: subscriptions::Subscriptions,
-
-    advisor: sharing::NodeSetNotifier,
-    clients: Map<OwnerId, scheduling::clients::Client>,
-    tasks: SerialMap<AttemptId, Box<scheduling::tasks::Task>>,
-    jobs: Map<JobId, scheduling::queues::JobQueues>,
-    dispatch: scheduling::dispatch::Dispatch,
-    admitted: scheduling::admission::Admitted,
-    crowding: scheduling::crowding::Crowding,
-    convoys: running::convoys::Convoys,
-    slots: scheduling::slots::Slots,
-    extra_slots: scheduling::extra_slots::ExtraSlots,
-    workers: running::workers::Workers,
-    actors: running::actors::Actors,
+    ctx: Context,
+    ticker: Ticker,
+    cluster: Cluster,
+    router: Router,
+    subscriptions: Subscriptions,
+    sharing: Sharing,
+    store: Store,
+    reader: Reader,
+    replicator: Replicator,
+    executor: Executor,
+    drain: Drain,
 }
 
 impl Node {
-    /// A node that is a cluster of one until it is given `Event::JoinThrough` or another joins it.
+    /// Creates a node that is a cluster of one until it is given [`Event::JoinThrough`] or another node joins it.
     pub fn new(member: Member, seed: u64, now: Time) -> Self {
-        let me = Arc::new(member);
+        let member = Arc::new(member);
         Self {
-            clock: RunningClock::new(now),
-            now,
-            next_tick: now,
-            ticks: 0,
-            rng: fastrand::Rng::with_seed(seed),
-            last_id: 0,
-            effects: Vec::new(),
-            counters: Counters::default(),
-            incidents: Vec::new(),
-            transport: Transport::new(me.id.into()),
-            links: Default::default(),
-            latest_layout: Default::default(),
-            ways: Default::default(),
-            transit: Default::default(),
-            batcher: Default::default(),
-            fan_out: routes::fan_out::FanOut::new((me.resources.cpu / crate::protocol::resources::UNIT) as u32),
-            membership: cluster::membership::Membership::new(me.clone()),
-            gossip: Default::default(),
-            callers: Default::default(),
-            still_reachable: Default::default(),
-            liveness: cluster::failure_detector::FailureDetector::new(me.id),
-            transfers: Default::default(),
-            stall_notices: Vec::new(),
-            speed: Default::default(),
-            outliers: Default::default(),
-            expiry: Default::default(),
-            leaving: Default::default(),
-            store: Default::default(),
-            worker_jobs: Default::default(),
-            upkeep: Default::default(),
-            compaction: Default::default(),
-            io_jobs: Default::default(),
-            disk: Default::default(),
-            told_of_stall: Default::default(),
-            grid: Default::default(),
-            commits: Default::default(),
-            pushes: Default::default(),
-            replicas: Default::default(),
-            replicator: Default::default(),
-            catch_up: Default::default(),
-            repair_waiters: Default::default(),
-            gathering: Default::default(),
-            pulls: Default::default(),
-            proxy_credit: Default::default(),
-            cache: reading::cache::Cache::new(me.store_bytes / 5),
-            subscriptions: Default::default(),
-            advisor: Default::default(),
-            clients: Map::default(),
-            tasks: SerialMap::default(),
-            jobs: Map::default(),
-            dispatch: Default::default(),
-            admitted: Default::default(),
-            crowding: Default::default(),
-            convoys: Default::default(),
-            slots: scheduling::slots::Slots::new(me.resources.clone()),
-            extra_slots: scheduling::extra_slots::ExtraSlots::new((me.resources.cpu / UNIT) as usize),
-            workers: Default::default(),
-            actors: Default::default(),
-            me,
+            ticker: Ticker::new(now),
+            cluster: Cluster::new(&member),
+            router: Router::new(&member),
+            subscriptions: Subscriptions::default(),
+            sharing: Sharing::default(),
+            store: Store::default(),
+            reader: Reader::new(&member),
+            replicator: Replicator::default(),
+            executor: Executor::new(&member),
+            drain: Drain::default(),
+            ctx: Context::new(member, seed, now),
         }
     }
 
-    /// Call `poll` after a batch of these.
+    /// Gives clusters of more than `nodes` a grid of several rows, so that a small simulation can exercise relays.
+    pub fn with_one_row_up_to(mut self, nodes: usize) -> Self {
+        self.cluster.set_one_row_up_to(nodes);
+        self
+    }
+
+    /// Takes in one event. Call [`Node::poll`] after each batch of events.
     pub fn handle(&mut self, now: Time, event: Event) {
-        self.now = self.clock.advance(now);
-        match event {
-            Event::Frame { link, frame } => self.on_frame(link, frame),
-            Event::HandshakeCompleted(member) => self.on_met(member),
-            Event::JoinThrough(member) => self.join_through(member),
-            Event::Refused(node) => self.liveness.refused(self.now, node),
-            Event::ProvedDead(node) => self.publish_death(node),
-            Event::MisdirectedDial { caller, wanted } => self.on_wrong_number(caller, wanted),
-            Event::Heartbeats(nodes) => {
-                for (node, round_trip) in nodes {
-                    self.liveness.heartbeat(self.now, node);
-                    self.transfers.on_heartbeat(self.now, node, round_trip);
-                }
-            }
-            Event::StallNotice(node, notice) => self.on_stall_notice(node, notice),
-            Event::LinkSample { node, lane, sample } => self.on_link_sample(node, lane, &sample),
-            Event::SpeedMeasured { speed, burned } => self.speed.on_measured(self.now, speed, burned),
-            Event::Attached { owner, moves } => self.on_attached(owner, moves),
-            Event::MidFrame(owner) => self.on_mid_frame(owner),
-            Event::Detached(owner) => self.links.detach(owner),
-            Event::WorkerStopped(worker) => self.on_worker_stopped(worker),
-            Event::Exited { owner, reason } => self.on_exited(owner, &reason),
-            Event::IoProgress(id) => self.disk.progressed(self.now, id),
-            Event::IoDone { id, results } => self.on_io_done(id, results),
-            Event::MemoryPressure => self.relieve_memory(),
-            Event::StopJob(job) => self.stop_job(job),
-            Event::Drain => self.drain_for_shutdown(),
-            Event::DrainWithin(timeout) => self.drain_within(timeout),
-            Event::Leave => self.leave(),
-        }
+        self.ctx.advance_clock(now);
+        self.on_event(event);
+        self.route_component_events();
     }
 
-    /// Does a bounded amount of work, and returns when it wants to be called again: `now` or earlier if there is more.
+    /// Does a bounded amount of work, and returns when to poll again. That is `now` or earlier if work is left.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        self.now = self.clock.advance(now);
-        if self.now >= self.next_tick {
-            self.tend_speed(self.now - self.next_tick);
-            self.next_tick = self.now + TICK;
-            self.tick();
-        }
-        self.act_on_speed();
-        self.act_on_health_report();
-        self.make_room();
-        self.start_repairs();
-        let wakes = [
-            self.send_convoys(),
-            self.run_what_can_run(),
-            self.advise_owners(),
-            self.send_gossip(),
-            self.tend_subscriptions(),
-            self.replicator.has_work().then_some(self.now),
-            self.advance_reads(),
-        ];
-        self.send_packets();
-        let next_release = self.release_held_frames();
-        self.finish_leaving();
-        effects.append(&mut self.effects);
-        let tick = if self.is_at_rest() { self.now + REST } else { self.next_tick };
-        self.clock.to_real(wakes.into_iter().chain([next_release]).flatten().fold(tick, Time::min))
-    }
-
-    fn is_at_rest(&self) -> bool {
-        let unused = self.jobs.is_empty() && self.links.is_empty() && self.store.is_empty() && !self.is_leaving();
-        unused
-            && self.transfers.is_idle()
-            && !self.transport.needs_ticks()
-            && !self.batcher.has_probes()
-            && self.liveness.unhealthy().next().is_none()
-    }
-
-    fn tick(&mut self) {
-        self.ticks += 1;
-        self.transport.tick(self.now);
-        self.tell_drivers_if_cut_off();
-        self.review_silences();
-        self.tend_ways();
-        self.tend_transit();
-        self.fan_out.tick(self.now);
-        self.batcher.tick(self.now);
-        self.call_back();
-        self.tend_neighbours();
-        self.tend_transfers();
-        self.outliers.tick(self.now, self.pushes.under_way(self.now).chain(self.pulls.under_way(self.now)));
-        self.tend_pushes();
-        self.tend_pulls();
-        self.tend_credits();
-        self.tend_store();
-        self.tend_disk();
-        self.tend_workers();
-        self.tend_demands();
-        self.tend_leases();
-        self.assess_replicas();
-        self.tend_catch_up();
-        self.tend_drain();
-        if self.ticks.is_multiple_of(TICKS_A_MINUTE) {
-            self.watch_known_owners();
-            self.forget_dead_contacts();
-            self.transport.forget_old_tombstones(self.now);
-            self.prune_membership();
-            self.subscriptions.remove_dead_watchers(
-                |watcher| self.transport.is_dead(watcher.into()),
-                |owner| !self.membership.status(self.membership.node_of(owner)).is_running(),
-            );
-        }
-        self.tend_liveness();
+        self.ctx.advance_clock(now);
+        let next_poll = self.run_schedule();
+        self.ctx.take_effects(effects);
+        self.ctx.to_real_time(next_poll)
     }
 
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
-        self.membership.member_state(node).map(|member_state| &member_state.member)
+        self.cluster.peers().member(node)
     }
 
-    /// Every node, less those that have expired.
+    /// Lists every node that has not expired.
     pub fn membership(&self) -> Vec<MemberState> {
-        self.membership
-            .member_states()
-            .filter(|member_state| member_state.status != MemberStatus::Expired)
-            .cloned()
-            .collect()
+        let states = self.cluster.peers().membership().member_states();
+        states.filter(|state| state.status != MemberStatus::Expired).cloned().collect()
     }
 
     pub fn report(&self) -> NodeReport {
-        let tasks_queued = self.tasks.values().filter(|task| task.worker().is_none()).count();
+        let (tasks_queued, tasks_running) = self.executor.queued_and_running_tasks();
         NodeReport {
-            member_state: self.membership.own().clone(),
-            available: self.slots.available(),
-            workers: self.workers.count(),
+            member_state: self.cluster.peers().membership().own().clone(),
+            available: self.executor.available_resources(),
+            workers: self.executor.worker_count(),
             tasks_queued,
-            tasks_running: self.tasks.len() - tasks_queued,
-            jobs: self.jobs.keys().copied().collect(),
-            stored_parts: self.store.parts(),
-            memory_bytes: self.store.memory_bytes + self.cache.bytes(),
-            spilled_bytes: self.store.spilled_bytes,
+            tasks_running,
+            jobs: self.executor.jobs().collect(),
+            stored_parts: self.store.parts().count(),
+            memory_bytes: self.store.parts().memory_bytes() + self.reader.cached_bytes(),
+            spilled_bytes: self.store.parts().spilled_bytes(),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
-            is_catching_up: self.gossip.is_joining() || self.catch_up.is_under_way(),
-            drain: self.drain_report(),
+            is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),
+            drain: self.drain.report(&self.ctx, &self.replicator, &self.executor),
             subscriptions: self.subscriptions.count(),
-            counters: self.counters.clone(),
+            counters: self.ctx.counters.clone(),
         }
     }
 
-    /// Every piece that the store has kept, with its index and where its bytes are. The simulator checks its ledger against this.
+    /// Returns this node's part of the statistics of each job that it knows.
+    pub fn job_stats(&self) -> Vec<JobStats> {
+        self.executor.job_stats(self.cluster.peers())
+    }
+
+    /// Returns each incident since the last call, with how often it happened.
+    pub fn take_incidents(&mut self) -> Vec<(Incident, u64)> {
+        self.ctx.take_incidents()
+    }
+
+    /// Lists every piece that the store has admitted, with its index and the place of its bytes. The simulator checks
+    /// its oracle against this list.
     pub fn stored_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {
-        let kept =
-            self.store.iter().filter(|(attempt_id, part)| !self.upkeep.is_awaiting_room(*attempt_id, part.stamp));
-        kept.flat_map(|(attempt_id, part)| {
-            part.contents.iter().map(move |(index, range)| (attempt_id, index, part.extent(range)))
-        })
+        self.store.admitted_pieces()
     }
 
-    fn new_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
-    }
-
-    fn new_request(&mut self) -> RequestId {
-        RequestId(self.new_id())
-    }
-
-    fn tell_owner(&mut self, owner: OwnerId, message: NodeToOwner) {
-        self.transport.send(owner.into(), Message::NodeToOwner(message));
-    }
-
-    fn tell_node(&mut self, node: NodeId, message: NodeToNode) {
-        self.transport.send(node.into(), Message::NodeToNode(message));
+    /// Panics if a component's state is inconsistent, either in itself or with the components below it. It may be
+    /// called between any two calls of the other methods, and takes time in proportion to the state.
+    pub fn check_invariants(&self) {
+        let (ctx, peers) = (&self.ctx, self.cluster.peers());
+        self.cluster.check_invariants(ctx);
+        self.router.check_invariants(peers);
+        self.subscriptions.check_invariants(ctx);
+        self.sharing.check_invariants();
+        self.store.check_invariants();
+        self.reader.check_invariants(&self.store);
+        self.replicator.check_invariants(&self.store);
+        self.executor.check_invariants(peers, &self.reader, &self.replicator);
+        self.drain.check_invariants(peers);
     }
 }

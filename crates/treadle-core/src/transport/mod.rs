@@ -121,6 +121,11 @@ impl Transport {
         });
     }
 
+    /// Returns whether some channel may have something to send at the next `flush`.
+    pub fn has_output(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
     pub fn needs_ticks(&self) -> bool {
         !self.needing_ticks.is_empty()
     }

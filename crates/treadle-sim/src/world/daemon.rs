@@ -184,6 +184,7 @@ impl World {
         }
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
+        daemon.node.check_invariants();
         let rest = if daemon.inbox.is_empty() { rest } else { Duration::ZERO } + self.reaction_time();
         if self.daemons[&id].replicas_to_corrupt < to_corrupt_before {
             self.observe();

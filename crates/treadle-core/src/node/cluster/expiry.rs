@@ -1,25 +1,29 @@
 //! Decides when a silence has lasted long enough for a node to leave the membership, or for a driver's job to end.
 //!
-//! Silence proves nothing, because the observer may be the one that is cut off. So the two rules here are cautious:
-//! - A node expires after an hour in which it was silent to the larger side of the cluster. That deletes nothing, and the
-//!   node rejoins if it returns.
-//! - A job ends only after an hour in which its driver was silent to every node. A driver may be attached to a node that
-//!   is out of reach, so the hour does not run while such a node is unaccounted for. A job whose driver vanished together
-//!   with its node therefore stays, listed as silent, until someone stops it.
+//! Silence proves nothing, because the observer may be the one that is partitioned. The two rules here are therefore
+//! cautious:
 //!
-//! Who is silent is decided by the failure detector, and spread by gossip.
+//! - A node expires after an hour in which it was silent to the larger side of the cluster. Expiry deletes nothing, and
+//!   the node rejoins if it returns.
+//! - A job ends only after an hour in which its driver was silent to every node. The driver may be attached to a node
+//!   that is unreachable, so the hour does not run while such a node is unaccounted for. A job whose driver vanished
+//!   together with its node therefore stays, listed as silent, until someone stops the job.
+//!
+//! The failure detector decides who is silent, and gossip spreads its conclusions.
 
-use crate::node::{Effect, Node};
+use super::peers::Peers;
+use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{DriverState, DriverStatus, GossipUpdate};
+use crate::protocol::message::{DriverState, DriverStatus};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{FORGET_AFTER, REVIEW_SILENCES_EVERY};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
-pub(crate) struct Expiry {
-    /// Since when each node has been silent at every review, with this node on the larger side at each of them.
+pub(super) struct Expiry {
+    /// For each silent node, the start of the unbroken series of reviews at which it was silent and this node was on
+    /// the larger side.
     silent_nodes: Map<NodeId, Time>,
     silent_drivers: Map<OwnerId, SilentDriver>,
     next_review: Time,
@@ -27,15 +31,15 @@ pub(crate) struct Expiry {
 
 #[derive(Debug)]
 struct SilentDriver {
-    /// Since when it is known to have been silent to every node.
+    /// The driver is known to have been silent to every node since this time.
     since: Time,
-    /// The nodes that it could be attached to without our knowing. Each stays here until it answers or is proved dead.
+    /// The unreachable nodes to which the driver could be attached. Each stays listed until it answers or is proved
+    /// dead.
     possible_hosts: Set<NodeId>,
 }
 
 impl Expiry {
-    /// Whether a review is due. If so, it is counted as made.
-    fn take_turn(&mut self, now: Time) -> bool {
+    pub fn start_review_if_due(&mut self, now: Time) -> bool {
         let is_due = now >= self.next_review;
         if is_due {
             self.next_review = now + REVIEW_SILENCES_EVERY;
@@ -50,7 +54,7 @@ impl Expiry {
         self.silent_nodes.iter().filter(|(_, since)| now - **since >= FORGET_AFTER).map(|(node, _)| *node).collect()
     }
 
-    /// Takes the drivers that are silent now, each with its last node, and returns those whose jobs are to end.
+    /// Takes the drivers that are silent now, each with its last node, and returns the drivers whose jobs must end.
     fn review_drivers(
         &mut self,
         now: Time,
@@ -74,85 +78,67 @@ impl Expiry {
     }
 }
 
-impl Node {
-    pub(crate) fn review_silences(&mut self) {
-        if !self.expiry.take_turn(self.now) {
-            return;
-        }
-        self.publish_status_of_own_drivers();
-        let drivers = self.silent_drivers();
-        for job in self.jobs.keys().copied().collect::<Vec<JobId>>() {
-            self.set_driver_silent(job, drivers.contains_key(&job.driver));
-        }
-        if drivers.len() != self.expiry.silent_drivers.len()
-            || !drivers.keys().all(|it| self.expiry.silent_drivers.contains_key(it))
-        {
-            let is_silent = |job: JobId| drivers.contains_key(&job.driver);
-            self.store.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(is_silent));
-        }
-        let silent = self.membership.member_states().filter(|member_state| member_state.status == MemberStatus::Silent);
-        let nodes: Vec<NodeId> = silent.map(|member_state| member_state.member.id).collect();
-        let running = self.membership.member_states().filter(|member_state| member_state.status.is_running()).count();
-        let is_accounted_for = |node| self.membership.status(node).is_running() || self.transport.is_dead(node.into());
-        for driver in self.expiry.review_drivers(self.now, &drivers, &nodes, is_accounted_for) {
-            self.hear(GossipUpdate::Driver(DriverState::ended(driver, DriverStatus::Ended)), None);
-        }
-        for node in self.expiry.review_nodes(self.now, &nodes, running) {
-            self.publish_status(node, MemberStatus::Expired);
-        }
-    }
+/// What one review found.
+#[derive(Debug)]
+pub(super) struct Review {
+    pub silent_drivers: Set<OwnerId>,
+    /// The silent drivers are not the same as at the previous review.
+    pub has_changed: bool,
+    /// The drivers whose jobs must now end.
+    pub ended_drivers: Vec<OwnerId>,
+    pub expired_nodes: Vec<NodeId>,
+}
 
-    /// Tells the cluster when a driver that was last attached here has been given up on, and when it is back.
-    fn publish_status_of_own_drivers(&mut self) {
-        for (driver, moves) in self.links.drivers_last_here().collect::<Vec<_>>() {
-            let is_silent = self.health(driver.into()) >= Health::GivenUp;
-            let status = if is_silent { DriverStatus::SilentAt(self.me.id) } else { DriverStatus::At(self.me.id) };
-            let known = self.membership.driver_state(driver).copied();
-            if known.map_or(is_silent, |known| known.status != status) {
-                let incarnation = known.map_or(0, |known| known.incarnation) + 1;
-                self.hear(GossipUpdate::Driver(DriverState { owner: driver, moves, incarnation, status }), None);
-            }
-        }
-    }
-
-    /// The drivers that this node keeps anything for, and that the membership calls silent or places on a node that is
-    /// not running. Each comes with the node that it was last attached to.
-    fn silent_drivers(&self) -> Map<OwnerId, NodeId> {
-        let contacts = self.transport.peers().filter_map(|endpoint| match endpoint {
-            Endpoint::Owner(owner) if owner.is_driver() => Some(owner),
-            _ => None,
-        });
-        let own = self.links.drivers_last_here().map(|(driver, _)| driver);
-        let is_silent = |&driver: &OwnerId| {
-            self.membership.driver_state(driver).is_some_and(|it| matches!(it.status, DriverStatus::SilentAt(_)))
-                || !self.membership.status(self.membership.node_of(driver)).is_running()
+impl Expiry {
+    /// Returns the states to publish for drivers that were last attached to this node, and that have been given up on
+    /// or have returned since the last review.
+    pub fn changed_states_of_local_drivers(ctx: &Context, peers: &Peers) -> Vec<DriverState> {
+        let changed_state = |(owner, moves)| {
+            let is_silent = peers.health(ctx, owner) >= Health::GivenUp;
+            let status = if is_silent { DriverStatus::SilentAt(ctx.me()) } else { DriverStatus::At(ctx.me()) };
+            let known = peers.membership.driver_state(owner);
+            let incarnation = known.map_or(0, |known| known.incarnation) + 1;
+            known.map_or(is_silent, |known| known.status != status).then_some(DriverState {
+                owner,
+                moves,
+                incarnation,
+                status,
+            })
         };
-        let known = contacts.chain(own).chain(self.jobs.keys().map(|job| job.driver));
-        known.filter(is_silent).map(|driver| (driver, self.membership.node_of(driver))).collect()
+        peers.processes.drivers().filter_map(changed_state).collect()
     }
 
-    /// Every worker of a job that has ended is killed. One on a node that is out of reach will never be reported dead, so
-    /// what was kept for it is dropped here.
-    pub(super) fn forget_unreachable_workers_of(&mut self, job: JobId) {
-        let of_the_job = self.clients.iter().filter(|(_, client)| client.job() == Some(job)).map(|(&id, _)| id);
-        let is_unreachable =
-            |worker: &OwnerId| !worker.is_driver() && !self.membership.status(worker.home).is_running();
-        for worker in of_the_job.filter(is_unreachable).collect::<Vec<_>>() {
-            self.on_death(worker.into());
+    pub fn review(&mut self, ctx: &Context, peers: &Peers, jobs: impl Iterator<Item = JobId>) -> Review {
+        let drivers = silent_drivers(ctx, peers, jobs);
+        let has_changed = drivers.len() != self.silent_drivers.len()
+            || !drivers.keys().all(|it| self.silent_drivers.contains_key(it));
+        let silent = peers.membership.member_states().filter(|state| state.status == MemberStatus::Silent);
+        let nodes: Vec<NodeId> = silent.map(|state| state.member.id).collect();
+        let running = peers.membership.member_states().filter(|state| state.status.is_running()).count();
+        let is_accounted_for = |node| peers.status(node).is_running() || ctx.is_dead(node);
+        Review {
+            ended_drivers: self.review_drivers(ctx.now(), &drivers, &nodes, is_accounted_for),
+            expired_nodes: self.review_nodes(ctx.now(), &nodes, running),
+            silent_drivers: drivers.into_keys().collect(),
+            has_changed,
         }
     }
+}
 
-    /// Stops watching and dialling the nodes that have been listed as expired for long enough for everyone to hear of
-    /// it. Their channels and copies are kept, so one that returns after all carries on where it stopped.
-    pub(crate) fn prune_membership(&mut self) {
-        for node in self.membership.prune(self.now) {
-            let processes = self.liveness.watched_processes().filter(|&owner| self.membership.node_of(owner) == node);
-            for endpoint in processes.map(Endpoint::Owner).chain([node.into()]).collect::<Vec<_>>() {
-                self.liveness.forget(endpoint);
-            }
-            self.effects.push(Effect::Disconnect(node));
-        }
-    }
+/// Finds the drivers for which this node keeps anything, and which the membership lists as silent or places on a node
+/// that is not running. Each driver comes with the node to which it was last attached.
+fn silent_drivers(ctx: &Context, peers: &Peers, jobs: impl Iterator<Item = JobId>) -> Map<OwnerId, NodeId> {
+    let with_channels = ctx.transport.peers().filter_map(|endpoint| match endpoint {
+        Endpoint::Owner(owner) if owner.is_driver() => Some(owner),
+        _ => None,
+    });
+    let known =
+        with_channels.chain(peers.processes.drivers().map(|(driver, _)| driver)).chain(jobs.map(|job| job.driver));
+    let is_silent = |&driver: &OwnerId| {
+        peers.membership.driver_state(driver).is_some_and(|state| matches!(state.status, DriverStatus::SilentAt(_)))
+            || !peers.status(peers.node_of(driver)).is_running()
+    };
+    known.filter(is_silent).map(|driver| (driver, peers.node_of(driver))).collect()
 }
 
 #[cfg(test)]
@@ -163,7 +149,7 @@ mod tests {
         (0..).map(|nth| Time(0) + FORGET_AFTER / 2 * nth)
     }
 
-    /// Each review is given how many nodes are silent, out of five.
+    /// Returns whether a node expires if these numbers of nodes, out of five, are silent at successive reviews.
     fn has_a_node_expired(silent_counts: &[usize]) -> bool {
         let (mut expiry, nodes) = (Expiry::default(), [1, 2, 3, 4].map(NodeId::from_bits));
         half_hours()
@@ -179,7 +165,8 @@ mod tests {
         assert!(!has_a_node_expired(&[1, 4, 4, 1, 1]));
     }
 
-    /// The driver's last node is running. Each review is given the standing of one other node.
+    /// Returns whether the job ends if the driver's last node is running, and one other node has these statuses at
+    /// successive reviews.
     fn has_the_job_ended(statuses: &[MemberStatus]) -> bool {
         let (mut expiry, [home, other]) = (Expiry::default(), [1, 2].map(NodeId::from_bits));
         let drivers = Map::from_iter([(OwnerId::driver(home, 0), home)]);

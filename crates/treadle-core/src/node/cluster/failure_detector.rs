@@ -1,16 +1,17 @@
-//! The failure detector: which of the parties that this node depends on are answering.
+//! The failure detector, which finds out which of the endpoints that this node depends on are answering.
 //!
-//! It works between nodes only. A node probes each node that it watches, however many processes there it cares about,
-//! and the reply says how those processes are. Each node judges its own processes (`process_monitor`).
+//! It works only between nodes. A node probes each node that it watches, however many processes it cares about there,
+//! and the reply reports on those processes. Each node judges its own processes (`process_monitor`).
 //!
-//! What it guarantees:
-//! - A party is `GivenUp` exactly `GIVE_UP_AFTER` after its last round trip over the path that messages take. Nothing
-//!   extends that. Only a round trip counts, so a partition in either direction is noticed on both sides.
-//! - `Suspect` comes sooner, and is only a reason to steer work elsewhere. Heartbeats, a relay's heartbeats and poor
-//!   local health all put it off, but never beyond `SUSPECT_AT_THE_LATEST`.
-//! - Silence never makes a party `Dead`. A silent party stays watched until it answers or the caller forgets it.
+//! The detector guarantees three things:
 //!
-//! It leaves to its callers whom to watch, how probes travel (`probes`), and what to do about a verdict (`health_report`).
+//! - An endpoint is `GivenUp` exactly `GIVE_UP_AFTER` after its last round trip over the route that messages take.
+//!   Nothing extends that time. Only a round trip counts, so both sides notice a partition in either direction.
+//! - An endpoint is `Suspect` sooner, which is only a reason to steer work elsewhere. Heartbeats, a relay's heartbeats
+//!   and poor local health all delay suspicion, but never beyond `SUSPECT_AT_THE_LATEST`.
+//! - Silence never makes an endpoint `Dead`. A silent endpoint stays watched until it answers or the caller forgets it.
+//!
+//! It leaves to its callers whom to watch, how probes travel, and what to do when an endpoint's health changes.
 
 use std::mem;
 use std::ops::Range;
@@ -33,6 +34,7 @@ pub(crate) struct FailureDetector {
     remote_processes: Map<OwnerId, RemoteProcess>,
     local_processes: ProcessMonitor,
     score: LocalHealthScore,
+    /// The changes of health that the caller has not taken yet, in order.
     changes: Vec<(Endpoint, Health)>,
     heartbeat_targets_changed: bool,
 }
@@ -40,23 +42,26 @@ pub(crate) struct FailureDetector {
 #[derive(Debug)]
 struct WatchedNode {
     health: Health,
+    /// When something last said that it depends on the node.
     wanted_at: Time,
-    /// Its last round trip with us, or else when we began to watch it.
+    /// The time of the node's last round trip with this node, or else the time at which watching began.
     last_good: Time,
     has_answered: bool,
-    /// When it last answered a heartbeat, or the relay to it did while that relay could reach it.
+    /// When the node last answered a heartbeat. For a relayed node, this is when its relay last did so while the route
+    /// was open.
     heartbeat_at: Option<Time>,
     /// A node that is reached through a relay is sent no heartbeats.
-    relay: Option<Relay>,
+    relay: Option<RelayRoute>,
     probed_at: Time,
-    /// Nothing listened at its address when we last dialled it.
+    /// Nothing listened at the node's address when it was last dialled.
     refused: bool,
     unhealthy_at: Option<Time>,
 }
 
-/// The node through which a far node is reached. The relay exchanges heartbeats with that node, and says when they are late.
+/// The relay through which a far node is reached. The relay exchanges heartbeats with the far node, and says that the
+/// route is blocked when those heartbeats are late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Relay {
+pub(crate) struct RelayRoute {
     pub node: NodeId,
     pub is_blocked: bool,
 }
@@ -66,15 +71,16 @@ struct RemoteProcess {
     health: Health,
     wanted_at: Time,
     last_good: Time,
-    /// Where it is attached, or last was.
+    /// The node to which the process is attached, or was last attached.
     node: NodeId,
     is_reported_silent: bool,
-    /// The last stretch in which there was no word of the process. A node does not count its own pauses, and so vouches
-    /// for its processes when it wakes. A later report may show that the process was not heard from after all.
+    /// The last period in which there was no report on the process. A node does not count its own pauses, so when it
+    /// wakes it reports that its processes are answering. A later report may show that the process had been silent
+    /// throughout.
     last_silence: Option<Range<Time>>,
 }
 
-/// What a tick asks the node to send.
+/// What the node must send after a tick.
 #[derive(Debug, Default)]
 pub(crate) struct Due {
     /// The nodes to probe, each with the processes to ask it about.
@@ -125,7 +131,8 @@ impl WatchedNode {
         (mem::replace(&mut self.health, health) != health).then_some(health)
     }
 
-    /// `oldest` is the earliest last round trip, and `worst` the worst health, of the node and its watched processes.
+    /// `oldest` is the earliest of the last round trips of the node and its watched processes, and `worst` is their
+    /// worst health.
     fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
         let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
         let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
@@ -155,19 +162,20 @@ impl RemoteProcess {
     }
 }
 
-/// A party that nobody depends on any more is dropped only once it has answered, so that no silence goes unmeasured.
+/// An endpoint that nothing depends on any more is dropped only once it has answered, so that no silence goes
+/// unmeasured.
 fn is_no_longer_needed(now: Time, wanted_at: Time, last_good: Time) -> bool {
     now - wanted_at > WATCH_FOR && now - last_good < WATCH_FOR
 }
 
-/// Whom to watch.
+/// Choosing which endpoints to watch.
 impl FailureDetector {
     pub fn new(me: NodeId) -> Self {
         let (nodes, remote_processes, local_processes, score, changes) = Default::default();
         Self { me, nodes, remote_processes, local_processes, score, changes, heartbeat_targets_changed: false }
     }
 
-    /// Says that something here depends on `endpoint`. Repeat it at least every `WATCH_FOR` for as long as that is so.
+    /// Says that something depends on `endpoint`. Repeat it at least every `WATCH_FOR` for as long as that is true.
     pub fn watch(&mut self, now: Time, endpoint: Endpoint) {
         match endpoint {
             Endpoint::Node(node) if node == self.me => {}
@@ -181,7 +189,8 @@ impl FailureDetector {
             Endpoint::Owner(owner) if self.local_processes.state(owner).is_some() => {}
             Endpoint::Owner(owner) => {
                 let process = self.remote_processes.entry(owner).or_insert_with(|| {
-                    // A worker is as silent as its node. Counting afresh would let a chain of waits outlast any limit.
+                    // A worker starts out as silent as its node. Counting afresh would let a chain of waits outlast any
+                    // limit.
                     let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
                     RemoteProcess {
                         health: Health::Healthy,
@@ -197,7 +206,7 @@ impl FailureDetector {
         }
     }
 
-    /// Starts to judge one of this node's own processes, and goes on until it is forgotten.
+    /// Starts to judge one of this node's own processes, until the caller forgets the process.
     pub fn monitor(&mut self, now: Time, owner: OwnerId) {
         if self.local_processes.state(owner).is_none() {
             self.driver_moved(owner);
@@ -205,14 +214,16 @@ impl FailureDetector {
         }
     }
 
-    /// The driver has attached to this node, or has left it for another. It is judged afresh, and is healthy for now.
+    /// Call this when a driver has attached to this node or has left it for another. The driver is judged afresh, and
+    /// counts as healthy for now.
     pub fn driver_moved(&mut self, driver: OwnerId) {
         let was_silent = self.health(driver.into()) != Health::Healthy;
         self.forget(driver.into());
         self.changes.extend(was_silent.then_some((driver.into(), Health::Healthy)));
     }
 
-    /// Drops all that is known of `endpoint`, and reports no change. It counts as healthy until it is watched again.
+    /// Drops all that is known of `endpoint`, without reporting a change. The endpoint counts as healthy until it is
+    /// watched again.
     pub fn forget(&mut self, endpoint: Endpoint) {
         match endpoint {
             Endpoint::Node(node) => self.heartbeat_targets_changed |= self.nodes.remove(&node).is_some(),
@@ -224,7 +235,8 @@ impl FailureDetector {
         self.changes.retain(|&(changed, _)| changed != endpoint);
     }
 
-    /// Call this before each tick. It forgets the dead, follows drivers that have moved, and watches each process's node.
+    /// Call this before each tick. It forgets dead endpoints, follows drivers that have moved, and watches the node of
+    /// each watched process.
     pub fn locate_processes(
         &mut self,
         now: Time,
@@ -246,7 +258,7 @@ impl FailureDetector {
     }
 
     /// Call this before each tick, for each watched node. Returns whether the route to the node has changed.
-    pub fn set_relay(&mut self, now: Time, node: NodeId, relay: Option<Relay>) -> bool {
+    pub fn set_relay(&mut self, now: Time, node: NodeId, relay: Option<RelayRoute>) -> bool {
         let relay_heard_at = relay.filter(|relay| !relay.is_blocked).and_then(|relay| {
             self.watch(now, relay.node.into());
             self.nodes.get(&relay.node).map(WatchedNode::heard_at)
@@ -254,7 +266,7 @@ impl FailureDetector {
         let Some(watched) = self.nodes.get_mut(&node) else { return false };
         watched.heartbeat_at = watched.heartbeat_at.max(relay_heard_at);
         if relay.is_some_and(|relay| relay.is_blocked) {
-            // The node had been late for that long by the time that the relay said so.
+            // The node had already been late for `LATE_AFTER` when the relay reported the blockage.
             watched.heartbeat_at = watched.heartbeat_at.min(Some(now.earlier_by(LATE_AFTER)));
         }
         let before = mem::replace(&mut watched.relay, relay);
@@ -263,9 +275,10 @@ impl FailureDetector {
     }
 }
 
-/// Evidence.
+/// Taking in evidence.
 impl FailureDetector {
-    /// `endpoint` has answered a probe or acknowledged a packet. A process can do that only through its node.
+    /// Call this when `endpoint` has answered a probe or acknowledged a packet. A process can do that only through its
+    /// node.
     pub fn round_trip(&mut self, now: Time, endpoint: Endpoint) {
         match endpoint {
             Endpoint::Node(node) => {
@@ -280,7 +293,8 @@ impl FailureDetector {
         }
     }
 
-    /// The process's node says how long the process has been silent, or with `None` that it is answering.
+    /// Takes a report from the process's node, which says how long the process has been silent, or `None` if it is
+    /// answering.
     pub fn reported(&mut self, now: Time, owner: OwnerId, silent_for: Option<Duration>) {
         let Some(process) = self.remote_processes.get_mut(&owner) else { return };
         process.take_report(now, silent_for);
@@ -294,8 +308,8 @@ impl FailureDetector {
         self.update_node(now, node, |watched| watched.heartbeat_at = Some(now));
     }
 
-    /// Nothing listens at the node's address. A firewall can say that of a healthy node, so the node is only
-    /// suspect until it makes a round trip, and is given up on no sooner than any other silent node.
+    /// Call this when nothing listens at the node's address. A firewall can refuse connections to a healthy node, so
+    /// the node is only suspect until its next round trip, and is given up on no sooner than any other silent node.
     pub fn refused(&mut self, now: Time, node: NodeId) {
         self.watch(now, node.into());
         self.update_node(now, node, |watched| watched.refused = true);
@@ -308,7 +322,8 @@ impl FailureDetector {
         }
     }
 
-    /// Judges everyone. `now` is by the running clock, and `real_now` by the clock that counts this node's own pauses.
+    /// Judges every watched endpoint. `now` is by the running clock, and `real_now` is by the clock that includes this
+    /// node's own pauses.
     pub fn tick(&mut self, now: Time, real_now: Time, is_idle: impl Fn(OwnerId) -> bool) -> Due {
         let observe = |(id, node): (&NodeId, &WatchedNode)| Observation {
             health: node.health,
@@ -351,18 +366,22 @@ impl FailureDetector {
         probes
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     pub fn take_changes(&mut self) -> Vec<(Endpoint, Health)> {
         mem::take(&mut self.changes)
     }
 
-    /// The nodes to send heartbeats to, if they are not the ones last returned.
+    /// Returns the nodes that should be sent heartbeats, if those have changed since the last call.
     pub fn take_heartbeat_targets(&mut self) -> Option<Vec<NodeId>> {
         let direct = self.nodes.iter().filter(|(_, node)| node.relay.is_none()).map(|(&id, _)| id);
         mem::take(&mut self.heartbeat_targets_changed).then(|| direct.collect())
     }
 }
 
-/// Verdicts.
+/// Reading the conclusions.
 impl FailureDetector {
     fn state(&self, endpoint: Endpoint) -> Option<(Health, Time)> {
         match endpoint {
@@ -374,17 +393,19 @@ impl FailureDetector {
         }
     }
 
-    /// A party that is not watched counts as healthy.
+    /// An endpoint that is not watched counts as healthy.
     pub fn health(&self, endpoint: Endpoint) -> Health {
         self.state(endpoint).map_or(Health::Healthy, |(health, _)| health)
     }
 
-    /// The party's last round trip, which may be up to `PROBE_EVERY` before it failed. It is `now` for a healthy party.
+    /// Returns the time of the endpoint's last round trip, which may be up to `PROBE_EVERY` before the endpoint failed.
+    /// Returns `now` for a healthy endpoint.
     pub fn last_known_good(&self, now: Time, endpoint: Endpoint) -> Time {
         self.state(endpoint).filter(|&(health, _)| health != Health::Healthy).map_or(now, |(_, at)| at)
     }
 
-    /// How long nothing at all has been heard from the party, not even a heartbeat. This is for steering, not deadlines.
+    /// Returns how long nothing at all has been heard from the endpoint, not even a heartbeat. Use it for steering, and
+    /// not for deadlines.
     pub fn silence(&self, now: Time, endpoint: Endpoint) -> Duration {
         match endpoint {
             Endpoint::Node(node) => self.nodes.get(&node).map_or(Duration::ZERO, |node| now - node.heard_at()),
@@ -398,12 +419,12 @@ impl FailureDetector {
         nodes.chain(processes).filter(|&(_, health)| health != Health::Healthy).chain(self.local_processes.unhealthy())
     }
 
-    /// Whether the node has missed a heartbeat or two. It need not be suspect yet.
+    /// Returns whether the node has missed a heartbeat or two. The node need not be suspect yet.
     pub fn is_late(&self, now: Time, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.is_late(now))
     }
 
-    /// Whether what the node says may have been written on the other side of a partition.
+    /// Returns whether the node's latest messages may have been written on the other side of a partition.
     pub fn was_lately_unhealthy(&self, now: Time, node: NodeId) -> bool {
         self.nodes.get(&node).and_then(|node| node.unhealthy_at).is_some_and(|at| now - at < WATCH_FOR)
     }
@@ -412,17 +433,17 @@ impl FailureDetector {
         self.nodes.keys().copied()
     }
 
-    /// The processes that are watched through their nodes' reports.
+    /// Lists the processes that are watched through their nodes' reports.
     pub fn watched_processes(&self) -> impl Iterator<Item = OwnerId> {
         self.remote_processes.keys().copied()
     }
 
-    /// The watched nodes that have made a round trip with us, and have not been given up on since.
+    /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
     }
 
-    /// Those of them that are not reached through a relay.
+    /// Lists the answering nodes that are reached over a direct link.
     pub fn answering_direct_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.answering_nodes().filter(|node| self.nodes[node].relay.is_none())
     }
@@ -431,18 +452,20 @@ impl FailureDetector {
         self.score.level
     }
 
-    /// Whether so many nodes are late together that a fallback, such as dialling or another holder, would add to it.
+    /// Returns whether so many nodes are late together that a fallback, such as dialling or asking another holder,
+    /// would only add to the congestion.
     pub fn is_congested(&self) -> bool {
         self.score.is_congested
     }
 
-    /// Whether most of the watched nodes have been unheard for longer than any harmless pause.
-    pub fn is_cut_off(&self) -> bool {
+    /// Returns whether most of the watched nodes have been silent for longer than any harmless pause.
+    pub fn is_partitioned_from_most(&self) -> bool {
         self.score.majority_unheard_for >= HARMLESS_PAUSE
     }
 
-    /// Whether a read or a route should stay with `endpoint`. A congested node stays with a suspect for as long as suspicion
-    /// can be stretched, because turning from each of its peers to another node would have it dial the whole cluster.
+    /// Returns whether a read or a route should stay with `endpoint`. A congested node stays with a suspect for as long
+    /// as suspicion can be delayed, because turning from each of its peers to another node would have it dial the whole
+    /// cluster.
     pub fn is_worth_waiting_for(&self, now: Time, endpoint: Endpoint) -> bool {
         match self.health(endpoint) {
             Health::Suspect => self.is_congested() && now - self.last_known_good(now, endpoint) < SUSPECT_AT_THE_LATEST,
@@ -450,9 +473,20 @@ impl FailureDetector {
         }
     }
 
-    /// Whether `endpoint` would be one more to dial, when this node is isolated.
+    /// Returns whether this node is isolated, and trying `endpoint` would only mean dialling one more node in vain.
     pub fn is_futile_to_try(&self, endpoint: Endpoint) -> bool {
         self.local_health() >= LocalHealth::Isolated && self.state(endpoint).is_none()
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(!self.nodes.contains_key(&self.me), "a node watches itself");
+        assert!(self.unhealthy().all(|(_, health)| health != Health::Dead), "silence was taken for death");
+        for &owner in self.remote_processes.keys() {
+            assert!(
+                self.local_processes.state(owner).is_none(),
+                "a process is judged as both local and remote: {owner:?}"
+            );
+        }
     }
 }
 

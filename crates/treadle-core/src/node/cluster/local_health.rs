@@ -1,8 +1,9 @@
-//! The one answer to "is the trouble this node's own?", as in Lifeguard's local health.
+//! Estimates whether this node itself is the cause of the silence that it sees, as Lifeguard's local health does.
 //!
 //! When many peers fall silent together, or the node's own event loop runs late, the likeliest cause is the observer.
-//! Suspecting everyone at the usual speed would then start backups and dial strangers, which adds load to a machine or
-//! a network that has too much already. Local health only stretches suspicion and steers. It never delays giving up.
+//! Suspecting everyone at the usual speed would then start speculative attempts and dial more nodes, which adds load to
+//! a machine or a network that has too much already. Local health only delays suspicion and steers work. It never
+//! delays giving up.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::protocol::timing::{IGNORE_IN_LOCAL_HEALTH_AFTER, LATE_AFTER, SUSPECT_
 
 /// Fewer silent nodes than this may be just the holders of one object, and say nothing about the observer.
 const SEVERAL: usize = 3;
-/// From this many late nodes, suspicion is stretched. From twice as many, the observer may be isolated.
+/// When this many nodes are late, suspicion is delayed. When twice as many are silent, the observer may be isolated.
 const MANY: usize = 8;
 /// How many nodes on other machines a node asks before it concludes that it can reach none of them.
 pub(crate) const ISOLATION_SAMPLE: usize = 24;
@@ -36,7 +37,7 @@ pub(super) struct Observation {
     pub health: Health,
     pub unheard_for: Duration,
     pub is_on_another_machine: bool,
-    /// The node has made a round trip with us, and has not been given up on since.
+    /// The node has made a round trip with this node, and has not been given up on since.
     pub may_answer: bool,
 }
 
@@ -46,9 +47,10 @@ pub(super) struct LocalHealthScore {
     pub level: LocalHealth,
     /// So many nodes are late together that more traffic would only make things worse.
     pub is_congested: bool,
-    /// For how long more than half of the watched nodes have been unheard.
+    /// More than half of the watched nodes have been silent for this long.
     pub majority_unheard_for: Duration,
-    /// Rises by one with each tick that comes late, and falls by one for each `SUSPECT_AFTER` of punctual ticks.
+    /// The lag rises by one with each tick that comes late, and falls by one for each `SUSPECT_AFTER` of punctual
+    /// ticks.
     lag: u32,
     lag_changed_at: Time,
     ticked_at: Option<Time>,
@@ -64,7 +66,8 @@ impl LocalHealthScore {
             (self.lag, self.lag_changed_at) = (self.lag.saturating_sub(1), real_now);
         }
 
-        // When a whole machine is cut off, its nodes still answer each other, so the others are also judged apart.
+        // When a whole machine is partitioned, its nodes still answer each other. So the nodes on other machines are
+        // also judged by themselves.
         let remote = nodes.iter().filter(|node| node.is_on_another_machine);
         let given_up = remote.clone().filter(|node| node.health >= Health::GivenUp).count();
         self.level = if given_up >= ISOLATION_SAMPLE && !remote.clone().any(|node| node.may_answer) {
@@ -76,12 +79,14 @@ impl LocalHealthScore {
         let newly_late = nodes.iter().filter(|node| node.is_late() && node.health < Health::GivenUp).count();
         self.is_congested = newly_late >= MANY.max(nodes.len() / 4);
 
-        let mut silences: Vec<Duration> = nodes.iter().filter(|it| it.is_news()).map(|it| it.unheard_for).collect();
+        let mut silences: Vec<Duration> =
+            nodes.iter().filter(|it| it.is_recently_late()).map(|it| it.unheard_for).collect();
         silences.sort_unstable_by(|one, other| other.cmp(one));
         self.majority_unheard_for = silences.get((nodes.len() / 2).max(SEVERAL - 1)).copied().unwrap_or_default();
     }
 
-    /// How long a healthy peer may go unheard before it is suspect. `many_are_late` is about peers of the same kind.
+    /// Returns how long a healthy peer may be silent before it is suspect. `many_are_late` refers to peers of the same
+    /// kind, which are either nodes or local processes.
     pub fn suspect_after(&self, many_are_late: bool) -> Duration {
         (SUSPECT_AFTER * (1 + self.lag + u32::from(many_are_late))).min(SUSPECT_AT_THE_LATEST)
     }
@@ -93,7 +98,7 @@ impl Observation {
     }
 
     /// A node that vanished long ago stays watched, but says nothing about the observer's present state.
-    fn is_news(&self) -> bool {
+    fn is_recently_late(&self) -> bool {
         self.is_late() && self.unheard_for < IGNORE_IN_LOCAL_HEALTH_AFTER
     }
 }
@@ -101,7 +106,7 @@ impl Observation {
 fn level_among<'a>(nodes: impl Iterator<Item = &'a Observation> + Clone) -> LocalHealth {
     let watched = nodes.clone().count();
     let late = nodes.clone().filter(|node| node.is_late()).count();
-    let silent = nodes.filter(|node| node.is_news() && node.health != Health::Healthy).count();
+    let silent = nodes.filter(|node| node.is_recently_late() && node.health != Health::Healthy).count();
     if silent >= (2 * MANY).max(watched * 2 / 3) {
         LocalHealth::Isolated
     } else if late >= SEVERAL && 4 * late >= watched {
@@ -128,7 +133,7 @@ mod tests {
     const GIVEN_UP: Observation =
         Observation { health: Health::GivenUp, unheard_for: GIVE_UP_AFTER, may_answer: false, ..ANSWERING };
     const VANISHED: Observation = Observation { unheard_for: IGNORE_IN_LOCAL_HEALTH_AFTER, ..GIVEN_UP };
-    const NEXT_DOOR: Observation = Observation { is_on_another_machine: false, ..ANSWERING };
+    const ON_THIS_MACHINE: Observation = Observation { is_on_another_machine: false, ..ANSWERING };
 
     fn score_of(groups: &[(Observation, usize)]) -> LocalHealthScore {
         let mut score = LocalHealthScore::default();
@@ -142,7 +147,7 @@ mod tests {
         assert_eq!(score_of(&[(SUSPECT, 4), (ANSWERING, 30)]).level, LocalHealth::Good);
         assert_eq!(score_of(&[(SUSPECT, 3), (ANSWERING, 1)]).level, LocalHealth::Degraded);
         assert_eq!(score_of(&[(GIVEN_UP, 24), (ANSWERING, 1)]).level, LocalHealth::Isolated);
-        assert_eq!(score_of(&[(GIVEN_UP, 24), (NEXT_DOOR, 60)]).level, LocalHealth::LongIsolated);
+        assert_eq!(score_of(&[(GIVEN_UP, 24), (ON_THIS_MACHINE, 60)]).level, LocalHealth::LongIsolated);
     }
 
     #[test]

@@ -1,5 +1,7 @@
-//! The list of nodes, of drivers that have moved or are silent, and of what busy owners ask for.
-//! Merging is order-free, so every node ends with the same list.
+//! The table that gossip spreads. It lists the nodes, the drivers that have moved or are silent, and the demands of
+//! busy owners.
+//!
+//! The result of merging updates does not depend on their order, so every node ends with the same table.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +17,8 @@ use crate::protocol::timing::{DEMAND_LASTS, FORGET_AFTER};
 pub(crate) struct Membership {
     me: NodeId,
     entries: Map<Subject, Entry>,
-    /// Each entry once, in the order of its last change. A follower's place in this is all that is kept for it.
+    /// Lists each entry once, keyed by the number of its last change. A listener therefore needs only a cursor into
+    /// this map.
     changes: BTreeMap<u64, Subject>,
     last_change: u64,
 }
@@ -47,7 +50,7 @@ impl Membership {
         membership
     }
 
-    /// Returns whether this was news.
+    /// Returns whether the update was news.
     pub fn merge(&mut self, now: Time, update: GossipUpdate, heard_from: Option<NodeId>) -> bool {
         let subject = match &update {
             GossipUpdate::Node(member_state) => Subject::Node(member_state.member.id),
@@ -74,7 +77,7 @@ impl Membership {
         self.last_change
     }
 
-    /// What changed after `cursor`, less what `listener` told us itself.
+    /// Lists the entries that changed after `cursor`, except those that `listener` itself sent to this node.
     pub fn since(&self, cursor: u64, listener: Option<NodeId>) -> impl Iterator<Item = &GossipUpdate> {
         let entries = self.changes.range(cursor + 1..).map(|(_, subject)| &self.entries[subject]);
         entries.filter(move |entry| listener.is_none() || entry.heard_from != listener).map(|entry| &entry.update)
@@ -84,7 +87,7 @@ impl Membership {
         self.entries.len()
     }
 
-    /// Up to `count` nodes that are alive, found without a walk over all.
+    /// Returns up to `count` nodes that are alive, chosen at random without scanning the whole table.
     pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<GossipUpdate> {
         let is_alive = |update: &&GossipUpdate| {
             update.member_state().is_some_and(|member_state| member_state.status == MemberStatus::Alive)
@@ -104,11 +107,12 @@ impl Membership {
         self.entries.values().filter_map(|entry| entry.update.member_state())
     }
 
+    /// A node that is not listed counts as silent.
     pub fn status(&self, node: NodeId) -> MemberStatus {
         self.member_state(node).map_or(MemberStatus::Silent, |member_state| member_state.status)
     }
 
-    /// Every other node that has not died, expired or begun to leave.
+    /// Lists every other node that has not died, expired or begun to leave.
     pub fn others(&self) -> impl Iterator<Item = NodeId> {
         let staying = self.member_states().filter(|member_state| {
             !matches!(member_state.status, MemberStatus::Draining | MemberStatus::Expired | MemberStatus::Dead)
@@ -127,7 +131,7 @@ impl Membership {
         self.entries.get(&Subject::Demand(owner))?.update.demand()
     }
 
-    /// The demands that were last declared or repeated no earlier than `time`.
+    /// Lists the demands that were last declared or repeated no earlier than `time`.
     pub fn demands_since(&self, time: Time) -> impl Iterator<Item = &Demand> {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
     }
@@ -140,12 +144,12 @@ impl Membership {
         self.driver_state(owner).is_some_and(|state| state.moves > moves)
     }
 
-    /// Where a driver that is listed is now.
+    /// Returns the node of a driver that the table lists and whose job has not ended.
     pub fn driver(&self, owner: OwnerId) -> Option<NodeId> {
         self.driver_state(owner)?.node()
     }
 
-    /// The node through which a process is reached.
+    /// Returns the node through which a process is reached.
     pub fn node_of(&self, owner: OwnerId) -> NodeId {
         self.driver(owner).unwrap_or(owner.home)
     }
@@ -154,8 +158,8 @@ impl Membership {
         self.driver_state(driver).is_some_and(|state| state.status == DriverStatus::Stopped)
     }
 
-    /// Removes what has been listed as over for long enough for every node to have heard. Returns the expired nodes
-    /// among those.
+    /// Removes the entries for dead or expired nodes, ended jobs and lapsed demands, once every node has had time to
+    /// hear of them. Returns the expired nodes that it removed.
     pub fn prune(&mut self, now: Time) -> Vec<NodeId> {
         let is_prunable = |subject: &Subject, entry: &mut Entry| {
             let is_over = match &entry.update {
@@ -176,5 +180,12 @@ impl Membership {
             );
         }
         expired
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.changes.len(), self.entries.len(), "the membership's change log does not list each entry once");
+        for (subject, entry) in &self.entries {
+            assert_eq!(self.changes.get(&entry.change), Some(subject), "an entry would never be gossiped");
+        }
     }
 }

@@ -1,20 +1,747 @@
-//! Who is in the cluster, and who is answering.
+//! Knows which nodes are members of the cluster, and which endpoints are answering.
 //!
-//! In the order to read them: `membership`, `gossip`, `reunion`, `failure_detector`, `process_monitor`, `local_health`,
-//! `transfer_monitor`, `transfers`, `speed_monitor`, `outliers`, `speed`, `health_report`, `witness`, `expiry`, `drain`.
+//! The cluster component guarantees three things:
+//!
+//! - Nodes that can reach each other, directly or through others, end up with the same membership.
+//! - An endpoint that something here watches is given up on within a fixed time of falling silent.
+//! - Silence never makes an endpoint dead. Only proof of death does, or the end of the endpoint's job.
+//!
+//! It does not act on what it finds. Higher components read its conclusions through [`Peers`], and hear of changes
+//! through [`ClusterEvent`]s. It leaves to the router how a frame reaches another node.
+//!
+//! - `membership`, `gossip`, `cluster_merge` and `expiry` maintain the list of members, and `grid` lays the list out.
+//! - `failure_detector`, with `process_monitor` and `local_health`, judges silence.
+//! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
+//! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
+//! - `local_processes`, `health_report` and `liveness_override` serve the processes that are attached to this node.
+//!
+//! A new kind of evidence about a peer belongs in a monitor of its own, whose conclusion [`Peers::health`] combines
+//! with the others. A new fact that every node must learn is a `GossipUpdate`, handled in [`Cluster::merge`].
 
-pub(super) mod drain;
-pub(super) mod expiry;
-pub(super) mod failure_detector;
-pub(super) mod gossip;
-pub(super) mod health_report;
-pub(super) mod local_health;
-pub(super) mod membership;
-pub(super) mod outliers;
+mod cluster_merge;
+mod expiry;
+mod failure_detector;
+mod gossip;
+mod grid;
+mod health_report;
+mod link_tester;
+mod liveness_override;
+mod local_health;
+mod local_processes;
+mod membership;
+mod outliers;
+mod peers;
 mod process_monitor;
-pub(super) mod reunion;
-mod speed;
-pub(super) mod speed_monitor;
-pub(super) mod transfer_monitor;
-pub(super) mod transfers;
-pub(super) mod witness;
+mod speed_monitor;
+#[cfg(test)]
+mod tests;
+mod transfer_monitor;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::cluster_merge::ClusterMerge;
+use self::expiry::{Expiry, Review};
+pub(super) use self::failure_detector::RelayRoute;
+use self::gossip::Gossip;
+pub(super) use self::grid::{Grid, Relays};
+use self::link_tester::LinkTester;
+use self::liveness_override::LivenessOverride;
+pub(super) use self::local_health::LocalHealth;
+pub(super) use self::outliers::Transfer;
+pub(super) use self::peers::Peers;
+use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
+use self::transfer_monitor::{LinkTest, TEST_TRANSFER_BYTES};
+use crate::Set;
+use crate::node::context::Context;
+use crate::node::event::Effect;
+use crate::node::incident::Incident;
+use crate::protocol::frame::{Frame, Lane, Probe, ProbeBody, ProcessReport};
+use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use crate::protocol::link_quality::{LinkSample, StallNotice};
+use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
+use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate, NodeToNode, NodeToOwner};
+use crate::protocol::speed::Speed;
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
+
+#[derive(Debug)]
+pub(crate) struct Cluster {
+    peers: Peers,
+    gossip: Gossip,
+    cluster_merge: ClusterMerge,
+    expiry: Expiry,
+    link_tester: LinkTester,
+    speed_monitor: SpeedMonitor,
+    liveness_override: LivenessOverride,
+    events: VecDeque<ClusterEvent>,
+}
+
+#[derive(Debug)]
+pub(crate) enum ClusterEvent {
+    /// This node has received the membership of the cluster that it asked to join.
+    Joined,
+    /// Another node's state has changed. A node that has our address is one that this node has replaced.
+    MemberChanged {
+        has_our_address: bool,
+    },
+    DemandChanged {
+        demand: Demand,
+        had_demand: bool,
+    },
+    ProcessAttached(OwnerId),
+    /// A driver that was last attached to this node has attached to another.
+    DriverMovedAway(OwnerId),
+    /// The failure detector has changed its mind about a process, which may be local or remote.
+    ProcessHealthChanged(OwnerId, Health),
+    /// Some endpoint's health has changed, so transfers that are under way may need other peers.
+    HealthChanged,
+    /// These are the drivers that the whole cluster finds silent. The event is repeated at every review.
+    SilentDriversReviewed {
+        silent: Set<OwnerId>,
+        has_changed: bool,
+    },
+    /// This node has listed itself as degraded because its machine is slow.
+    FoundSlow,
+    NodeDied(NodeId),
+    ProcessDied(OwnerId),
+    /// The cluster exchanges heartbeats with this node, so frames for the node must not go through a relay.
+    DirectLinkNeeded(NodeId),
+    /// This frame tests the link to the node, so it must not go through a relay.
+    SendOnDirectLink(NodeId, Frame),
+}
+
+impl Cluster {
+    pub fn new(me: &Arc<Member>) -> Self {
+        let (gossip, cluster_merge, expiry, link_tester, speed_monitor, liveness_override, events) = Default::default();
+        Self {
+            peers: Peers::new(me),
+            gossip,
+            cluster_merge,
+            expiry,
+            link_tester,
+            speed_monitor,
+            liveness_override,
+            events,
+        }
+    }
+
+    pub fn set_one_row_up_to(&mut self, nodes: usize) {
+        self.peers.grid.set_one_row_up_to(nodes);
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    pub fn peers_mut(&mut self) -> &mut Peers {
+        &mut self.peers
+    }
+
+    pub fn next_event(&mut self) -> Option<ClusterEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn check_invariants(&self, ctx: &Context) {
+        self.peers.check_invariants(ctx);
+        self.gossip.check_invariants(&self.peers.membership);
+    }
+}
+
+/// Joining, and the membership.
+impl Cluster {
+    pub fn is_joining(&self) -> bool {
+        self.gossip.is_joining()
+    }
+
+    pub fn join_through(&mut self, ctx: &mut Context, member: Arc<Member>) {
+        if member.id == ctx.me() {
+            return ctx.emit(Effect::Joined);
+        }
+        self.gossip.ask_to_join(ctx, &self.peers.membership, member.id);
+        self.on_handshake_completed(ctx, member);
+    }
+
+    pub fn on_handshake_completed(&mut self, ctx: &mut Context, member: Arc<Member>) {
+        self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
+        self.merge(ctx, GossipUpdate::Node(MemberState { member, incarnation: 0, status: MemberStatus::Alive }), None);
+    }
+
+    pub fn on_misdirected_dial(&mut self, caller: Arc<Member>, wanted: NodeId) {
+        self.cluster_merge.on_misdirected_dial(&self.peers.membership, caller, wanted);
+    }
+
+    pub fn on_join(&mut self, ctx: &mut Context, state: MemberState) {
+        let node = state.member.id;
+        self.merge(ctx, GossipUpdate::Node(state), Some(node));
+        Gossip::answer_join(ctx, &self.peers.membership, node);
+    }
+
+    pub fn on_welcome(&mut self, ctx: &mut Context, from: NodeId, updates: Vec<GossipUpdate>) {
+        self.on_join_answered(ctx, from, updates);
+        self.finish_joining(ctx);
+    }
+
+    pub fn on_introduction(&mut self, ctx: &mut Context, from: NodeId, updates: Vec<GossipUpdate>) {
+        self.gossip.on_introduced_by(from);
+        self.on_join_answered(ctx, from, updates);
+    }
+
+    fn on_join_answered(&mut self, ctx: &mut Context, from: NodeId, updates: Vec<GossipUpdate>) {
+        updates.into_iter().for_each(|update| self.merge(ctx, update, Some(from)));
+        self.gossip.on_join_answered();
+        self.choose_and_watch_neighbours(ctx);
+    }
+
+    fn finish_joining(&mut self, ctx: &mut Context) {
+        self.events.push_back(ClusterEvent::Joined);
+        ctx.emit(Effect::Joined);
+    }
+
+    pub fn set_chosen_by(&mut self, node: NodeId, is_chosen: bool) {
+        self.gossip.set_chosen_by(node, is_chosen);
+    }
+
+    pub fn on_gossip(&mut self, ctx: &mut Context, from: NodeId, mut updates: Vec<GossipUpdate>) {
+        // A node that was isolated has listed all the others as silent, so those updates are ignored when it returns.
+        if self.peers.detector.was_lately_unhealthy(ctx.now(), from) {
+            let accuses_another =
+                |state: &MemberState| state.status == MemberStatus::Silent && state.member.id != ctx.me();
+            updates.retain(|update| !update.member_state().is_some_and(accuses_another));
+        }
+        updates.into_iter().for_each(|update| self.merge(ctx, update, Some(from)));
+        if self.gossip.completes_introduction(&self.peers.membership) {
+            self.finish_joining(ctx);
+        }
+    }
+
+    /// Merges an update into the membership, and acts on the update if it is news. `from` is the node that sent it, or
+    /// `None` if this node is its origin.
+    pub fn merge(&mut self, ctx: &mut Context, update: GossipUpdate, from: Option<NodeId>) {
+        let membership = &mut self.peers.membership;
+        match update {
+            GossipUpdate::Node(state) if state.member.id == ctx.me() => {
+                // As in SWIM, a node refutes a claim that it is silent by publishing a higher incarnation.
+                let own = membership.own();
+                if matches!(state.status, MemberStatus::Silent | MemberStatus::Expired) && state.supersedes(own) {
+                    let status = own.status;
+                    self.publish_own_state(ctx, status, state.incarnation + 1);
+                }
+            }
+            GossipUpdate::Demand(demand) => {
+                let had_demand = membership.demand_of(demand.owner).is_some_and(|known| known.cpu > 0);
+                if membership.merge(ctx.now(), update, from) {
+                    self.events.push_back(ClusterEvent::DemandChanged { demand, had_demand });
+                }
+            }
+            _ if !membership.merge(ctx.now(), update.clone(), from) => {}
+            GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Node(MemberState { member, status, .. }) => {
+                let has_our_address = (member.port, &member.host) == (ctx.member().port, &ctx.member().host);
+                self.events.push_back(ClusterEvent::MemberChanged { has_our_address });
+                if status == MemberStatus::Dead {
+                    self.mark_dead(ctx, member.id.into());
+                }
+            }
+            GossipUpdate::Driver(state) => self.on_driver_changed(ctx, state),
+        }
+    }
+
+    fn on_driver_changed(&mut self, ctx: &mut Context, state: DriverState) {
+        let driver = state.owner;
+        let Some(node) = state.node() else {
+            if state.status == DriverStatus::Stopped {
+                self.peers.processes.send(ctx, driver, Frame::Goodbye);
+            }
+            return self.mark_dead(ctx, driver.into());
+        };
+        if self.peers.processes.remove_if_moved(driver, state.moves) {
+            self.peers.detector.driver_moved(driver);
+            self.events.push_back(ClusterEvent::DriverMovedAway(driver));
+        }
+        if node != ctx.me() {
+            self.gossip.forget(driver.into());
+        }
+        ctx.transport.resend(|peer| peer == driver.into());
+    }
+
+    pub fn publish_own_status(&mut self, ctx: &Context, status: MemberStatus) {
+        let least = if status == MemberStatus::Draining { MemberState::FIRST_DRAINING_INCARNATION } else { 0 };
+        self.publish_own_state(ctx, status, self.peers.membership.own().incarnation.max(least) + 1);
+    }
+
+    fn publish_own_state(&mut self, ctx: &Context, status: MemberStatus, incarnation: u32) {
+        let state = MemberState { member: ctx.member().clone(), incarnation, status };
+        self.peers.membership.merge(ctx.now(), GossipUpdate::Node(state), None);
+        self.gossip.send_without_delay();
+    }
+
+    fn publish_status_of(&mut self, ctx: &mut Context, node: NodeId, status: MemberStatus) {
+        if let Some(state) = self.peers.membership.member_state(node).cloned() {
+            self.merge(ctx, GossipUpdate::Node(MemberState { status, ..state }), None);
+        }
+    }
+
+    pub fn publish_death(&mut self, ctx: &mut Context, node: NodeId) {
+        self.record_loss_of(ctx, node, Incident::NodeDied);
+        self.publish_status_of(ctx, node, MemberStatus::Dead);
+    }
+
+    fn publish_silence(&mut self, ctx: &mut Context, node: NodeId) {
+        if self.peers.status(node) < MemberStatus::Silent {
+            self.record_loss_of(ctx, node, Incident::NodeSilent);
+        }
+        self.publish_status_of(ctx, node, MemberStatus::Silent);
+        // The silent node is also told directly, so that it can refute the update however few other nodes pass it on.
+        if let Some(state) = self.peers.membership.member_state(node).cloned() {
+            ctx.send_to_node(node, NodeToNode::Gossip(vec![GossipUpdate::Node(state)]));
+        }
+    }
+
+    /// The loss of a draining node is no incident. Such a node may be found dead before its goodbye arrives.
+    fn record_loss_of(&self, ctx: &mut Context, node: NodeId, incident: fn(String) -> Incident) {
+        let is_unexpected =
+            matches!(self.peers.status(node), MemberStatus::Alive | MemberStatus::Degraded | MemberStatus::Silent);
+        if let Some(member) = self.peers.member(node).filter(|_| is_unexpected) {
+            ctx.record_incident(incident(member.address()));
+            ctx.counters.peers_lost += 1;
+        }
+    }
+
+    /// Publishes that the job's driver has ended. Every node acts on that, so the job stops even if its driver is
+    /// frozen.
+    pub fn stop_job(&mut self, ctx: &mut Context, job: JobId) {
+        self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Stopped)), None);
+    }
+
+    pub fn maintain_neighbours(&mut self, ctx: &mut Context) {
+        for caller in self.cluster_merge.take_callers_of_this_cluster(&self.peers.membership) {
+            let node = caller.id;
+            self.on_handshake_completed(ctx, caller);
+            self.gossip.add_neighbour(ctx, node);
+        }
+        self.choose_and_watch_neighbours(ctx);
+    }
+
+    fn choose_and_watch_neighbours(&mut self, ctx: &mut Context) {
+        self.gossip.choose_neighbours(ctx, &self.peers);
+        let listed: Vec<NodeId> = self.gossip.neighbours().filter(|&node| self.peers.member(node).is_some()).collect();
+        listed.into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
+    }
+
+    fn watch_over_direct_link(&mut self, ctx: &Context, node: NodeId) {
+        self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
+        self.peers.watch(ctx, node);
+    }
+
+    pub fn gossip_due_at(&self, now: Time) -> Option<Time> {
+        self.gossip.due_at(now, &self.peers.membership)
+    }
+
+    pub fn send_gossip(&mut self, ctx: &mut Context) {
+        self.gossip.send(ctx, &self.peers.membership);
+    }
+
+    /// Publishes the silences that have lasted long enough to matter, if a review is due. `jobs` are the jobs that have
+    /// tasks or workers on this node.
+    pub fn review_silences(&mut self, ctx: &mut Context, jobs: impl Iterator<Item = JobId>) {
+        if !self.expiry.start_review_if_due(ctx.now()) {
+            return;
+        }
+        for state in Expiry::changed_states_of_local_drivers(ctx, &self.peers) {
+            self.merge(ctx, GossipUpdate::Driver(state), None);
+        }
+        let Review { silent_drivers: silent, has_changed, ended_drivers, expired_nodes } =
+            self.expiry.review(ctx, &self.peers, jobs);
+        self.events.push_back(ClusterEvent::SilentDriversReviewed { silent, has_changed });
+        for driver in ended_drivers {
+            self.merge(ctx, GossipUpdate::Driver(DriverState::ended(driver, DriverStatus::Ended)), None);
+        }
+        expired_nodes.into_iter().for_each(|node| self.publish_status_of(ctx, node, MemberStatus::Expired));
+    }
+
+    /// Does the cleaning up that is needed only about once a minute.
+    pub fn prune(&mut self, ctx: &mut Context) {
+        // A death notice can be lost, and a machine that vanishes sends none. So every process for which this node may
+        // be keeping something is watched until its node has reported on it once.
+        for endpoint in ctx.transport.peers().filter(|endpoint| matches!(endpoint, Endpoint::Owner(_))) {
+            if self.peers.member(self.peers.node_of(endpoint)).is_some() {
+                self.peers.watch(ctx, endpoint);
+            }
+        }
+        let now = ctx.now();
+        ctx.transport.forget_old_tombstones(now);
+        // An expired node is no longer watched or dialled. Its channels and replicas are kept, so that it can carry on
+        // if it returns after all.
+        for node in self.peers.membership.prune(now) {
+            let processes = self.peers.detector.watched_processes().filter(|&owner| self.peers.node_of(owner) == node);
+            for endpoint in processes.map(Endpoint::Owner).chain([node.into()]).collect::<Vec<_>>() {
+                self.peers.detector.forget(endpoint);
+            }
+            ctx.emit(Effect::Disconnect(node));
+        }
+    }
+}
+
+/// This node's own processes.
+impl Cluster {
+    pub fn on_worker_started(&mut self, worker: OwnerId) {
+        self.peers.processes.add_started_worker(worker);
+    }
+
+    pub fn on_attached(&mut self, ctx: &mut Context, owner: OwnerId, moves: u32) {
+        if self.peers.membership.was_stopped(owner) {
+            return ctx.emit(Effect::Send { link: owner.into(), frame: Frame::Goodbye });
+        }
+        if ctx.is_dead(owner) {
+            return self.fence(ctx, owner, owner.into());
+        }
+        // A connection that a driver abandoned can arrive after the driver has attached to another node.
+        if self.peers.membership.has_moved_since(owner, moves) {
+            return;
+        }
+        self.peers.processes.attach(owner, moves);
+        self.peers.detector.monitor(ctx.now(), owner);
+        self.on_round_trip(ctx, owner.into());
+        self.events.push_back(ClusterEvent::ProcessAttached(owner));
+        if owner.is_driver() && moves > 0 {
+            let state = DriverState { owner, moves, incarnation: 0, status: DriverStatus::At(ctx.me()) };
+            self.merge(ctx, GossipUpdate::Driver(state), None);
+        }
+    }
+
+    /// Tells a process that it has been declared dead. The frame goes on the link that the process used, because no
+    /// route leads to a dead process.
+    pub fn fence(&self, ctx: &mut Context, owner: OwnerId, link: Endpoint) {
+        ctx.emit(Effect::Send { link, frame: Frame::OwnerDied { owner, to: owner.into() } });
+    }
+
+    pub fn on_detached(&mut self, owner: OwnerId) {
+        self.peers.processes.detach(owner);
+    }
+
+    /// Part of a long frame has arrived. A stream moves only while both ends hear each other, so that is a round trip.
+    pub fn on_partial_frame(&mut self, ctx: &mut Context, owner: OwnerId) {
+        if self.peers.processes.is_attached(owner) {
+            self.on_round_trip(ctx, owner.into());
+            self.peers.processes.send(ctx, owner, Frame::KeepAlive);
+        }
+    }
+
+    /// A signal has stopped a worker. A worker that has not attached cannot be pinged, and a slow start is no sign of
+    /// freezing, so this is the only reason to count the silence of such a worker.
+    pub fn on_worker_stopped(&mut self, ctx: &Context, worker: OwnerId) {
+        if self.peers.processes.is_started_worker(worker) {
+            self.peers.detector.monitor(ctx.now(), worker);
+        }
+    }
+
+    pub fn on_exited(&mut self, ctx: &mut Context, owner: OwnerId) {
+        self.peers.processes.remove_started_worker(owner);
+        if self.peers.membership.driver(owner).is_some() {
+            self.merge(ctx, GossipUpdate::Driver(DriverState::ended(owner, DriverStatus::Ended)), None);
+        }
+        self.mark_dead(ctx, owner.into());
+    }
+
+    pub fn subscribe_to_membership(&mut self, ctx: &mut Context, owner: OwnerId) {
+        if owner.is_driver() && self.peers.processes.attached_drivers() <= ctx.cpus() {
+            ctx.send_to_owner(owner, NodeToOwner::PreferLocalNode);
+        }
+        self.liveness_override.inform_new_subscriber(ctx, owner);
+        self.gossip.add_subscriber(owner);
+    }
+
+    pub fn on_watch_request(&mut self, ctx: &mut Context, owner: OwnerId, watching: Vec<Endpoint>) {
+        health_report::answer_watch_request(ctx, &mut self.peers, owner, watching);
+    }
+
+    pub fn warn_drivers_if_isolated(&self, ctx: &mut Context) {
+        health_report::warn_drivers_if_isolated(ctx, &self.peers);
+    }
+
+    /// Corrects what this node's processes and its heartbeat thread have been told, where that is out of date.
+    pub fn refresh_health_reports(&mut self, ctx: &mut Context) {
+        self.liveness_override.tick(ctx, &mut self.peers, self.gossip.subscribers());
+        health_report::correct_stale_reports(ctx, &mut self.peers);
+        if let Some(nodes) = self.peers.detector.take_heartbeat_targets() {
+            ctx.emit(Effect::Watch(nodes.into_iter().filter_map(|node| self.peers.member(node).cloned()).collect()));
+        }
+    }
+}
+
+/// Silence and death.
+impl Cluster {
+    pub fn on_round_trip(&mut self, ctx: &Context, endpoint: Endpoint) {
+        self.peers.detector.round_trip(ctx.now(), endpoint);
+    }
+
+    pub fn on_heartbeats(&mut self, ctx: &Context, round_trips: Vec<(NodeId, Duration)>) {
+        for (node, round_trip) in round_trips {
+            self.peers.detector.heartbeat(ctx.now(), node);
+            self.peers.transfer_monitor.on_heartbeat(ctx.now(), node, round_trip);
+        }
+    }
+
+    pub fn on_connection_refused(&mut self, ctx: &Context, node: NodeId) {
+        self.peers.detector.refused(ctx.now(), node);
+    }
+
+    /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
+    pub fn on_probe(&mut self, ctx: &mut Context, Probe { from, body, .. }: Probe) -> Option<Probe> {
+        match body {
+            ProbeBody::Request(processes) => {
+                let reports =
+                    processes.into_iter().filter_map(|owner| Some((owner, self.peers.report_on(ctx, owner)?)));
+                Some(Probe { from: ctx.me(), to: from, body: ProbeBody::Reply(reports.collect()) })
+            }
+            ProbeBody::Reply(reports) => {
+                self.on_round_trip(ctx, from.into());
+                reports.into_iter().for_each(|(owner, report)| self.on_process_report(ctx, from, owner, report));
+                None
+            }
+        }
+    }
+
+    fn on_process_report(&mut self, ctx: &mut Context, reporter: NodeId, owner: OwnerId, report: ProcessReport) {
+        match report {
+            ProcessReport::Dead => self.mark_dead(ctx, owner.into()),
+            // The driver has moved to another node since the probe was sent.
+            _ if reporter != self.peers.node_of(owner) => {}
+            ProcessReport::Answering => self.peers.detector.reported(ctx.now(), owner, None),
+            ProcessReport::SilentFor(silence) => self.peers.detector.reported(ctx.now(), owner, Some(silence)),
+        }
+    }
+
+    /// Works out which node to probe about each watched process.
+    pub fn locate_processes(&mut self, ctx: &mut Context) {
+        // No other node can report on a process that should be attached here, so this node checks that itself.
+        let here = self.peers.detector.watched_processes().filter(|&owner| self.peers.node_of(owner) == ctx.me());
+        for owner in here.collect::<Vec<_>>() {
+            match self.peers.report_on(ctx, owner) {
+                Some(ProcessReport::Dead) => self.mark_dead(ctx, owner.into()),
+                _ => self.peers.detector.forget(owner.into()),
+            }
+        }
+        let Peers { detector, membership, .. } = &mut self.peers;
+        detector.locate_processes(ctx.now(), |endpoint| ctx.is_dead(endpoint), |owner| membership.node_of(owner));
+    }
+
+    /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
+    pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
+        let due = self.peers.detector.tick(ctx.now(), ctx.real_now(), is_idle_worker);
+        due.pings.into_iter().for_each(|owner| self.peers.processes.send(ctx, owner, Frame::Ping));
+        due.probes
+            .into_iter()
+            .map(|(to, owners)| Probe { from: ctx.me(), to, body: ProbeBody::Request(owners) })
+            .collect()
+    }
+
+    pub fn has_health_changes(&self) -> bool {
+        self.peers.detector.has_changes() || self.peers.transfer_monitor.has_changes()
+    }
+
+    /// Counts and publishes the changes that the monitors have found, and reports them to this node's processes.
+    pub fn apply_health_changes(&mut self, ctx: &mut Context) {
+        if !self.has_health_changes() {
+            return;
+        }
+        for (node, health) in self.peers.transfer_monitor.take_changes() {
+            if let Some(member) = self.peers.member(node).filter(|_| health == Health::Suspect) {
+                let mut ends = [ctx.member().address(), member.address()];
+                ends.sort();
+                ctx.counters.links_stalled += 1;
+                ctx.record_incident(Incident::TransfersStalled(ends));
+            }
+        }
+        for (endpoint, health) in self.peers.detector.take_changes() {
+            match health {
+                Health::Healthy => ctx.transport.forget_probes(endpoint),
+                Health::Suspect => ctx.counters.peers_suspected += 1,
+                Health::GivenUp => ctx.counters.peers_given_up += 1,
+                Health::Dead => unreachable!("silence is never proof of death"),
+            }
+            match endpoint {
+                Endpoint::Owner(owner) => self.events.push_back(ClusterEvent::ProcessHealthChanged(owner, health)),
+                Endpoint::Node(node) if health == Health::GivenUp && !self.is_degraded_but_heard(ctx, node) => {
+                    self.publish_silence(ctx, node);
+                }
+                Endpoint::Node(_) => {}
+            }
+        }
+        self.events.push_back(ClusterEvent::HealthChanged);
+        health_report::report_changes(ctx, &mut self.peers, self.gossip.subscribers());
+    }
+
+    /// Probes may fail to reach a degraded node whose heartbeats still arrive. Listing that node as silent would hide
+    /// the better diagnosis.
+    fn is_degraded_but_heard(&self, ctx: &Context, node: NodeId) -> bool {
+        self.peers.status(node) == MemberStatus::Degraded && self.peers.silence(ctx, node) < GIVE_UP_AFTER
+    }
+
+    /// Records that an endpoint is dead, for good. A node's workers die with it, but its drivers may move elsewhere.
+    pub fn mark_dead(&mut self, ctx: &mut Context, endpoint: Endpoint) {
+        let processes: Vec<OwnerId> = match endpoint {
+            _ if endpoint == ctx.me().into() || ctx.is_dead(endpoint) => return,
+            Endpoint::Owner(owner) => vec![owner],
+            Endpoint::Node(node) => {
+                ctx.emit(Effect::Forget(node));
+                self.events.push_back(ClusterEvent::NodeDied(node));
+                let worker_there = |peer| match peer {
+                    Endpoint::Owner(owner) if !owner.is_driver() && owner.home == node => Some(owner),
+                    _ => None,
+                };
+                ctx.transport.peers().filter_map(worker_there).collect()
+            }
+        };
+        let now = ctx.now();
+        ctx.transport.mark_dead(now, endpoint);
+        self.gossip.forget(endpoint);
+        for owner in processes {
+            self.peers.processes.remove(owner);
+            self.peers.detector.forget(owner.into());
+            self.events.push_back(ClusterEvent::ProcessDied(owner));
+        }
+        self.events.push_back(ClusterEvent::HealthChanged);
+    }
+
+    /// Takes the processes of a job that has ended. Each node kills its own workers of the job, but an unreachable node
+    /// will never report those deaths.
+    pub fn mark_unreachable_workers_dead(&mut self, ctx: &mut Context, processes: impl Iterator<Item = OwnerId>) {
+        for worker in processes.filter(|process| !process.is_driver()) {
+            if !self.peers.status(worker.home).is_running() {
+                self.mark_dead(ctx, worker.into());
+            }
+        }
+    }
+}
+
+/// Failing links and slow machines.
+impl Cluster {
+    pub fn on_link_sample(&mut self, ctx: &Context, node: NodeId, lane: Lane, sample: &LinkSample) {
+        if self.peers.is_addressable(ctx, node) {
+            self.peers.transfer_monitor.on_sample(ctx.now(), node, lane, sample);
+            self.send_due_link_tests(ctx);
+        }
+    }
+
+    pub fn on_stall_notice(&mut self, ctx: &mut Context, node: NodeId, notice: StallNotice) {
+        let Some(member) = self.peers.member(node).filter(|_| self.peers.is_addressable(ctx, node)).cloned() else {
+            return;
+        };
+        self.peers.transfer_monitor.on_stall_notice(ctx.now(), node, notice.is_sending_stalled);
+        if let Some(incarnation) = notice.degraded_incarnation {
+            let state = MemberState { member, incarnation, status: MemberStatus::Degraded };
+            self.merge(ctx, GossipUpdate::Node(state), Some(node));
+        }
+    }
+
+    pub fn on_test_transfer(&mut self, node: NodeId, lane: Lane, echo: bool) {
+        if echo {
+            self.send_link_test(LinkTest { node, lane, padding_bytes: TEST_TRANSFER_BYTES, echo: false });
+        }
+    }
+
+    pub fn test_links(&mut self, ctx: &mut Context) {
+        let has_fallen_silent = |&node: &NodeId| {
+            self.peers.detector.health(node.into()) == Health::GivenUp
+                && self.peers.status(node) == MemberStatus::Degraded
+                && !self.is_degraded_but_heard(ctx, node)
+        };
+        for node in self.peers.detector.watched_nodes().filter(has_fallen_silent).collect::<Vec<_>>() {
+            self.publish_silence(ctx, node);
+        }
+        LinkTester::update_monitor(ctx, &mut self.peers);
+        for node in self.peers.transfer_monitor.nodes_to_watch().collect::<Vec<_>>() {
+            self.watch_over_direct_link(ctx, node);
+        }
+        self.send_due_link_tests(ctx);
+        if let Some(test) = LinkTester::spot_check(ctx, &mut self.peers, self.gossip.neighbours()) {
+            self.send_link_test(test);
+        }
+        self.publish_degradation(ctx);
+        self.link_tester.update_stall_notices(ctx, &self.peers);
+    }
+
+    fn send_due_link_tests(&mut self, ctx: &Context) {
+        self.peers.transfer_monitor.take_tests(ctx.now()).into_iter().for_each(|test| self.send_link_test(test));
+    }
+
+    fn send_link_test(&mut self, test: LinkTest) {
+        self.events.push_back(ClusterEvent::SendOnDirectLink(test.node, LinkTester::frame(test)));
+    }
+
+    /// Lists this node as degraded while its links fail or its machine is slow. Owners then place nothing here and
+    /// start speculative attempts elsewhere, and other nodes prefer other replicas. A draining node already takes no
+    /// work, so it stays listed as draining.
+    fn publish_degradation(&mut self, ctx: &mut Context) {
+        let is_slow = self.speed_monitor.is_slow();
+        match (self.peers.membership.own().status, is_slow || self.peers.transfer_monitor.is_degraded()) {
+            (MemberStatus::Alive, true) => {
+                let address = ctx.member().address();
+                ctx.record_incident(if is_slow {
+                    Incident::NodeSlow(address)
+                } else {
+                    Incident::NodeDegraded(address)
+                });
+                ctx.counters.times_found_slow += u64::from(is_slow);
+                self.publish_own_status(ctx, MemberStatus::Degraded);
+                self.events.extend(is_slow.then_some(ClusterEvent::FoundSlow));
+            }
+            (MemberStatus::Degraded, false) => self.publish_own_status(ctx, MemberStatus::Alive),
+            _ => {}
+        }
+    }
+
+    pub fn find_outliers(&mut self, ctx: &Context, in_flight: impl Iterator<Item = (NodeId, Transfer)>) {
+        self.peers.outliers.tick(ctx.now(), in_flight);
+    }
+
+    pub fn monitor_speed(&mut self, ctx: &Context, tick_late_by: Duration, has_work: bool) {
+        let has_peers = self.gossip.neighbours().next().is_some();
+        self.speed_monitor.tick(ctx.now(), tick_late_by, has_work && has_peers);
+    }
+
+    pub fn on_speed_measured(&mut self, ctx: &Context, speed: Speed, burned: Duration) {
+        self.speed_monitor.on_measured(ctx.now(), speed, burned);
+    }
+
+    pub fn on_speed_asked(&mut self, ctx: &Context, node: NodeId) {
+        self.speed_monitor.on_asked(ctx.now(), node);
+    }
+
+    pub fn on_speed_answered(&mut self, ctx: &Context, node: NodeId, speed: Speed) {
+        self.speed_monitor.on_control_answered(ctx.now(), node, speed);
+    }
+
+    pub fn has_speed_tests_to_run(&self) -> bool {
+        self.speed_monitor.has_actions()
+    }
+
+    pub fn run_speed_tests(&mut self, ctx: &mut Context) {
+        for action in self.speed_monitor.take_actions() {
+            match action {
+                SpeedMonitorAction::Test { enough } => ctx.emit(Effect::TestSpeed { enough }),
+                SpeedMonitorAction::AskControls => self.ask_controls_for_their_speed(ctx),
+                SpeedMonitorAction::Answer { node, speed } => ctx.send_to_node(node, NodeToNode::Speed(speed)),
+            }
+        }
+        if self.speed_monitor.is_slow() {
+            self.publish_degradation(ctx);
+        }
+    }
+
+    /// The control group is drawn from the watched nodes. Nodes on other machines come first, because the nodes of one
+    /// machine are slow together.
+    fn ask_controls_for_their_speed(&mut self, ctx: &mut Context) {
+        let is_running =
+            |&node: &NodeId| self.peers.is_healthy(ctx, node) && self.peers.status(node) <= MemberStatus::Degraded;
+        let mut controls: Vec<NodeId> = self.peers.detector.watched_nodes().filter(is_running).collect();
+        ctx.rng.shuffle(&mut controls);
+        controls.sort_by_key(|&node| ctx.is_on_this_machine(node));
+        controls.truncate(SPEED_CONTROL_GROUP_SIZE);
+        self.speed_monitor.on_controls_asked(&controls);
+        controls.into_iter().for_each(|node| ctx.send_to_node(node, NodeToNode::AskSpeed));
+    }
+}

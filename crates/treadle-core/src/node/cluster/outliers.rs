@@ -1,14 +1,15 @@
-//! Finds the peers whose transfers take far longer than the others', so that pushes and fetches can be hedged.
+//! Finds the peers whose transfers take far longer than those of other peers, so that pushes and fetches can be hedged.
 //!
-//! This is outlier detection as a load balancer does it. It needs no cause, so it covers a slow network card, a slow disk
-//! and a starved CPU alike. The verdict is this node's alone and only changes which peer it prefers: it fails no waiter,
-//! and runs no task twice. The detector guarantees that:
+//! This is outlier detection as a load balancer does it. It does not look for a cause, so it covers a slow network
+//! card, a slow disk and a starved CPU alike. An ejection is private to this node and only changes which peer the node
+//! prefers. It fails no waiter, and runs no task twice. The detector guarantees three things:
 //!
-//! - A peer is ejected only if, at every tick for [`EJECT_AFTER`], a transfer with it has been under way for [`SLOWER_BY`]
-//!   times as long as transfers take with three quarters of the other peers. So nobody is ejected for a hiccup, or when
-//!   all are slow, or when it is this node that is slow. With no others to go by, only a transfer that crawls counts.
-//! - A transfer that is merely large is not slow, because the others' times are scaled up to its size.
-//! - An ejection ends by itself, and lasts twice as long each time that it is soon repeated.
+//! - A peer is ejected only if, at every tick for [`EJECT_AFTER`], a transfer with it has been under way for
+//!   [`SLOWER_BY`] times as long as transfers take with three quarters of the other peers. So no peer is ejected for a
+//!   brief delay, or when all peers are slow, or when this node itself is slow. If there are too few other peers to
+//!   compare with, only an extremely slow transfer counts.
+//! - A transfer is not slow merely for being large, because the other peers' times are scaled up to its size.
+//! - An ejection ends by itself. If it is soon repeated, it lasts twice as long each time.
 
 use std::mem;
 use std::time::Duration;
@@ -25,10 +26,10 @@ const SLOWER_BY: f64 = 8.0;
 const SMOOTHING: u32 = 8;
 /// No more than one peer in this many is ejected at a time. With more outliers than that, the fault may well be here.
 const EJECT_ONE_IN: usize = 4;
-/// A peer is compared with this many others at the least, and at the most.
+/// A peer is compared with at least `FEWEST_PEERS` other peers, and at most `MOST_PEERS`.
 const FEWEST_PEERS: usize = 2;
 const MOST_PEERS: usize = 16;
-/// What a peer is compared with when too few others have been timed lately, as happens to a lone read.
+/// A transfer is compared with this one when too few other peers have been timed lately, as happens to a lone read.
 const MODEST: Transfer = Transfer { took: MODEST_TRANSFER_TAKES, bytes: 1 << 20 };
 
 /// A push or a fetch, and how long it took or has taken so far.
@@ -47,9 +48,9 @@ impl Transfer {
 
 #[derive(Debug, Default)]
 pub(crate) struct OutlierDetector {
-    /// The smoothed mean of each peer's completed transfers, and when the latest ended.
+    /// The smoothed mean of each peer's completed transfers, and when the latest of those transfers ended.
     completed: Map<NodeId, (Transfer, Time)>,
-    /// The peers that were outliers at the last tick, and since when they have been so at every tick.
+    /// The peers that were outliers at the last tick, each with the first tick of its unbroken series.
     outliers_since: Map<NodeId, Time>,
     /// An ejection is remembered after its end, in case it is repeated.
     ejections: Map<NodeId, Ejection>,
@@ -132,7 +133,8 @@ mod tests {
         (0..count).map(|tick| Time(0) + TICK * tick)
     }
 
-    /// How many of nine peers are ejected, if each has completed `usual`, and at each tick the first few have `under_way`.
+    /// Returns how many of nine peers are ejected, if each has completed a `usual` transfer, and at each tick the first
+    /// `few` have a transfer `under_way`.
     fn ejected(usual: Transfer, under_way: Transfer, few: impl Fn(Time) -> u64) -> usize {
         let mut detector = OutlierDetector::default();
         (0..9).for_each(|peer| detector.on_completed(Time(0), node(peer), usual));
@@ -153,7 +155,7 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_is_cut_off_does_not_blame_the_peers_that_it_has_only_just_asked() {
+    fn a_node_that_is_partitioned_does_not_blame_the_peers_that_it_has_only_just_asked() {
         let mut detector = OutlierDetector::default();
         (0..9).for_each(|peer| detector.on_completed(Time(0), node(peer), QUICK));
         ticks(20).for_each(|now| detector.tick(now, (9..18).map(|peer| (node(peer), SLOW))));

@@ -1,9 +1,9 @@
-//! A node's watch on its own processes: its workers, and the drivers that are attached to it or last were.
+//! The failure detector for this node's own processes: its workers, and the drivers that were last attached to it.
 //!
-//! The node pings a process that has said nothing for a while, over the process's own link. The answer comes from a native
-//! thread that never takes Python's GIL, so a long task is never mistaken for a frozen process. A process that does not
-//! answer is suspect, and later given up on. It is never dead: only its exit shows that. What to do about a silent
-//! process is left to the callers.
+//! The node pings a process that has said nothing for a while, over the process's own link. The answer comes from a
+//! native thread that never takes Python's GIL, so a long task is never mistaken for a frozen process. A process that
+//! does not answer becomes suspect, and is later given up on. This monitor never declares a process dead, because only
+//! the process's exit shows that. What to do about a silent process is left to the callers.
 
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ impl ProcessMonitor {
         self.processes.remove(&owner);
     }
 
-    /// The process's health, and when it was last heard from.
+    /// Returns the process's health, and when the process was last heard from.
     pub fn state(&self, owner: OwnerId) -> Option<(Health, Time)> {
         self.processes.get(&owner).map(|process| (process.health, process.heard_at))
     }
@@ -55,7 +55,7 @@ impl ProcessMonitor {
         all.filter(|&(_, health)| health != Health::Healthy)
     }
 
-    /// Returns whether the process has thereby recovered.
+    /// Records that the process has answered. Returns whether the process was unhealthy until now.
     pub fn heard(&mut self, now: Time, owner: OwnerId) -> bool {
         let Some(process) = self.processes.get_mut(&owner) else { return false };
         let has_recovered = process.health != Health::Healthy;
@@ -63,7 +63,8 @@ impl ProcessMonitor {
         has_recovered
     }
 
-    /// Judges every process, and returns those to ping. An idle process is pinged less often, so that it can sleep.
+    /// Judges every process, and returns the processes to ping. An idle process is pinged less often, so that it can
+    /// sleep.
     pub fn tick(
         &mut self,
         now: Time,

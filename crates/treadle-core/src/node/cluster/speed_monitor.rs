@@ -1,20 +1,22 @@
-//! Decides whether this node's machine is far slower than its peers' machines.
+//! Decides whether this node's machine is far slower than the machines of its peers.
 //!
 //! How long a task takes says nothing about a machine, because tasks differ. So the monitor never looks at tasks. It
 //! has the daemon measure the machine's [`Speed`], which is the CPU time that the node and all its processes together
-//! can get. A task that is long, sleeps, or keeps every core busy with its own threads does not lower that.
+//! can get. A task that is long, that sleeps, or that keeps every core busy with its own threads does not lower the
+//! speed.
 //!
-//! A node that has work, and whose timers fire late, tests its speed. If it is starved, it asks a few other nodes, the
-//! control group, to test themselves, and if they are far faster it tests itself again. The monitor guarantees that:
+//! A node that has work, and whose timers fire late, tests its speed. If the node is starved, it asks a few other
+//! nodes, the control group, to test themselves. If they are far faster, the node tests itself again. The monitor
+//! guarantees three things:
 //!
-//! - The node is slow only if it was starved both before and after most of the control group was over [`SLOWER_BY`] times as
-//!   fast. A single pause, a machine of half the speed, and a cluster in which every machine is overloaded, or has just
-//!   stopped being so, therefore do not make it so.
-//! - A slow node keeps testing itself, and recovers once it is no longer starved, or no longer slower than its peers. A
-//!   node that relapses soon stays slow for twice as long each time, since some machines are slow only under load.
-//! - Tests take a bounded share of a healthy node's time, and none on one that has neither tasks nor copies.
+//! - The node is slow only if it was starved both before and after most of the control group was more than
+//!   [`SLOWER_BY`] times as fast. So a node is not slow because of a single pause, or a machine of half the speed, or a
+//!   cluster in which every machine is overloaded or has just stopped being overloaded.
+//! - A slow node keeps testing itself, and recovers once it is no longer starved or no longer slower than its peers. A
+//!   node that soon relapses stays slow for twice as long each time, because some machines are slow only under load.
+//! - Tests take a bounded share of a healthy node's time, and none on a node that has neither tasks nor replicas.
 //!
-//! What a slow node is spared is left to those who read its listing in the roster: see `speed`.
+//! A slow node lists itself as degraded. What to do about that is left to the owners and the other nodes.
 
 use std::mem;
 use std::time::Duration;
@@ -33,15 +35,16 @@ const STARVED_BELOW: Speed = Speed::percent(16);
 /// A slow node that gets this much has recovered, whatever its peers get.
 const RECOVERED_FROM: Speed = Speed::percent(40);
 const SLOWER_BY: u8 = 3;
-/// A control must be ahead by this much more. On a machine with ten nodes to a core, chance alone gives that factor.
+/// A control must also be ahead by this many percentage points. On a machine with ten nodes for each core, chance alone
+/// gives a factor of `SLOWER_BY`.
 const MARGIN: u8 = 15;
-/// This is far faster than any starved node, so a control need not show more.
+/// A control stops its test at this speed, because it is far faster than any starved node.
 const ENOUGH_FOR_A_CONTROL: Speed = Speed::percent(STARVED_BELOW.as_percent() * SLOWER_BY + MARGIN);
-pub(super) const CONTROL_GROUP_SIZE: usize = 3;
+pub(super) const SPEED_CONTROL_GROUP_SIZE: usize = 3;
 /// After a test that found nothing, the node rests for this many times the CPU time that the test burned.
 const REST_PER_BURN: u32 = 50;
 
-/// What the monitor needs done.
+/// Something that the monitor needs its caller to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SpeedMonitorAction {
     /// Measure this node's speed, up to `enough`, and call `on_measured`.
@@ -55,20 +58,20 @@ pub(crate) enum SpeedMonitorAction {
 #[derive(Debug, Default)]
 pub(crate) struct SpeedMonitor {
     was_last_tick_late: bool,
-    /// What the running test measures up to. There is never more than one.
+    /// The speed at which the running test stops. At most one test runs at a time.
     running: Option<Speed>,
-    /// The node begins no test for its own sake, and no comparison, before these times.
+    /// Before these times the node begins no test for its own sake, and no comparison.
     next_test_at: Time,
     next_comparison_at: Time,
-    /// The gap that followed the last comparison.
+    /// The delay that followed the last comparison.
     backoff: Duration,
     comparison: Option<Comparison>,
-    /// Its latest test found it starved, and is believed until then.
+    /// If the latest test found this node starved, that result is believed until this time.
     starved_until: Time,
     /// The nodes that wait to hear this node's speed.
     askers: Vec<NodeId>,
     is_slow: bool,
-    /// When `is_slow` last changed, and the least time for which it then stays true.
+    /// The time at which `is_slow` last changed. Once it is true, it stays true for at least `hold_down`.
     changed_at: Time,
     hold_down: Duration,
     actions: Vec<SpeedMonitorAction>,
@@ -81,12 +84,13 @@ struct Comparison {
     own: Speed,
     /// Each member of the control group, with its answer once that has come.
     controls: Map<NodeId, Option<Speed>>,
-    /// The running test began after the controls were found to be far faster, so its result is the verdict.
+    /// The running test began after the controls were found to be far faster, so its result decides the comparison.
     is_confirming: bool,
 }
 
 impl Comparison {
-    /// Whether a node of this speed is starved, and far slower than most controls. One that has not answered is not fast.
+    /// Returns whether a node of this speed is starved, and is far slower than most controls. A control that has not
+    /// answered does not count as fast.
     fn is_far_behind(&self, own: Speed) -> bool {
         let is_far_faster = |speed: &&Speed| speed.as_percent().saturating_sub(MARGIN) / SLOWER_BY >= own.as_percent();
         own < STARVED_BELOW && 2 * self.controls.values().flatten().filter(is_far_faster).count() > self.controls.len()
@@ -110,7 +114,7 @@ impl SpeedMonitor {
         }
     }
 
-    /// A test has ended. `burned` is the CPU time that it added to the node's own work.
+    /// Call this when a test has ended. `burned` is the CPU time that the test added to the node's own work.
     pub fn on_measured(&mut self, now: Time, speed: Speed, burned: Duration) {
         let Some(enough) = self.running.take() else { return };
         // A test that stopped at a lower target does not show how fast a control is.
@@ -121,7 +125,8 @@ impl SpeedMonitor {
         let rest = if self.is_slow { Duration::ZERO } else { burned.min(SPEED_TEST_LASTS) * REST_PER_BURN };
         self.next_test_at = self.next_test_at.max(now + rest.max(RETEST_SPEED_AFTER));
         if let Some(comparison) = self.comparison.take_if(|comparison| comparison.is_confirming) {
-            // A pause that spoiled the first test is no reason to stop looking.
+            // If only a pause made the first test look bad, the comparison ends without a backoff, so that the node
+            // goes on testing.
             if speed < STARVED_BELOW {
                 self.conclude(now, comparison.is_far_behind(speed));
             }
@@ -152,8 +157,9 @@ impl SpeedMonitor {
         }
     }
 
-    /// Another node has this one in its control group. An old result cannot show that this one is fast, since both may just
-    /// have slowed. But one that was lately starved says so at once, which spares an overloaded cluster most of its tests.
+    /// Call this when another node has put this node in its control group. An old result cannot show that this node is
+    /// fast, because both nodes may have slowed since. A node that was lately starved says so at once, though, which
+    /// spares an overloaded cluster most of its tests.
     pub fn on_asked(&mut self, now: Time, node: NodeId) {
         if now < self.starved_until {
             self.actions.push(SpeedMonitorAction::Answer { node, speed: Speed::percent(0) });
@@ -175,9 +181,10 @@ impl SpeedMonitor {
         }
     }
 
-    /// Ends a comparison that leaves this node starved, whether or not its peers are too.
+    /// Ends a comparison after which this node is still starved, whether or not its peers are starved too.
     fn conclude(&mut self, now: Time, is_slow: bool) {
-        // Controls may be slow by chance, so a node that was not found slow asks again soon, and then less and less often.
+        // Controls may be slow by chance, so a node that was not found slow asks again soon, and then less and less
+        // often.
         let is_repeat = now - self.next_comparison_at < COMPARE_SPEEDS_EVERY;
         let doubled = if is_repeat { 2 * self.backoff } else { Duration::ZERO };
         self.backoff = doubled.clamp(2 * RETEST_SPEED_AFTER, COMPARE_SPEEDS_EVERY);
@@ -205,6 +212,10 @@ impl SpeedMonitor {
         self.is_slow
     }
 
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
     pub fn take_actions(&mut self) -> Vec<SpeedMonitorAction> {
         mem::take(&mut self.actions)
     }
@@ -219,7 +230,7 @@ mod tests {
 
     /// A busy node whose ticks are all late. Each test takes one tick.
     #[derive(Default)]
-    struct Bench {
+    struct Fixture {
         monitor: SpeedMonitor,
         now: Time,
         tests: u32,
@@ -227,7 +238,7 @@ mod tests {
         times_found_slow: u32,
     }
 
-    impl Bench {
+    impl Fixture {
         /// Returns whether the node is slow at the end. A control with no speed never answers.
         fn run(&mut self, own: u8, controls: [Option<u8>; 3], duration: Duration) -> bool {
             let nodes = [1, 2, 3].map(NodeId::from_bits);
@@ -259,68 +270,68 @@ mod tests {
 
     #[test]
     fn a_node_at_a_tenth_of_its_speed_is_soon_found_slow_and_recovers() {
-        let mut bench = Bench::default();
-        assert!(bench.run(10, FAST, 2 * SECOND));
-        assert!(bench.run(10, FAST, 100 * SECOND));
-        assert!(!bench.run(100, FAST, 2 * SECOND));
-        assert_eq!(bench.times_found_slow, 1);
+        let mut fixture = Fixture::default();
+        assert!(fixture.run(10, FAST, 2 * SECOND));
+        assert!(fixture.run(10, FAST, 100 * SECOND));
+        assert!(!fixture.run(100, FAST, 2 * SECOND));
+        assert_eq!(fixture.times_found_slow, 1);
     }
 
     #[test]
     fn a_node_at_half_speed_does_not_even_ask_its_peers() {
-        let mut bench = Bench::default();
-        bench.run(50, FAST, 100 * SECOND);
-        assert_eq!((bench.times_found_slow, bench.comparisons), (0, 0));
+        let mut fixture = Fixture::default();
+        fixture.run(50, FAST, 100 * SECOND);
+        assert_eq!((fixture.times_found_slow, fixture.comparisons), (0, 0));
     }
 
     #[test]
     fn nobody_is_slow_unless_most_controls_are_far_faster_and_say_so() {
         for controls in [[Some(10); 3], [Some(25); 3], [Some(60), Some(10), Some(10)], [Some(60), None, None]] {
-            let mut bench = Bench::default();
-            bench.run(10, controls, 5 * COMPARE_SPEEDS_EVERY);
-            assert_eq!(bench.times_found_slow, 0, "{controls:?}");
-            assert!(bench.comparisons <= 8 && bench.tests <= 8, "an overloaded cluster must not be loaded further");
+            let mut fixture = Fixture::default();
+            fixture.run(10, controls, 5 * COMPARE_SPEEDS_EVERY);
+            assert_eq!(fixture.times_found_slow, 0, "{controls:?}");
+            assert!(fixture.comparisons <= 8 && fixture.tests <= 8, "an overloaded cluster must not be loaded further");
         }
-        assert!(Bench::default().run(10, [Some(60), Some(60), None], 2 * SECOND));
+        assert!(Fixture::default().run(10, [Some(60), Some(60), None], 2 * SECOND));
     }
 
     #[test]
     fn small_shares_of_a_crowded_machine_differ_by_chance() {
-        assert!(!Bench::default().run(4, [Some(20); 3], 2 * COMPARE_SPEEDS_EVERY));
-        assert!(Bench::default().run(3, [Some(30); 3], 2 * SECOND));
+        assert!(!Fixture::default().run(4, [Some(20); 3], 2 * COMPARE_SPEEDS_EVERY));
+        assert!(Fixture::default().run(3, [Some(30); 3], 2 * SECOND));
     }
 
     #[test]
     fn controls_that_were_slow_by_chance_are_soon_asked_again() {
-        let mut bench = Bench::default();
-        assert!(!bench.run(10, [Some(30); 3], SECOND));
-        assert!(bench.run(10, FAST, 3 * SECOND));
+        let mut fixture = Fixture::default();
+        assert!(!fixture.run(10, [Some(30); 3], SECOND));
+        assert!(fixture.run(10, FAST, 3 * SECOND));
     }
 
     #[test]
     fn a_pause_that_spoils_one_test_proves_nothing_and_hides_nothing() {
-        let mut bench = Bench::default();
-        bench.run(0, FAST, 3 * TICK);
-        bench.run(100, FAST, SECOND);
-        assert_eq!((bench.comparisons, bench.times_found_slow), (1, 0));
-        assert!(bench.run(10, FAST, 3 * SECOND));
+        let mut fixture = Fixture::default();
+        fixture.run(0, FAST, 3 * TICK);
+        fixture.run(100, FAST, SECOND);
+        assert_eq!((fixture.comparisons, fixture.times_found_slow), (1, 0));
+        assert!(fixture.run(10, FAST, 3 * SECOND));
     }
 
     #[test]
     fn a_slow_node_recovers_when_its_peers_become_as_slow() {
-        let mut bench = Bench::default();
-        assert!(bench.run(10, FAST, 2 * SECOND));
-        assert!(!bench.run(10, [Some(10); 3], COMPARE_SPEEDS_EVERY + 2 * SECOND));
+        let mut fixture = Fixture::default();
+        assert!(fixture.run(10, FAST, 2 * SECOND));
+        assert!(!fixture.run(10, [Some(10); 3], COMPARE_SPEEDS_EVERY + 2 * SECOND));
     }
 
     #[test]
     fn a_machine_that_is_slow_only_under_load_is_used_less_and_less_often() {
-        let mut bench = Bench::default();
-        while bench.now < Time(0) + 2 * LONGEST_SLOW_HOLD_DOWN {
-            let is_relieved = bench.monitor.is_slow();
-            bench.run(if is_relieved { 100 } else { 10 }, FAST, TICK);
+        let mut fixture = Fixture::default();
+        while fixture.now < Time(0) + 2 * LONGEST_SLOW_HOLD_DOWN {
+            let is_relieved = fixture.monitor.is_slow();
+            fixture.run(if is_relieved { 100 } else { 10 }, FAST, TICK);
         }
-        assert!((4..=8).contains(&bench.times_found_slow), "{}", bench.times_found_slow);
+        assert!((4..=8).contains(&fixture.times_found_slow), "{}", fixture.times_found_slow);
     }
 
     #[test]

@@ -1,24 +1,23 @@
-//! Judges each peer by the progress of the transfers between it and this node, whatever its heartbeats say.
+//! Judges each peer by the progress of the transfers between that peer and this node, whatever its heartbeats say.
 //!
-//! A link that has one bad sample is put in doubt, and is sent test transfers until it has either proved itself or
-//! failed. Each bad sample adds its weight to the link's score, and each good one takes its weight off, or twice
-//! that if it is full-size and needed no retransmission. The monitor
-//! guarantees that:
+//! A link that has one bad sample is in doubt, and is sent test transfers until it has either proved itself or failed.
+//! Each bad sample adds its weight to the link's score. Each good sample takes its weight off, or twice its weight if
+//! it was full-size and needed no retransmission. The monitor guarantees four things:
 //!
-//! - A link whose score reaches [`STALLED_AFTER`] makes its peer suspect, at both ends, and the peer is given up on
-//!   [`GIVE_UP_AFTER`] after the link was last good. Good samples never do this, however slow the link is.
-//! - The verdict is lifted only when the score is back at zero and a full-size transfer has got through. Small
-//!   messages and new connections do not lift it.
-//! - A peer that is silent altogether is left to the failure detector, and so is not held back when it returns.
-//! - Test transfers are bounded: only an idle or recovered link is sent padding, and the whole node has one budget of tests.
+//! - A link whose score reaches [`STALLED_AFTER`] makes its peer suspect at both ends, and the peer is given up on
+//!   [`GIVE_UP_AFTER`] after the link was last good. Good samples never cause that, however slow the link is.
+//! - The peer is healthy again only when the score is back at zero and a full-size transfer has got through. Small
+//!   messages and new connections are not enough.
+//! - A peer that is completely silent is left to the failure detector, so this monitor does not delay its recovery.
+//! - Test transfers are bounded. Only an idle or recovered link is sent padding, and the whole node has one budget of
+//!   tests.
 //!
 //! A failing link does not show which end is at fault. So the node also tests a few other peers at random, the control
-//! group, and considers itself degraded if most of those fail too. Acting on all this is left to `transfers`.
+//! group, and considers itself degraded if most of those fail too. Sending the tests is left to the caller.
 
 use std::mem;
 use std::time::Duration;
 
-use crate::Map;
 use crate::protocol::frame::Lane;
 use crate::protocol::ids::NodeId;
 use crate::protocol::link_quality::LinkSample;
@@ -28,8 +27,9 @@ use crate::protocol::timing::{
     CONTROL_TEST_INTERVAL, GIVE_UP_AFTER, LINK_TEST_INTERVAL, MOST_STALL_SCORE, SPOT_CHECK_INTERVAL,
     STALL_NOTICE_LASTS, STALLED_AFTER, UNACKNOWLEDGED_LIMIT,
 };
+use crate::{Map, Set};
 
-/// The size of a test transfer. It is many packets even on a network with jumbo frames.
+/// The size of a test transfer, which is many packets even on a network with jumbo frames.
 pub(crate) const TEST_TRANSFER_BYTES: usize = 128 << 10;
 /// The size of a spot check, which is more than one jumbo frame.
 const SPOT_CHECK_BYTES: usize = 16 << 10;
@@ -38,7 +38,7 @@ const CONTROL_GROUP_SIZE: usize = 5;
 
 #[derive(Debug, Default)]
 pub(crate) struct TransferMonitor {
-    /// Only the peers about which there is something to remember. On a healthy network this is empty.
+    /// Only the peers with a recent problem are listed, so this map is empty on a healthy network.
     peers: Map<NodeId, Peer>,
     control_group: Vec<NodeId>,
     control_group_test_at: Time,
@@ -49,10 +49,11 @@ pub(crate) struct TransferMonitor {
 
 /// A test transfer to send now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Test {
+pub(crate) struct LinkTest {
     pub node: NodeId,
     pub lane: Lane,
-    /// A link that has a backlog is already being tested by it. An empty test only asks for its samples.
+    /// A link that has a backlog is already being tested by that backlog. It gets a test with no padding, which only
+    /// asks the shell for the link's samples.
     pub padding_bytes: usize,
     /// Whether the peer is to send one back, which tests the other direction.
     pub echo: bool,
@@ -61,17 +62,19 @@ pub(crate) struct Test {
 #[derive(Debug)]
 struct Peer {
     health: Health,
-    /// Our links to it that are in doubt.
+    /// This node's links to the peer that are in doubt.
     links: Map<Lane, DoubtedLink>,
-    /// The round trip of its latest heartbeat. It is zero until one is answered after a link came into doubt.
+    /// The round trip of the peer's latest heartbeat. It is zero until a heartbeat is answered after a link came into
+    /// doubt.
     heartbeat_round_trip: Duration,
-    /// What it has said about its links to us.
+    /// What the peer has said about its own links to this node.
     notice: Option<Notice>,
-    /// After a silence TCP takes a while to try again. Until this time, a lack of progress is put down to that.
-    excused_until: Time,
-    /// It has answered no heartbeat since it was last found silent, so a test would show nothing.
+    /// After a silence, TCP takes a while to retransmit. Until this time, a lack of progress is blamed on that delay.
+    grace_until: Time,
+    /// The peer has answered no heartbeat since it was last found silent, so a test would show nothing.
     is_silent: bool,
-    /// Its heartbeats carry a notice until this time. That outlasts a failure, so that the peer hears when it is over.
+    /// The heartbeats to the peer carry a notice until this time. The notice outlasts a failure, so that the peer hears
+    /// when the failure is over.
     notify_until: Time,
 }
 
@@ -82,7 +85,7 @@ struct DoubtedLink {
     delivered_since_bad: u64,
     is_failing: bool,
     next_test_at: Time,
-    /// Whether its next test should be full-size.
+    /// The link's next test should be full-size.
     needs_padding: bool,
 }
 
@@ -132,19 +135,19 @@ impl Peer {
             links: Map::default(),
             heartbeat_round_trip: Duration::ZERO,
             notice: None,
-            excused_until: Time(0),
+            grace_until: Time(0),
             is_silent: false,
             notify_until: Time(0),
         }
     }
 
-    /// This is `None` unless a link is failing, in one direction or the other.
+    /// Returns `None` unless a link is failing, in one direction or the other.
     fn last_good(&self) -> Option<Time> {
         let ours = self.links.values().filter(|link| link.is_failing).map(|link| link.last_good);
         ours.chain(self.notice.map(|notice| notice.last_good)).min()
     }
 
-    /// Returns the new verdict if it has changed.
+    /// Returns the peer's health if that has changed.
     fn judge(&mut self, now: Time) -> Option<Health> {
         self.links.retain(|_, link| !link.has_proved_itself());
         self.notice.take_if(|notice| now - notice.heard_at > STALL_NOTICE_LASTS);
@@ -168,7 +171,7 @@ impl TransferMonitor {
     pub fn on_sample(&mut self, now: Time, node: NodeId, lane: Lane, sample: &LinkSample) {
         if sample.is_bad() {
             let peer = self.peers.entry(node).or_insert_with(Peer::new);
-            if now < peer.excused_until && sample.delivered_bytes == 0 {
+            if now < peer.grace_until && sample.delivered_bytes == 0 {
                 return;
             }
             peer.links.entry(lane).or_insert_with(|| DoubtedLink::new(now.earlier_by(sample.period)));
@@ -189,7 +192,7 @@ impl TransferMonitor {
         });
     }
 
-    /// The peer says whether its transfers to this node are failing.
+    /// Takes the peer's notice of whether its transfers to this node are failing.
     pub fn on_stall_notice(&mut self, now: Time, node: NodeId, is_stalled: bool) {
         if is_stalled {
             self.peers.entry(node).or_insert_with(Peer::new);
@@ -200,12 +203,13 @@ impl TransferMonitor {
         });
     }
 
-    /// The failure detector has not heard from the peer for this long, which explains why nothing reaches it. TCP
-    /// doubles its pauses, so it may take as long again to notice the peer's return.
+    /// Call this when the failure detector has not heard from the peer for `silence`, which explains why no transfer
+    /// reaches the peer. TCP doubles its retransmission timeout, so it may take as long again to notice the peer's
+    /// return.
     pub fn on_silence(&mut self, now: Time, node: NodeId, silence: Duration) {
         self.update(now, node, |peer| {
             peer.links.retain(|_, link| link.is_failing);
-            (peer.is_silent, peer.excused_until) = (true, now + silence.min(UNACKNOWLEDGED_LIMIT / 2));
+            (peer.is_silent, peer.grace_until) = (true, now + silence.min(UNACKNOWLEDGED_LIMIT / 2));
         });
     }
 
@@ -220,7 +224,7 @@ impl TransferMonitor {
         self.tests_left = TESTS_PER_TICK;
         self.peers.retain(|&node, peer| {
             self.changes.extend(peer.judge(now).map(|health| (node, health)));
-            is_member(node) && (peer.is_in_doubt() || now < peer.excused_until.max(peer.notify_until))
+            is_member(node) && (peer.is_in_doubt() || now < peer.grace_until.max(peer.notify_until))
         });
         let is_needed = self.unhealthy().next().is_some();
         self.control_group.retain(|&node| is_needed && is_member(node));
@@ -241,13 +245,13 @@ impl TransferMonitor {
         }
     }
 
-    /// The test transfers that are due and within the budget. They count as sent.
-    pub fn take_tests(&mut self, now: Time) -> Vec<Test> {
+    /// Returns the test transfers that are due and within the budget. The monitor assumes that the caller sends them.
+    pub fn take_tests(&mut self, now: Time) -> Vec<LinkTest> {
         let mut tests = Vec::new();
         if now >= self.control_group_test_at && self.tests_left >= self.control_group.len() {
             self.control_group_test_at = now + CONTROL_TEST_INTERVAL;
             let untested = self.control_group.iter().filter(|&&node| self.health(node) == Health::Healthy);
-            tests.extend(untested.map(|&node| Test {
+            tests.extend(untested.map(|&node| LinkTest {
                 node,
                 lane: Lane::Bulk,
                 padding_bytes: TEST_TRANSFER_BYTES,
@@ -261,28 +265,28 @@ impl TransferMonitor {
         for (node, lane, link) in due.into_iter().take(self.tests_left - tests.len()) {
             link.next_test_at = now + LINK_TEST_INTERVAL;
             let padding_bytes = if mem::take(&mut link.needs_padding) { TEST_TRANSFER_BYTES } else { 0 };
-            tests.push(Test { node, lane, padding_bytes, echo: false });
+            tests.push(LinkTest { node, lane, padding_bytes, echo: false });
         }
         self.tests_left -= tests.len();
         tests
     }
 
     /// Every few seconds this returns a small test of the link to the peer that `choose` picks. Probes and heartbeats
-    /// are too small to show a bad link, so without this only the next job would find it.
-    pub fn take_spot_check(&mut self, now: Time, choose: impl FnOnce() -> Option<NodeId>) -> Option<Test> {
+    /// are too small to show a bad link, so without spot checks only the next job would find it.
+    pub fn take_spot_check(&mut self, now: Time, choose: impl FnOnce() -> Option<NodeId>) -> Option<LinkTest> {
         if now < *self.spot_check_at.get_or_insert(now + SPOT_CHECK_INTERVAL) {
             return None;
         }
         self.spot_check_at = Some(now + SPOT_CHECK_INTERVAL);
         let node = choose().filter(|node| !self.peers.contains_key(node))?;
-        Some(Test { node, lane: Lane::Main, padding_bytes: SPOT_CHECK_BYTES, echo: false })
+        Some(LinkTest { node, lane: Lane::Main, padding_bytes: SPOT_CHECK_BYTES, echo: false })
     }
 
     pub fn health(&self, node: NodeId) -> Health {
         self.peers.get(&node).map_or(Health::Healthy, |peer| peer.health)
     }
 
-    /// When transfers with an unhealthy peer last worked.
+    /// Returns when transfers with an unhealthy peer last worked.
     pub fn last_known_good(&self, node: NodeId) -> Option<Time> {
         self.peers.get(&node).and_then(Peer::last_good)
     }
@@ -291,31 +295,47 @@ impl TransferMonitor {
         self.peers.iter().filter(|(_, peer)| peer.health != Health::Healthy).map(|(&node, _)| node)
     }
 
-    /// The peers that are due a notice, each with whether one of this node's own links to it is failing.
+    /// Lists the peers that are due a notice, each with whether one of this node's own links to that peer is failing.
     pub fn notices(&self, now: Time) -> impl Iterator<Item = (NodeId, bool)> {
         let due = self.peers.iter().filter(move |(_, peer)| now < peer.notify_until);
         due.map(|(&node, peer)| (node, peer.links.values().any(|link| link.is_failing)))
     }
 
-    /// Whether the fault is most likely this node's own. One failing control proves nothing, since it has two ends.
+    /// Returns whether the fault is most likely this node's own. One failing control proves nothing, because a link has
+    /// two ends.
     pub fn is_degraded(&self) -> bool {
         let failing = self.control_group.iter().filter(|&&node| self.health(node) != Health::Healthy).count();
         failing >= 2 && 2 * failing > self.control_group.len()
     }
 
-    /// Every peer that it remembers. The caller reports which of them are silent.
+    /// Lists every peer that the monitor remembers. The caller reports which of those peers are silent.
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied()
     }
 
-    /// The peers whose heartbeats it needs.
-    pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> {
+    /// Lists the peers whose heartbeats the monitor needs.
+    pub fn nodes_to_watch(&self) -> impl Iterator<Item = NodeId> {
         let doubted = self.peers.iter().filter(|(_, peer)| peer.is_in_doubt()).map(|(&node, _)| node);
         doubted.chain(self.control_group.iter().copied())
     }
 
     pub fn is_idle(&self) -> bool {
         self.peers.is_empty()
+    }
+
+    pub fn check_invariants(&self) {
+        let machines: Set<u32> = self.control_group.iter().map(|node| node.machine()).collect();
+        assert_eq!(machines.len(), self.control_group.len(), "two controls share a machine");
+        for (node, peer) in &self.peers {
+            assert!(
+                peer.health == Health::Healthy || peer.last_good().is_some(),
+                "a peer is suspect with no failing link: {node:?}"
+            );
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
     }
 
     pub fn take_changes(&mut self) -> Vec<(NodeId, Health)> {
@@ -335,13 +355,13 @@ mod tests {
     }
 
     #[derive(Default)]
-    struct Bench {
+    struct Fixture {
         monitor: TransferMonitor,
         now: Time,
-        tests: Vec<Test>,
+        tests: Vec<LinkTest>,
     }
 
-    impl Bench {
+    impl Fixture {
         /// The links to these peers all give this sample for this long, while the peers answer every heartbeat.
         fn run(&mut self, peers: &[NodeId], sample: LinkSample, duration: Duration) {
             for _ in 0..duration.as_micros() / PERIOD.as_micros() {
@@ -362,117 +382,117 @@ mod tests {
 
     #[test]
     fn a_stalled_link_makes_its_peer_suspect_and_then_given_up_on() {
-        let mut bench = Bench::default();
-        bench.stall(&[node(1)], STALLED_AFTER - PERIOD);
-        assert_eq!(bench.monitor.take_changes(), []);
-        bench.stall(&[node(1)], PERIOD);
-        assert_eq!(bench.monitor.take_changes(), [(node(1), Health::Suspect)]);
-        assert_eq!(bench.monitor.last_known_good(node(1)), Some(Time(0)));
-        bench.stall(&[node(1)], GIVE_UP_AFTER - STALLED_AFTER);
-        assert_eq!(bench.monitor.take_changes(), [(node(1), Health::GivenUp)]);
+        let mut fixture = Fixture::default();
+        fixture.stall(&[node(1)], STALLED_AFTER - PERIOD);
+        assert_eq!(fixture.monitor.take_changes(), []);
+        fixture.stall(&[node(1)], PERIOD);
+        assert_eq!(fixture.monitor.take_changes(), [(node(1), Health::Suspect)]);
+        assert_eq!(fixture.monitor.last_known_good(node(1)), Some(Time(0)));
+        fixture.stall(&[node(1)], GIVE_UP_AFTER - STALLED_AFTER);
+        assert_eq!(fixture.monitor.take_changes(), [(node(1), Health::GivenUp)]);
     }
 
     #[test]
     fn a_slow_link_with_hiccups_is_never_suspect() {
-        let mut bench = Bench::default();
+        let mut fixture = Fixture::default();
         for _ in 0..100 {
-            bench.stall(&[node(1)], 2 * PERIOD);
-            bench.run(&[node(1)], LinkSample { has_backlog: true, ..LinkSample::clean(PERIOD, 1000) }, 2 * PERIOD);
+            fixture.stall(&[node(1)], 2 * PERIOD);
+            fixture.run(&[node(1)], LinkSample { has_backlog: true, ..LinkSample::clean(PERIOD, 1000) }, 2 * PERIOD);
         }
-        assert_eq!(bench.monitor.take_changes(), []);
+        assert_eq!(fixture.monitor.take_changes(), []);
     }
 
     #[test]
-    fn only_a_full_size_transfer_lifts_the_verdict() {
-        let mut bench = Bench::default();
-        bench.stall(&[node(1)], 2 * STALLED_AFTER);
-        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), 2 * GIVE_UP_AFTER);
-        assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
-        bench.run(&[node(1)], LinkSample::clean(PERIOD, TEST_TRANSFER_BYTES as u64), PERIOD);
-        assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
-        assert_eq!(bench.monitor.notices(bench.now).collect::<Vec<_>>(), [(node(1), false)]);
-        bench.stall(&[], STALL_NOTICE_LASTS);
-        assert!(bench.monitor.is_idle());
+    fn only_a_full_size_transfer_clears_the_suspicion() {
+        let mut fixture = Fixture::default();
+        fixture.stall(&[node(1)], 2 * STALLED_AFTER);
+        fixture.run(&[node(1)], LinkSample::clean(PERIOD, 100), 2 * GIVE_UP_AFTER);
+        assert_eq!(fixture.monitor.health(node(1)), Health::Suspect);
+        fixture.run(&[node(1)], LinkSample::clean(PERIOD, TEST_TRANSFER_BYTES as u64), PERIOD);
+        assert_eq!(fixture.monitor.health(node(1)), Health::Healthy);
+        assert_eq!(fixture.monitor.notices(fixture.now).collect::<Vec<_>>(), [(node(1), false)]);
+        fixture.stall(&[], STALL_NOTICE_LASTS);
+        assert!(fixture.monitor.is_idle());
     }
 
     #[test]
     fn a_link_that_is_never_idle_gets_one_full_size_test_once_it_works_again() {
-        let mut bench = Bench::default();
-        bench.stall(&[node(1)], 2 * STALLED_AFTER);
+        let mut fixture = Fixture::default();
+        fixture.stall(&[node(1)], 2 * STALLED_AFTER);
         let chatter = LinkSample { has_backlog: true, ..LinkSample::clean(PERIOD, 100) };
-        bench.run(&[node(1)], chatter, 2 * MOST_STALL_SCORE);
-        assert_eq!(bench.tests.iter().filter(|test| test.padding_bytes > 0).count(), 1);
+        fixture.run(&[node(1)], chatter, 2 * MOST_STALL_SCORE);
+        assert_eq!(fixture.tests.iter().filter(|test| test.padding_bytes > 0).count(), 1);
     }
 
     #[test]
     fn a_partition_is_left_to_the_failure_detector_and_so_is_the_pause_after_it() {
-        let mut bench = Bench::default();
+        let mut fixture = Fixture::default();
         for _ in 0..20 {
-            bench.now = bench.now + PERIOD;
-            bench.monitor.on_sample(bench.now, node(1), Lane::Bulk, &LinkSample::stalled(PERIOD));
+            fixture.now = fixture.now + PERIOD;
+            fixture.monitor.on_sample(fixture.now, node(1), Lane::Bulk, &LinkSample::stalled(PERIOD));
         }
-        bench.monitor.on_silence(bench.now, node(1), 20 * PERIOD);
-        bench.stall(&[node(1)], UNACKNOWLEDGED_LIMIT / 2);
-        assert_eq!(bench.monitor.take_changes(), []);
-        bench.stall(&[node(1)], STALLED_AFTER);
-        assert_eq!(bench.monitor.health(node(1)), Health::Suspect, "the excuse does not last");
+        fixture.monitor.on_silence(fixture.now, node(1), 20 * PERIOD);
+        fixture.stall(&[node(1)], UNACKNOWLEDGED_LIMIT / 2);
+        assert_eq!(fixture.monitor.take_changes(), []);
+        fixture.stall(&[node(1)], STALLED_AFTER);
+        assert_eq!(fixture.monitor.health(node(1)), Health::Suspect, "the grace period does not last");
     }
 
     #[test]
     fn a_failing_link_is_tested_as_soon_as_its_peer_is_back_from_a_silence() {
-        let mut bench = Bench::default();
-        bench.stall(&[node(1)], 2 * STALLED_AFTER);
-        bench.tests.clear();
-        bench.monitor.on_silence(bench.now, node(1), GIVE_UP_AFTER);
-        bench.stall(&[], LINK_TEST_INTERVAL);
-        assert_eq!(bench.tests, []);
-        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
-        assert_eq!(bench.tests[0].padding_bytes, TEST_TRANSFER_BYTES);
+        let mut fixture = Fixture::default();
+        fixture.stall(&[node(1)], 2 * STALLED_AFTER);
+        fixture.tests.clear();
+        fixture.monitor.on_silence(fixture.now, node(1), GIVE_UP_AFTER);
+        fixture.stall(&[], LINK_TEST_INTERVAL);
+        assert_eq!(fixture.tests, []);
+        fixture.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
+        assert_eq!(fixture.tests[0].padding_bytes, TEST_TRANSFER_BYTES);
     }
 
     #[test]
-    fn the_receiving_end_shares_the_verdict_for_as_long_as_it_is_told() {
-        let mut bench = Bench::default();
-        bench.monitor.on_stall_notice(bench.now, node(1), true);
-        assert_eq!(bench.monitor.health(node(1)), Health::Suspect);
-        assert!(bench.monitor.notices(bench.now).all(|(_, is_stalled)| !is_stalled), "a notice must not be echoed");
-        bench.stall(&[], STALL_NOTICE_LASTS + PERIOD);
-        assert_eq!(bench.monitor.health(node(1)), Health::Healthy);
+    fn the_receiving_end_shares_the_suspicion_for_as_long_as_it_is_told() {
+        let mut fixture = Fixture::default();
+        fixture.monitor.on_stall_notice(fixture.now, node(1), true);
+        assert_eq!(fixture.monitor.health(node(1)), Health::Suspect);
+        assert!(fixture.monitor.notices(fixture.now).all(|(_, is_stalled)| !is_stalled), "a notice must not be echoed");
+        fixture.stall(&[], STALL_NOTICE_LASTS + PERIOD);
+        assert_eq!(fixture.monitor.health(node(1)), Health::Healthy);
         for (is_stalled, health) in [(true, Health::Suspect), (false, Health::Healthy)] {
-            bench.monitor.on_stall_notice(bench.now, node(1), is_stalled);
-            assert_eq!(bench.monitor.health(node(1)), health);
+            fixture.monitor.on_stall_notice(fixture.now, node(1), is_stalled);
+            assert_eq!(fixture.monitor.health(node(1)), health);
         }
     }
 
     #[test]
     fn a_node_is_degraded_only_if_most_of_its_controls_fail() {
         for (failing, is_degraded) in [(1, false), (2, false), (3, true), (4, true)] {
-            let (mut bench, peers) = (Bench::default(), [1, 2, 3, 4].map(node));
-            bench.stall(&peers[..failing], STALLED_AFTER);
-            bench.monitor.add_controls(peers);
-            assert_eq!(bench.monitor.is_degraded(), is_degraded, "{failing} of 4");
+            let (mut fixture, peers) = (Fixture::default(), [1, 2, 3, 4].map(node));
+            fixture.stall(&peers[..failing], STALLED_AFTER);
+            fixture.monitor.add_controls(peers);
+            assert_eq!(fixture.monitor.is_degraded(), is_degraded, "{failing} of 4");
         }
     }
 
     #[test]
     fn one_bad_machine_with_many_nodes_does_not_make_its_peers_degraded() {
-        let (mut bench, neighbours) = (Bench::default(), [1, 2, 3, 4, 5].map(|nth| NodeId::new(1, nth)));
-        bench.stall(&neighbours, STALLED_AFTER);
-        bench.monitor.add_controls(neighbours.into_iter().chain([node(2)]));
-        assert!(!bench.monitor.is_degraded());
+        let (mut fixture, neighbours) = (Fixture::default(), [1, 2, 3, 4, 5].map(|nth| NodeId::new(1, nth)));
+        fixture.stall(&neighbours, STALLED_AFTER);
+        fixture.monitor.add_controls(neighbours.into_iter().chain([node(2)]));
+        assert!(!fixture.monitor.is_degraded());
     }
 
     #[test]
     fn tests_add_nothing_to_a_backlog_and_share_one_budget_fairly() {
-        let mut bench = Bench::default();
-        bench.stall(&[node(1)], 10 * LINK_TEST_INTERVAL);
-        assert_eq!(bench.tests.iter().map(|test| test.padding_bytes).collect::<Vec<_>>(), [0; 10]);
-        bench.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
-        assert_eq!(bench.tests[10].padding_bytes, TEST_TRANSFER_BYTES);
+        let mut fixture = Fixture::default();
+        fixture.stall(&[node(1)], 10 * LINK_TEST_INTERVAL);
+        assert_eq!(fixture.tests.iter().map(|test| test.padding_bytes).collect::<Vec<_>>(), [0; 10]);
+        fixture.run(&[node(1)], LinkSample::clean(PERIOD, 100), PERIOD);
+        assert_eq!(fixture.tests[10].padding_bytes, TEST_TRANSFER_BYTES);
 
-        let (mut bench, peers) = (Bench::default(), (0..400).map(node).collect::<Vec<_>>());
-        bench.stall(&peers, 50 * PERIOD);
-        assert_eq!(bench.tests.len(), 50 * TESTS_PER_TICK);
-        assert!(peers.iter().all(|&peer| bench.tests.iter().any(|test| test.node == peer)));
+        let (mut fixture, peers) = (Fixture::default(), (0..400).map(node).collect::<Vec<_>>());
+        fixture.stall(&peers, 50 * PERIOD);
+        assert_eq!(fixture.tests.len(), 50 * TESTS_PER_TICK);
+        assert!(peers.iter().all(|&peer| fixture.tests.iter().any(|test| test.node == peer)));
     }
 }

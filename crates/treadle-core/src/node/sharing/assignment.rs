@@ -1,9 +1,9 @@
-//! Divides the nodes among the jobs. It is a pure function of the two lists, whatever their order, so all who have the
-//! same lists reach the same division.
+//! Divides the nodes among the jobs. The division is a pure function of the list of nodes and the list of requests,
+//! whatever their order, so all nodes that have the same lists compute the same division.
 //!
 //! Shares are max-min fair: no job is given more than it asks for, and the rest is divided equally. The shares are laid
-//! end to end round the ring of nodes, and each job's set begins at its share and is twice as long. So every node serves
-//! two jobs, and has one to work for while the other waits for a slower node.
+//! end to end around the ring of nodes. Each job's set begins at its share and is twice as long. Every node therefore
+//! serves two jobs, and can work for one of them while the other waits for a slower node.
 
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
@@ -37,7 +37,7 @@ pub(super) struct Request {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
     pub job: JobId,
-    /// In ascending order.
+    /// The job's nodes, in ascending order.
     pub nodes: Vec<NodeId>,
     /// The job asked for more than it is given, so its share depends on how many other jobs there are.
     pub is_capped: bool,
@@ -74,8 +74,8 @@ pub(super) fn assign(mut nodes: Vec<Capacity>, mut requests: Vec<Request>) -> Ve
     jobs.into_iter().map(share).collect()
 }
 
-/// The ring of nodes, in which each machine's nodes are evenly spaced so that any stretch spans as many machines as it
-/// can. `nodes` is in ascending order.
+/// Returns the ring of nodes. Each machine's nodes are evenly spaced in it, so that any stretch of the ring spans as
+/// many machines as it can. `nodes` must be in ascending order.
 fn interleave_machines(nodes: &[Capacity]) -> Vec<NodeId> {
     let machines = nodes.chunk_by(|one, next| one.node.machine() == next.node.machine());
     let mut ring: Vec<(usize, NodeId)> = Vec::with_capacity(nodes.len());
@@ -86,7 +86,7 @@ fn interleave_machines(nodes: &[Capacity]) -> Vec<NodeId> {
     ring.into_iter().map(|(_, node)| node).collect()
 }
 
-/// How many nodes each job gets. `wanted` is in ascending order.
+/// Returns how many nodes each job gets. `wanted` must be in ascending order.
 fn fair_quotas(nodes: usize, wanted: &[usize]) -> Vec<usize> {
     let mut left = nodes;
     let mut quotas = Vec::with_capacity(wanted.len());

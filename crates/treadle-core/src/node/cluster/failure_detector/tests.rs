@@ -1,32 +1,32 @@
 use super::*;
-use crate::protocol::timing::GIVE_UP_AFTER;
-use crate::protocol::timing::{FORGET_AFTER, TICK};
+use crate::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER, TICK};
 
 fn node(number: u32) -> NodeId {
     NodeId::new(number, 0)
 }
 
-/// Node 0's detector, and what its peers do.
-struct Scene {
+/// The failure detector of node 0, and the behaviour of its peers.
+struct Fixture {
     detector: FailureDetector,
     now: Time,
     wanted: Vec<Endpoint>,
-    beating: Vec<NodeId>,
+    sending_heartbeats: Vec<NodeId>,
     replying: Vec<NodeId>,
-    /// A process, and since when its node has not heard from it.
+    /// A frozen process, and the time at which its node last heard from it.
     frozen: Option<(OwnerId, Time)>,
     moved: Option<(OwnerId, NodeId)>,
     probes: usize,
 }
 
-impl Scene {
+impl Fixture {
     /// Nodes 1 and 2 are healthy, and `wanted` has been watched for a while.
     fn watching(wanted: impl IntoIterator<Item = Endpoint>) -> Self {
         let (detector, wanted, peers) = (FailureDetector::new(node(0)), Vec::from_iter(wanted), vec![node(1), node(2)]);
         let (now, frozen, moved, probes) = Default::default();
-        let mut scene = Self { detector, now, wanted, beating: peers.clone(), replying: peers, frozen, moved, probes };
-        scene.run_for(2 * PROBE_EVERY);
-        scene
+        let mut fixture =
+            Self { detector, now, wanted, sending_heartbeats: peers.clone(), replying: peers, frozen, moved, probes };
+        fixture.run_for(2 * PROBE_EVERY);
+        fixture
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -37,7 +37,7 @@ impl Scene {
             let (now, detector) = (self.now, &mut self.detector);
             let node_of = |owner: OwnerId| self.moved.filter(|it| it.0 == owner).map_or(owner.home, |it| it.1);
             detector.locate_processes(now, |_| false, node_of);
-            self.beating.iter().for_each(|&node| detector.heartbeat(now, node));
+            self.sending_heartbeats.iter().for_each(|&node| detector.heartbeat(now, node));
             for (node, owners) in detector.tick(now, now, |_| false).probes {
                 self.probes += 1;
                 if self.replying.contains(&node) {
@@ -63,127 +63,127 @@ impl Scene {
 
 #[test]
 fn a_silent_node_is_suspected_then_given_up_on_and_is_never_dead() {
-    let (mut scene, peer) = (Scene::watching([node(1).into()]), node(1).into());
-    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    assert_eq!(scene.time_until(peer, Health::Suspect), SUSPECT_AFTER);
-    assert_eq!(scene.time_until(peer, Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AFTER);
+    let (mut fixture, peer) = (Fixture::watching([node(1).into()]), node(1).into());
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    assert_eq!(fixture.time_until(peer, Health::Suspect), SUSPECT_AFTER);
+    assert_eq!(fixture.time_until(peer, Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AFTER);
 
-    scene.wanted.clear();
-    scene.run_for(2 * FORGET_AFTER);
-    assert_eq!(scene.detector.health(peer), Health::GivenUp);
-    assert_eq!(scene.now - scene.detector.last_known_good(scene.now, peer), GIVE_UP_AFTER + 2 * FORGET_AFTER);
-    scene.replying.push(node(1));
-    assert!(scene.time_until(peer, Health::Healthy) <= HEARTBEAT_INTERVAL);
+    fixture.wanted.clear();
+    fixture.run_for(2 * FORGET_AFTER);
+    assert_eq!(fixture.detector.health(peer), Health::GivenUp);
+    assert_eq!(fixture.now - fixture.detector.last_known_good(fixture.now, peer), GIVE_UP_AFTER + 2 * FORGET_AFTER);
+    fixture.replying.push(node(1));
+    assert!(fixture.time_until(peer, Health::Healthy) <= HEARTBEAT_INTERVAL);
 }
 
 #[test]
 fn heartbeats_do_not_put_off_giving_up_on_a_node_or_its_worker() {
     let worker = OwnerId::worker(node(1), 1);
-    let mut scene = Scene::watching([node(1).into(), worker.into()]);
-    scene.replying.clear();
-    assert_eq!(scene.time_until(node(1), Health::Suspect), SUSPECT_AT_THE_LATEST);
-    assert_eq!(scene.time_until(node(1), Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AT_THE_LATEST);
-    assert_eq!(scene.detector.health(worker.into()), Health::GivenUp);
+    let mut fixture = Fixture::watching([node(1).into(), worker.into()]);
+    fixture.replying.clear();
+    assert_eq!(fixture.time_until(node(1), Health::Suspect), SUSPECT_AT_THE_LATEST);
+    assert_eq!(fixture.time_until(node(1), Health::GivenUp), GIVE_UP_AFTER - SUSPECT_AT_THE_LATEST);
+    assert_eq!(fixture.detector.health(worker.into()), Health::GivenUp);
 }
 
 #[test]
 fn a_node_whose_heartbeats_are_dropped_stays_healthy_on_probes_alone() {
-    let mut scene = Scene::watching([node(1).into()]);
-    scene.beating.clear();
-    scene.run_for(2 * GIVE_UP_AFTER);
-    assert_eq!(scene.detector.take_changes(), []);
+    let mut fixture = Fixture::watching([node(1).into()]);
+    fixture.sending_heartbeats.clear();
+    fixture.run_for(2 * GIVE_UP_AFTER);
+    assert_eq!(fixture.detector.take_changes(), []);
 }
 
 #[test]
 fn a_thousand_processes_on_a_node_cost_one_probe() {
-    let mut scene = Scene::watching((0..1000).map(|nth| OwnerId::worker(node(1), nth).into()));
-    scene.probes = 0;
-    scene.run_for(10 * PROBE_EVERY);
-    assert_eq!((scene.probes, scene.detector.take_changes()), (10, Vec::new()));
+    let mut fixture = Fixture::watching((0..1000).map(|nth| OwnerId::worker(node(1), nth).into()));
+    fixture.probes = 0;
+    fixture.run_for(10 * PROBE_EVERY);
+    assert_eq!((fixture.probes, fixture.detector.take_changes()), (10, Vec::new()));
 }
 
 #[test]
 fn a_frozen_process_is_timed_from_when_its_node_last_heard_it() {
     let [frozen, other] = [1, 2].map(|nth| OwnerId::worker(node(1), nth));
-    let mut scene = Scene::watching([frozen.into(), other.into()]);
-    scene.frozen = Some((frozen, scene.now));
-    assert_eq!(scene.time_until(frozen, Health::GivenUp), GIVE_UP_AFTER);
-    assert_eq!(scene.detector.unhealthy().collect::<Vec<_>>(), [(frozen.into(), Health::GivenUp)]);
-    scene.frozen = None;
-    assert!(scene.time_until(frozen, Health::Healthy) <= HEARTBEAT_INTERVAL);
+    let mut fixture = Fixture::watching([frozen.into(), other.into()]);
+    fixture.frozen = Some((frozen, fixture.now));
+    assert_eq!(fixture.time_until(frozen, Health::GivenUp), GIVE_UP_AFTER);
+    assert_eq!(fixture.detector.unhealthy().collect::<Vec<_>>(), [(frozen.into(), Health::GivenUp)]);
+    fixture.frozen = None;
+    assert!(fixture.time_until(frozen, Health::Healthy) <= HEARTBEAT_INTERVAL);
 }
 
 #[test]
 fn a_worker_on_a_silent_node_is_not_timed_afresh() {
-    let (mut scene, worker) = (Scene::watching([node(1).into()]), OwnerId::worker(node(1), 1));
-    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    scene.run_for(GIVE_UP_AFTER);
-    scene.wanted.push(worker.into());
-    assert_eq!(scene.time_until(worker, Health::GivenUp), TICK);
+    let (mut fixture, worker) = (Fixture::watching([node(1).into()]), OwnerId::worker(node(1), 1));
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    fixture.run_for(GIVE_UP_AFTER);
+    fixture.wanted.push(worker.into());
+    assert_eq!(fixture.time_until(worker, Health::GivenUp), TICK);
 }
 
 #[test]
 fn a_driver_outlives_a_node_that_refuses_connections_and_is_followed_when_it_moves() {
     let driver = OwnerId::driver(node(1), 0);
-    let mut scene = Scene::watching([driver.into()]);
-    (scene.beating, scene.replying) = (vec![node(2)], vec![node(2)]);
-    scene.detector.refused(scene.now, node(1));
-    assert_eq!(scene.detector.health(node(1).into()), Health::Suspect);
-    scene.run_for(HARMLESS_PAUSE);
-    assert_eq!(scene.detector.health(node(1).into()), Health::Suspect);
-    assert_eq!(scene.detector.health(driver.into()), Health::Suspect);
-    scene.moved = Some((driver, node(2)));
-    assert!(scene.time_until(driver, Health::Healthy) <= HEARTBEAT_INTERVAL + TICK);
+    let mut fixture = Fixture::watching([driver.into()]);
+    (fixture.sending_heartbeats, fixture.replying) = (vec![node(2)], vec![node(2)]);
+    fixture.detector.refused(fixture.now, node(1));
+    assert_eq!(fixture.detector.health(node(1).into()), Health::Suspect);
+    fixture.run_for(HARMLESS_PAUSE);
+    assert_eq!(fixture.detector.health(node(1).into()), Health::Suspect);
+    assert_eq!(fixture.detector.health(driver.into()), Health::Suspect);
+    fixture.moved = Some((driver, node(2)));
+    assert!(fixture.time_until(driver, Health::Healthy) <= HEARTBEAT_INTERVAL + TICK);
 }
 
 #[test]
 fn many_late_nodes_are_suspected_later_and_given_up_on_no_later() {
     for (nodes, suspect_after) in [(3, SUSPECT_AFTER), (8, 2 * SUSPECT_AFTER)] {
-        let mut scene = Scene::watching([]);
-        scene.wanted.extend((3..3 + nodes).map(|number| Endpoint::Node(node(number))));
-        assert_eq!(scene.time_until(node(3), Health::Suspect), suspect_after);
-        assert_eq!(scene.time_until(node(3), Health::GivenUp), GIVE_UP_AFTER - suspect_after);
+        let mut fixture = Fixture::watching([]);
+        fixture.wanted.extend((3..3 + nodes).map(|number| Endpoint::Node(node(number))));
+        assert_eq!(fixture.time_until(node(3), Health::Suspect), suspect_after);
+        assert_eq!(fixture.time_until(node(3), Health::GivenUp), GIVE_UP_AFTER - suspect_after);
     }
 }
 
 #[test]
 fn many_late_workers_on_a_few_nodes_do_not_stretch_suspicion() {
     let worker = |nth: u32| OwnerId::worker(node(1 + nth % 2), nth);
-    let mut scene = Scene::watching((0..20).map(|nth| worker(nth).into()));
-    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    assert_eq!(scene.time_until(worker(0), Health::Suspect), SUSPECT_AFTER);
+    let mut fixture = Fixture::watching((0..20).map(|nth| worker(nth).into()));
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    assert_eq!(fixture.time_until(worker(0), Health::Suspect), SUSPECT_AFTER);
 }
 
 #[test]
 fn nodes_that_were_given_up_on_earlier_do_not_stretch_suspicion() {
-    let mut scene = Scene::watching((1..12).map(|number| node(number).into()));
-    scene.run_for(GIVE_UP_AFTER);
-    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    assert_eq!(scene.time_until(node(1), Health::Suspect), SUSPECT_AFTER);
+    let mut fixture = Fixture::watching((1..12).map(|number| node(number).into()));
+    fixture.run_for(GIVE_UP_AFTER);
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    assert_eq!(fixture.time_until(node(1), Health::Suspect), SUSPECT_AFTER);
 }
 
 #[test]
 fn a_healthy_endpoint_is_dropped_when_nobody_needs_it_and_a_silent_one_when_it_is_forgotten() {
-    let mut scene = Scene::watching([OwnerId::worker(node(1), 1).into(), node(3).into()]);
-    scene.wanted.clear();
-    scene.run_for(GIVE_UP_AFTER);
-    assert_eq!(scene.detector.take_heartbeat_targets(), Some(vec![node(3)]));
-    scene.detector.forget(node(3).into());
-    assert_eq!(scene.detector.take_heartbeat_targets(), Some(Vec::new()));
-    assert_eq!(scene.detector.unhealthy().count(), 0);
+    let mut fixture = Fixture::watching([OwnerId::worker(node(1), 1).into(), node(3).into()]);
+    fixture.wanted.clear();
+    fixture.run_for(GIVE_UP_AFTER);
+    assert_eq!(fixture.detector.take_heartbeat_targets(), Some(vec![node(3)]));
+    fixture.detector.forget(node(3).into());
+    assert_eq!(fixture.detector.take_heartbeat_targets(), Some(Vec::new()));
+    assert_eq!(fixture.detector.unhealthy().count(), 0);
 }
 
 #[test]
 fn a_process_that_froze_with_its_node_is_not_counted_afresh_when_only_the_node_wakes() {
     let driver = OwnerId::driver(node(1), 0);
-    let mut scene = Scene::watching([driver.into()]);
-    (scene.beating, scene.replying) = (Vec::new(), Vec::new());
-    scene.run_for(GIVE_UP_AFTER - PROBE_EVERY - HEARTBEAT_INTERVAL);
+    let mut fixture = Fixture::watching([driver.into()]);
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    fixture.run_for(GIVE_UP_AFTER - PROBE_EVERY - HEARTBEAT_INTERVAL);
 
-    (scene.beating, scene.replying) = (vec![node(1)], vec![node(1)]);
-    scene.time_until(driver, Health::Healthy);
-    let woke_at = scene.now;
-    scene.run_for(SUSPECT_AFTER + HEARTBEAT_INTERVAL);
-    scene.frozen = Some((driver, woke_at));
-    assert!(scene.time_until(driver, Health::GivenUp) <= PROBE_EVERY);
+    (fixture.sending_heartbeats, fixture.replying) = (vec![node(1)], vec![node(1)]);
+    fixture.time_until(driver, Health::Healthy);
+    let woke_at = fixture.now;
+    fixture.run_for(SUSPECT_AFTER + HEARTBEAT_INTERVAL);
+    fixture.frozen = Some((driver, woke_at));
+    assert!(fixture.time_until(driver, Health::GivenUp) <= PROBE_EVERY);
 }

@@ -1,0 +1,206 @@
+//! The cluster as the higher components see it.
+//!
+//! With `&Peers` a component can ask anything about the members and their health. With `&mut Peers` it can also say
+//! which endpoints it depends on and contribute what it has measured. It cannot change a member's status or declare an
+//! endpoint dead, because only `Cluster` does those things.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::failure_detector::{FailureDetector, RelayRoute};
+use super::grid::{Grid, GridCache};
+use super::local_health::{ISOLATION_SAMPLE, LocalHealth};
+use super::local_processes::LocalProcesses;
+use super::membership::Membership;
+use super::outliers::{OutlierDetector, Transfer};
+use super::transfer_monitor::TransferMonitor;
+use crate::Set;
+use crate::node::context::Context;
+use crate::protocol::frame::ProcessReport;
+use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::member::{Health, Member, MemberStatus};
+use crate::protocol::message::GossipUpdate;
+use crate::protocol::time::Time;
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    pub(super) membership: Membership,
+    pub(super) processes: LocalProcesses,
+    pub(super) detector: FailureDetector,
+    pub(super) transfer_monitor: TransferMonitor,
+    pub(super) outliers: OutlierDetector,
+    pub(super) grid: GridCache,
+}
+
+/// What a component can ask.
+impl Peers {
+    pub(super) fn new(me: &Arc<Member>) -> Self {
+        let (processes, transfer_monitor, outliers, grid) = Default::default();
+        let (membership, detector) = (Membership::new(me.clone()), FailureDetector::new(me.id));
+        Self { membership, processes, detector, transfer_monitor, outliers, grid }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn processes(&self) -> &LocalProcesses {
+        &self.processes
+    }
+
+    pub fn detector(&self) -> &FailureDetector {
+        &self.detector
+    }
+
+    pub fn transfer_monitor(&self) -> &TransferMonitor {
+        &self.transfer_monitor
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
+        self.membership.member_state(node).map(|state| &state.member)
+    }
+
+    pub fn status(&self, node: NodeId) -> MemberStatus {
+        self.membership.status(node)
+    }
+
+    /// Returns the node through which an endpoint is reached.
+    pub fn node_of(&self, endpoint: impl Into<Endpoint>) -> NodeId {
+        match endpoint.into() {
+            Endpoint::Owner(owner) => self.membership.node_of(owner),
+            Endpoint::Node(node) => node,
+        }
+    }
+
+    /// Returns whether this node is draining or has left.
+    pub fn is_leaving(&self) -> bool {
+        matches!(self.membership.own().status, MemberStatus::Draining | MemberStatus::Dead)
+    }
+
+    /// Returns whether `node` is another node that the shell can dial.
+    pub fn is_addressable(&self, ctx: &Context, node: NodeId) -> bool {
+        node != ctx.me() && self.member(node).is_some() && !ctx.is_dead(node)
+    }
+
+    /// Returns whether the cluster is large enough for far nodes to be reached through relays.
+    pub fn uses_relays(&self) -> bool {
+        self.grid.has_several_rows(&self.membership)
+    }
+
+    /// Combines all the evidence about an endpoint. An endpoint that nothing watches counts as healthy.
+    pub fn health(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Health {
+        let endpoint = endpoint.into();
+        if ctx.is_dead(endpoint) {
+            return Health::Dead;
+        }
+        self.detector.health(endpoint).max(self.transfer_monitor.health(self.node_of(endpoint)))
+    }
+
+    pub fn is_healthy(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> bool {
+        self.health(ctx, endpoint) == Health::Healthy
+    }
+
+    /// Returns when the endpoint was last known to be good. That is the present for a healthy endpoint.
+    pub fn last_known_good(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Time {
+        let endpoint = endpoint.into();
+        let heard_at = self.detector.last_known_good(ctx.now(), endpoint);
+        self.transfer_monitor.last_known_good(self.node_of(endpoint)).map_or(heard_at, |at| at.min(heard_at))
+    }
+
+    /// Returns how long nothing at all has been heard from the endpoint. Use it for steering, and not for deadlines.
+    pub fn silence(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Duration {
+        self.detector.silence(ctx.now(), endpoint.into())
+    }
+
+    /// Returns how well this node itself seems to be connected, judging by how many of its peers answer.
+    pub fn local_health(&self) -> LocalHealth {
+        self.detector.local_health()
+    }
+
+    /// Returns whether transfers with `node` should go to another peer, if there is a peer that is not slow too.
+    pub fn is_slow(&self, ctx: &Context, node: NodeId) -> bool {
+        self.status(node) == MemberStatus::Degraded || self.outliers.is_ejected(ctx.now(), node)
+    }
+
+    /// Returns whether a process is known to be dead, or could only be on this node and is not here.
+    pub fn is_gone(&self, ctx: &Context, owner: OwnerId) -> bool {
+        let should_be_here = || owner.home == ctx.me() && self.membership.driver(owner).is_none();
+        ctx.is_dead(owner) || (should_be_here() && !self.processes.is_hosted(owner))
+    }
+
+    /// Describes a process to a node that asked about it. Returns `None` for a driver that has moved away, so the
+    /// asking node goes on counting the driver's silence until it hears of the move.
+    pub(super) fn report_on(&self, ctx: &Context, owner: OwnerId) -> Option<ProcessReport> {
+        if self.is_gone(ctx, owner) {
+            return Some(ProcessReport::Dead);
+        }
+        self.processes.is_hosted(owner).then(|| match self.detector.health(owner.into()) {
+            Health::Healthy => ProcessReport::Answering,
+            _ => ProcessReport::SilentFor(self.silence(ctx, owner)),
+        })
+    }
+
+    /// Call this when there is a new link or route to these nodes. The old one may have lost packets for the nodes or
+    /// their processes, which should be sent again without waiting.
+    pub fn reset_retransmission_backoff(&self, ctx: &mut Context, nodes: &Set<NodeId>) {
+        if !nodes.is_empty() {
+            let affected = ctx.transport.undelivered().filter(|&endpoint| nodes.contains(&self.node_of(endpoint)));
+            affected.collect::<Vec<_>>().into_iter().for_each(|endpoint| ctx.transport.forget_probes(endpoint));
+        }
+    }
+
+    pub(super) fn check_invariants(&self, ctx: &Context) {
+        self.membership.check_invariants();
+        self.detector.check_invariants();
+        self.transfer_monitor.check_invariants();
+        for state in self.membership.member_states().filter(|state| state.member.id != ctx.me()) {
+            let is_listed_dead = state.status == MemberStatus::Dead;
+            assert!(!is_listed_dead || ctx.is_dead(state.member.id), "a dead node has no tombstone: {state:?}");
+        }
+        for owner in self.processes.last_attached_here() {
+            assert!(!ctx.is_dead(owner), "a dead process is still attached: {owner:?}");
+        }
+    }
+}
+
+/// What a component can change.
+impl Peers {
+    /// Says that something depends on the endpoint. Repeat it at least every `WATCH_FOR` for as long as that is true.
+    pub fn watch(&mut self, ctx: &Context, endpoint: impl Into<Endpoint>) {
+        self.detector.watch(ctx.now(), endpoint.into());
+    }
+
+    /// Watches more nodes, chosen at random, while many of the watched nodes are silent. That shows whether this node
+    /// is isolated sooner than trying the others one by one would, and it finds the nodes that can still be reached.
+    pub fn probe_for_isolation(&mut self, ctx: &mut Context) {
+        if self.local_health() >= LocalHealth::Degraded {
+            let machine = ctx.me().machine();
+            let is_remote = |node: &NodeId| node.machine() != machine;
+            let watched: Set<NodeId> = self.detector.watched_nodes().filter(is_remote).collect();
+            let unwatched = self.membership.others().filter(|node| is_remote(node) && !watched.contains(node));
+            for node in ctx.rng.choose_multiple(unwatched, ISOLATION_SAMPLE.saturating_sub(watched.len())) {
+                self.watch(ctx, node);
+            }
+        }
+    }
+
+    /// Tells the failure detector how a watched node is reached. Returns whether that has changed.
+    pub fn set_relay_route(&mut self, ctx: &Context, node: NodeId, route: Option<RelayRoute>) -> bool {
+        self.detector.set_relay(ctx.now(), node, route)
+    }
+
+    /// Records how long a push or a fetch took, for outlier detection.
+    pub fn record_transfer(&mut self, ctx: &Context, node: NodeId, transfer: Transfer) {
+        self.outliers.on_completed(ctx.now(), node, transfer);
+    }
+
+    /// Publishes that the cluster has stored a replica. From then on, every node that joins waits for repairs.
+    pub fn publish_that_replicas_exist(&mut self, ctx: &Context) {
+        self.membership.merge(ctx.now(), GossipUpdate::ReplicasExist, None);
+    }
+
+    /// Returns the grid of the membership as it is now, or as it was at most `max_age` ago.
+    pub fn grid(&mut self, ctx: &Context, max_age: Duration) -> &Arc<Grid> {
+        self.grid.get(ctx, &self.membership, max_age)
+    }
+}

@@ -1,0 +1,115 @@
+use std::iter;
+
+use super::*;
+use crate::node::testing::{cluster_with, effects, member, node, sent_to_nodes, sent_to_owners, wait};
+use crate::protocol::timing::{SUSPECT_AFTER, TICK};
+
+fn events(cluster: &mut Cluster) -> Vec<ClusterEvent> {
+    iter::from_fn(|| cluster.next_event()).collect()
+}
+
+fn update(id: NodeId, incarnation: u32, status: MemberStatus) -> GossipUpdate {
+    GossipUpdate::Node(MemberState { member: member(id), incarnation, status })
+}
+
+/// Runs the failure detector for a while, during which `silent` is watched and answers nothing.
+fn watch_in_vain(ctx: &mut Context, cluster: &mut Cluster, silent: NodeId, duration: Duration) {
+    let end = ctx.now() + duration;
+    while ctx.now() < end {
+        cluster.peers_mut().watch(ctx, silent);
+        wait(ctx, TICK);
+        cluster.run_failure_detector(ctx, |_| false);
+        cluster.apply_health_changes(ctx);
+        cluster.check_invariants(ctx);
+    }
+}
+
+#[test]
+fn a_node_refutes_a_claim_that_it_is_silent() {
+    let (mut ctx, mut cluster) = cluster_with([node(1)]);
+    cluster.on_gossip(&mut ctx, node(1), vec![update(node(0), 4, MemberStatus::Silent)]);
+    let own = cluster.peers().membership().own();
+    assert_eq!((own.incarnation, own.status), (5, MemberStatus::Alive));
+}
+
+#[test]
+fn a_silent_node_is_listed_as_silent_and_is_told_so_but_is_not_dead() {
+    let (mut ctx, mut cluster) = cluster_with([node(1)]);
+    watch_in_vain(&mut ctx, &mut cluster, node(1), GIVE_UP_AFTER);
+    assert_eq!(cluster.peers().status(node(1)), MemberStatus::Silent);
+    assert_eq!(cluster.peers().health(&ctx, node(1)), Health::GivenUp);
+    assert!(matches!(sent_to_nodes(&mut ctx)[..], [(to, NodeToNode::Gossip(_))] if to == node(1)));
+    assert_eq!(ctx.take_incidents(), [(Incident::NodeSilent(member(node(1)).address()), 1)]);
+}
+
+#[test]
+fn a_node_that_returns_from_a_partition_is_not_believed_about_the_silence_of_others() {
+    let (mut ctx, mut cluster) = cluster_with([1, 2, 3].map(node));
+    watch_in_vain(&mut ctx, &mut cluster, node(1), 2 * SUSPECT_AFTER);
+    cluster.on_round_trip(&ctx, node(1).into());
+    cluster.on_gossip(&mut ctx, node(1), vec![update(node(2), 0, MemberStatus::Silent)]);
+    assert_eq!(cluster.peers().status(node(2)), MemberStatus::Alive);
+    cluster.on_gossip(&mut ctx, node(3), vec![update(node(2), 0, MemberStatus::Silent)]);
+    assert_eq!(cluster.peers().status(node(2)), MemberStatus::Silent);
+}
+
+#[test]
+fn the_workers_of_a_dead_node_die_with_it_once_and_its_drivers_do_not() {
+    let (mut ctx, mut cluster) = cluster_with([node(1)]);
+    let (worker, driver) = (OwnerId::worker(node(1), 1), OwnerId::driver(node(1), 0));
+    [worker, driver].into_iter().for_each(|owner| ctx.request_death_notice(owner));
+    (0..2).for_each(|_| cluster.publish_death(&mut ctx, node(1)));
+    let died = |event| if let ClusterEvent::ProcessDied(owner) = event { Some(owner) } else { None };
+    assert_eq!(events(&mut cluster).into_iter().filter_map(died).collect::<Vec<_>>(), [worker]);
+    assert!(!ctx.is_dead(driver));
+    cluster.check_invariants(&ctx);
+}
+
+#[test]
+fn an_update_reaches_subscribers_at_once_and_neighbours_after_the_interval_and_is_not_sent_back() {
+    let (mut ctx, mut cluster) = cluster_with([1, 2].map(node));
+    cluster.subscribe_to_membership(&mut ctx, OwnerId::worker(node(0), 1));
+    cluster.maintain_neighbours(&mut ctx);
+    cluster.send_gossip(&mut ctx);
+    sent_to_nodes(&mut ctx);
+
+    cluster.on_gossip(&mut ctx, node(1), vec![update(node(3), 0, MemberStatus::Alive)]);
+    assert_eq!(cluster.gossip_due_at(ctx.now()), Some(ctx.now()));
+    cluster.send_gossip(&mut ctx);
+    assert!(matches!(sent_to_owners(&mut ctx)[..], [(_, NodeToOwner::Membership(_))]));
+
+    let delay = cluster.gossip_due_at(ctx.now()).expect("the neighbours have not been told") - ctx.now();
+    wait(&mut ctx, delay);
+    cluster.send_gossip(&mut ctx);
+    assert!(matches!(sent_to_nodes(&mut ctx)[..], [(to, NodeToNode::Gossip(_))] if to == node(2)));
+    assert_eq!(cluster.gossip_due_at(ctx.now()), None);
+    cluster.check_invariants(&ctx);
+}
+
+#[test]
+fn an_unknown_caller_is_added_only_if_it_wanted_a_node_of_this_cluster() {
+    let (mut ctx, mut cluster) = cluster_with([node(1)]);
+    cluster.on_misdirected_dial(member(node(7)), node(1));
+    cluster.on_misdirected_dial(member(node(8)), node(9));
+    cluster.maintain_neighbours(&mut ctx);
+    assert_eq!([7, 8].map(|machine| cluster.peers().member(node(machine)).is_some()), [true, false]);
+}
+
+#[test]
+fn a_worker_that_is_starting_is_not_gone_but_one_that_was_never_started_is() {
+    let ((mut ctx, mut cluster), worker) = (cluster_with([]), OwnerId::worker(node(0), 1));
+    assert!(cluster.peers().is_gone(&ctx, worker));
+    cluster.on_worker_started(worker);
+    assert!(!cluster.peers().is_gone(&ctx, worker));
+    cluster.on_exited(&mut ctx, worker);
+    assert!(cluster.peers().is_gone(&ctx, worker));
+}
+
+#[test]
+fn a_driver_whose_job_was_stopped_is_told_so_when_it_attaches() {
+    let ((mut ctx, mut cluster), driver) = (cluster_with([]), OwnerId::driver(node(0), 0));
+    cluster.stop_job(&mut ctx, JobId { driver });
+    cluster.on_attached(&mut ctx, driver, 1);
+    assert!(matches!(effects(&mut ctx)[..], [Effect::Send { frame: Frame::Goodbye, .. }]));
+    assert!(!cluster.peers().processes().is_attached(driver));
+}

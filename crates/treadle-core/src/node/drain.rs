@@ -1,0 +1,272 @@
+//! Takes the node out of the cluster without losing anything.
+//!
+//! A draining node publishes that status, and accepts no new tasks or replicas. It leaves when its work has finished or
+//! has run out of time, and every replica that it holds is also on nodes that are staying. The wait for replicas has no
+//! time limit. The node keeps its own replicas to the end, and goes on serving reads from them.
+//!
+//! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
+//! be awake. A new condition for leaving belongs in [`Drain::tick`].
+
+use std::time::Duration;
+
+use crate::node::cluster::{Cluster, Peers};
+use crate::node::context::Context;
+use crate::node::event::Effect;
+use crate::node::executor::Executor;
+use crate::node::replicator::Replicator;
+use crate::protocol::ids::{NodeId, OwnerId};
+use crate::protocol::member::{Health, MemberState, MemberStatus};
+use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
+use crate::protocol::report::DrainReport;
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, SUSPECT_AFTER};
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(crate) struct Drain {
+    phase: Phase,
+}
+
+#[derive(Debug, Default)]
+enum Phase {
+    #[default]
+    Staying,
+    Draining(Draining),
+    /// The node has listed itself as dead, and the current poll sends that news.
+    SayingGoodbye,
+    Gone,
+}
+
+#[derive(Debug)]
+struct Draining {
+    started_at: Time,
+    /// After this time the node no longer waits for tasks, actors or workers.
+    deadline: Time,
+    /// The machine is shutting down, so the node does not wait if every other node is leaving too.
+    is_shutdown: bool,
+    /// The siblings that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
+    /// that began to drain at the same moment could each leave because the other has a replica.
+    siblings_told: Map<NodeId, bool>,
+}
+
+impl Drain {
+    /// Begins a drain, or gives a new deadline to the drain that is under way.
+    pub fn begin(
+        &mut self,
+        ctx: &mut Context,
+        cluster: &mut Cluster,
+        replicator: &mut Replicator,
+        executor: &mut Executor,
+        timeout: Duration,
+    ) {
+        let (started_at, deadline) = (ctx.now(), ctx.now() + timeout);
+        match &mut self.phase {
+            Phase::Staying => {
+                let siblings_told = Map::default();
+                self.phase = Phase::Draining(Draining { started_at, deadline, is_shutdown: false, siblings_told });
+                cluster.publish_own_status(ctx, MemberStatus::Draining);
+                executor.begin_drain(ctx);
+                replicator.assess(ctx, cluster.peers_mut());
+            }
+            Phase::Draining(draining) => draining.deadline = deadline,
+            Phase::SayingGoodbye | Phase::Gone => {}
+        }
+    }
+
+    /// Begins a drain with the default timeout, or shortens a longer drain to that timeout.
+    pub fn begin_for_shutdown(
+        &mut self,
+        ctx: &mut Context,
+        cluster: &mut Cluster,
+        replicator: &mut Replicator,
+        executor: &mut Executor,
+    ) {
+        let timeout = self.time_left(ctx).map_or(DEFAULT_DRAIN_TIMEOUT, |left| left.min(DEFAULT_DRAIN_TIMEOUT));
+        self.begin(ctx, cluster, replicator, executor, timeout);
+        if let Phase::Draining(draining) = &mut self.phase {
+            draining.is_shutdown = true;
+        }
+    }
+
+    pub fn tick(&mut self, ctx: &mut Context, cluster: &mut Cluster, replicator: &Replicator, executor: &mut Executor) {
+        let Phase::Draining(draining) = &mut self.phase else { return };
+        executor.retire_idle_workers(ctx);
+        let siblings_know = draining.tell_siblings(ctx, cluster.peers(), replicator);
+        let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
+            && executor.worker_count() == 0
+            && !executor.has_results_awaiting_commit();
+        // However short the timeout, an idle worker is given a moment to hand over what it owns and to exit.
+        let is_exiting = |idle_since: Time| ctx.now() - idle_since.max(draining.started_at) < SUSPECT_AFTER;
+        let is_out_of_time = ctx.now() >= draining.deadline && !executor.idle_since_of_each_worker().any(is_exiting);
+        let is_safe = siblings_know && replicator.shortfall().to_move == 0;
+        // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
+        let has_no_target = cluster.peers().membership().others().next().is_none();
+        if (is_safe && (is_idle || is_out_of_time)) || (draining.is_shutdown && has_no_target) {
+            self.leave(ctx, cluster, executor);
+        }
+    }
+
+    pub fn on_sibling_leaving(&self, ctx: &mut Context, cluster: &mut Cluster, sibling: NodeId, state: MemberState) {
+        cluster.merge(ctx, GossipUpdate::Node(state), Some(sibling));
+        ctx.send_to_node(sibling, NodeToNode::LeavingNoted(cluster.peers().membership().own().clone()));
+    }
+
+    pub fn on_leaving_noted(&mut self, ctx: &mut Context, cluster: &mut Cluster, sibling: NodeId, state: MemberState) {
+        cluster.merge(ctx, GossipUpdate::Node(state), Some(sibling));
+        if let Phase::Draining(draining) = &mut self.phase {
+            draining.siblings_told.insert(sibling, true);
+        }
+    }
+
+    /// Leaves the cluster at the end of the next poll, whatever the node still holds.
+    pub fn leave(&mut self, ctx: &Context, cluster: &mut Cluster, executor: &mut Executor) {
+        if !matches!(self.phase, Phase::Gone) {
+            self.phase = Phase::SayingGoodbye;
+            cluster.publish_own_status(ctx, MemberStatus::Dead);
+            executor.stop_accepting_tasks();
+        }
+    }
+
+    pub fn is_saying_goodbye(&self) -> bool {
+        matches!(self.phase, Phase::SayingGoodbye)
+    }
+
+    pub fn finish_leaving(&mut self, ctx: &mut Context) {
+        if self.is_saying_goodbye() {
+            self.phase = Phase::Gone;
+            ctx.emit(Effect::Left);
+        }
+    }
+
+    fn time_left(&self, ctx: &Context) -> Option<Duration> {
+        match &self.phase {
+            Phase::Staying => None,
+            Phase::Draining(draining) => Some(draining.deadline - ctx.now()),
+            Phase::SayingGoodbye | Phase::Gone => Some(Duration::ZERO),
+        }
+    }
+
+    /// Returns `None` unless the node is draining or has left.
+    pub fn report(&self, ctx: &Context, replicator: &Replicator, executor: &Executor) -> Option<DrainReport> {
+        let time_left = self.time_left(ctx)?;
+        let functions = || executor.task_templates().filter(|template| template.kind == Kind::Function);
+        Some(DrainReport {
+            time_left,
+            retryable_tasks: functions().filter(|template| template.retries > 0).count(),
+            unretryable_tasks: functions().filter(|template| template.retries == 0).count(),
+            actors: executor.actor_count(),
+            needed_workers: executor.idle_since_of_each_worker().count(),
+            undelivered_results: owners_of_undelivered_results(ctx).count(),
+            bytes_to_move: replicator.shortfall().to_move,
+            last_copy_bytes: replicator.shortfall().last_copies,
+        })
+    }
+
+    pub fn check_invariants(&self, peers: &Peers) {
+        let status = peers.membership().own().status;
+        let is_published = match self.phase {
+            Phase::Staying => status <= MemberStatus::Degraded,
+            Phase::Draining(_) => status == MemberStatus::Draining,
+            Phase::SayingGoodbye | Phase::Gone => status == MemberStatus::Dead,
+        };
+        assert!(is_published, "a node's status does not match its drain: {status:?} in {:?}", self.phase);
+    }
+}
+
+impl Draining {
+    /// Sends `Leaving` once to each healthy sibling, and returns whether all of those siblings have answered.
+    fn tell_siblings(&mut self, ctx: &mut Context, peers: &Peers, replicator: &Replicator) -> bool {
+        let mut all_have_answered = true;
+        for node in replicator.siblings() {
+            if peers.is_healthy(ctx, node) && peers.member(node).is_some() {
+                all_have_answered &= *self.siblings_told.entry(node).or_insert_with(|| {
+                    ctx.send_to_node(node, NodeToNode::Leaving(peers.membership().own().clone()));
+                    false
+                });
+            }
+        }
+        all_have_answered
+    }
+}
+
+/// Yields the owner of each result that has been sent and not acknowledged.
+fn owners_of_undelivered_results(ctx: &Context) -> impl Iterator<Item = OwnerId> {
+    ctx.transport.undelivered_messages().filter_map(|message| match message {
+        Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some(report.attempt_id.record.owner),
+        _ => None,
+    })
+}
+
+/// Returns whether a result is on its way to an owner that has not been given up on. A drain does not wait for the
+/// other owners.
+fn is_delivering_results(ctx: &Context, peers: &mut Peers) -> bool {
+    let owners: Set<OwnerId> = owners_of_undelivered_results(ctx).collect();
+    owners.iter().for_each(|&owner| peers.watch(ctx, owner));
+    owners.into_iter().any(|owner| peers.health(ctx, owner) < Health::GivenUp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::replicator::Replica;
+    use crate::node::store::{ReplyTo, Store, StripeId};
+    use crate::node::testing::{attempt, cluster_with, effects, member, node, output, sent_to_nodes};
+    use crate::protocol::message::{PushOrigin, RequestId};
+
+    /// A draining node that has no tasks, and holds the second replica of one result of `node(1)`.
+    struct Fixture {
+        ctx: Context,
+        cluster: Cluster,
+        replicator: Replicator,
+        executor: Executor,
+        drain: Drain,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (mut ctx, mut cluster) = cluster_with([node(1)]);
+            let (mut store, mut replicator, mut drain) = (Store::default(), Replicator::default(), Drain::default());
+            let replica = Replica { stripe: StripeId { attempt_id: attempt(0), indices: 0..1 }, segment: output(0, 1) };
+            let (peers, id) = (cluster.peers_mut(), RequestId(1));
+            replicator.on_push(&mut ctx, peers, &mut store, (node(1), id), replica, PushOrigin::Commit);
+            replicator.on_admission_decided(&mut ctx, peers, &store, ReplyTo::Push(node(1), id), true);
+            let mut executor = Executor::new(ctx.member());
+            drain.begin(&mut ctx, &mut cluster, &mut replicator, &mut executor, Duration::ZERO);
+            sent_to_nodes(&mut ctx);
+            Self { ctx, cluster, replicator, executor, drain }
+        }
+
+        fn leaves_at_next_tick(&mut self) -> bool {
+            self.replicator.assess(&self.ctx, self.cluster.peers_mut());
+            self.drain.tick(&mut self.ctx, &mut self.cluster, &self.replicator, &mut self.executor);
+            self.drain.finish_leaving(&mut self.ctx);
+            self.drain.check_invariants(self.cluster.peers());
+            effects(&mut self.ctx).iter().any(|effect| matches!(effect, Effect::Left))
+        }
+
+        fn sibling_answers(&mut self, incarnation: u32, status: MemberStatus) {
+            let state = MemberState { member: member(node(1)), incarnation, status };
+            self.drain.on_leaving_noted(&mut self.ctx, &mut self.cluster, node(1), state);
+        }
+    }
+
+    #[test]
+    fn a_node_leaves_only_after_its_sibling_has_answered() {
+        let mut fixture = Fixture::new();
+        assert!(!fixture.leaves_at_next_tick() && !fixture.leaves_at_next_tick());
+        assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::Leaving(_))]));
+        fixture.sibling_answers(0, MemberStatus::Alive);
+        assert!(fixture.leaves_at_next_tick());
+    }
+
+    #[test]
+    fn a_node_stays_if_its_sibling_is_draining_too_unless_the_machine_is_shutting_down() {
+        let mut fixture = Fixture::new();
+        fixture.sibling_answers(MemberState::FIRST_DRAINING_INCARNATION, MemberStatus::Draining);
+        assert!(!fixture.leaves_at_next_tick());
+        let Fixture { ctx, cluster, replicator, executor, drain } = &mut fixture;
+        drain.begin_for_shutdown(ctx, cluster, replicator, executor);
+        assert!(fixture.leaves_at_next_tick());
+    }
+}

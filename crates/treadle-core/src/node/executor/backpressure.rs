@@ -1,0 +1,81 @@
+//! Tells an owner when its tasks are waiting on this node, and tells it again when there is room.
+//!
+//! Every `ResourcesBusy` is eventually followed by a `ResourcesAvailable`, once the resources are free. What to do with
+//! either signal is left to the owner.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::tasks::{Stage, Task, TaskTable};
+use crate::Map;
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::NodeToOwner;
+use crate::protocol::resources::Resources;
+use crate::protocol::time::Time;
+
+/// An owner is told that this node is busy when one of its tasks has been queued for this long.
+const SIGNAL_BUSY_AFTER: Duration = Duration::from_millis(5);
+
+#[derive(Debug, Default)]
+pub(super) struct Backpressure {
+    /// Tasks whose owners must be told if the tasks are still queued at that time, in about the order of those times.
+    waits: VecDeque<(Time, AttemptId)>,
+    /// For each owner and demand that was last signalled as busy, when that was.
+    signalled_busy: Map<(OwnerId, Resources), Time>,
+}
+
+impl Backpressure {
+    pub fn time_wait_of(&mut self, now: Time, attempt_id: AttemptId) {
+        self.look_again_at(now + SIGNAL_BUSY_AFTER, attempt_id);
+    }
+
+    pub fn look_again_at(&mut self, time: Time, attempt_id: AttemptId) {
+        self.waits.push_back((time, attempt_id));
+    }
+
+    pub fn due_at(&self) -> Option<Time> {
+        self.waits.front().map(|&(at, _)| at)
+    }
+
+    /// Returns a task whose wait has run out. It also discards the waits at the front whose tasks have left the queue,
+    /// so that those cause no wake-up.
+    pub fn next_overdue<'t>(&mut self, now: Time, tasks: &'t TaskTable) -> Option<(AttemptId, &'t Task)> {
+        loop {
+            let &(at, attempt_id) = self.waits.front()?;
+            let queued = tasks.get(attempt_id).filter(|task| task.stage == Stage::Queued);
+            if queued.is_some() && at > now {
+                return None;
+            }
+            self.waits.pop_front();
+            if let Some(task) = queued {
+                return Some((attempt_id, task));
+            }
+        }
+    }
+
+    pub fn signal_busy(
+        &mut self,
+        ctx: &mut Context,
+        owner: OwnerId,
+        demand: &Resources,
+        unless_signalled_within: Duration,
+    ) {
+        let key = (owner, demand.clone());
+        if self.signalled_busy.get(&key).is_none_or(|&at| ctx.now() - at >= unless_signalled_within) {
+            self.signalled_busy.insert(key, ctx.now());
+            ctx.send_to_owner(owner, NodeToOwner::ResourcesBusy(demand.clone()));
+        }
+    }
+
+    /// Lets the owner be signalled again at once, because it has recalled all the tasks that the last signal was about.
+    pub fn allow_next_signal(&mut self, owner: OwnerId, demand: &Resources) {
+        self.signalled_busy.get_mut(&(owner, demand.clone())).into_iter().for_each(|at| *at = Time(0));
+    }
+
+    pub fn signal_available(&mut self, ctx: &mut Context, has_room: impl Fn(OwnerId, &Resources) -> bool) {
+        for ((owner, demand), _) in self.signalled_busy.extract_if(|(owner, demand), _| has_room(*owner, demand)) {
+            ctx.send_to_owner(owner, NodeToOwner::ResourcesAvailable(demand));
+        }
+    }
+}

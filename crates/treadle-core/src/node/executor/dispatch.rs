@@ -1,0 +1,177 @@
+//! The steps that the executor takes in each poll to give tasks to workers. `schedule` declares their order.
+
+use std::time::Duration;
+
+use super::actor_host::{Obstacle, ReadyCalls};
+use super::clients::Client;
+use super::tasks::Task;
+use super::{Executor, ExecutorEvent};
+use crate::BUDGET;
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::{AttemptResult, NodeToOwner};
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
+
+impl Executor {
+    pub fn grants_due_at(&self, now: Time) -> Option<Time> {
+        self.scheduler.due_at(now)
+    }
+
+    /// Gives slots and workers to the tasks that the scheduler chooses.
+    pub fn grant_slots(&mut self, ctx: &mut Context) {
+        if !self.scheduler.start_round_if_due(ctx.now()) {
+            return;
+        }
+        let mut budget = BUDGET;
+        while let Some(attempt_id) = self.scheduler.choose_next(ctx, &self.tasks, &self.workers) {
+            let task = &self.tasks[attempt_id];
+            if task.may_spill_back && !self.scheduler.has_regular_slot_for(task.demand()) {
+                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.demand(), Duration::ZERO);
+                self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+            } else {
+                self.start_task(ctx, attempt_id);
+            }
+            budget -= 1;
+            if budget == 0 {
+                self.scheduler.mark_dirty();
+                break;
+            }
+        }
+        let job_of = |owner| self.clients.get(&owner).and_then(Client::job);
+        self.backpressure.signal_available(ctx, |owner, demand| {
+            job_of(owner).is_none_or(|job| self.scheduler.could_start_at_once(job, demand))
+        });
+    }
+
+    fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
+        let Task { job, ref batch, .. } = self.tasks[first];
+        let worker = self.workers.take_idle(job, &batch.template).unwrap_or_else(|| {
+            let worker = self.workers.start(ctx, job, batch.template.preload.clone());
+            self.events.push_back(ExecutorEvent::WorkerStarted(worker));
+            worker
+        });
+        let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
+        assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
+        self.workers.assign(worker, assigned);
+        self.update_input_recipient(first);
+        self.fetch_inputs(first);
+    }
+
+    pub fn has_workers_to_feed(&self) -> bool {
+        self.workers.has_dirty()
+    }
+
+    /// Sends each worker the tasks that are assigned to it, once the worker has attached and the tasks have their
+    /// inputs.
+    pub fn feed_workers(&mut self, ctx: &mut Context) {
+        while let Some((worker, assigned)) = self.workers.next_ready(&self.tasks) {
+            let task = &self.tasks[assigned[0]];
+            self.workers.define_function(
+                ctx,
+                worker,
+                task.function.as_ref().expect("an owner defines a function before it runs it"),
+            );
+            if let Some(timeout) = task.batch.template.timeout {
+                self.workers.set_deadline(worker, Some(ctx.now() + timeout));
+            }
+            if task.batch.template.kind == Kind::Actor {
+                self.host_actor(ctx, assigned[0], worker);
+            }
+            self.execute(ctx, worker, &assigned);
+        }
+    }
+
+    fn host_actor(&mut self, ctx: &mut Context, constructor: AttemptId, worker: OwnerId) {
+        let actor = constructor.record;
+        if let Some(earlier_epoch) = self.actors.epoch_of(actor) {
+            self.stop_actor(ctx, actor, earlier_epoch, true);
+        }
+        self.workers.set_actor(worker, actor);
+        self.actors.add(ctx, actor, constructor.attempt, worker);
+    }
+
+    pub fn may_have_tasks_to_pipeline(&self) -> bool {
+        self.may_pipeline
+    }
+
+    /// Sends the next tasks to the workers that are running their last short task, so that those workers never wait for
+    /// the node. A worker hands back what it has not started if the task before it turns out to be long.
+    pub fn pipeline_tasks(&mut self, ctx: &mut Context) {
+        self.may_pipeline = false;
+        // While several jobs have tasks queued, each slot must come free so that the jobs can take turns.
+        let Some(job) = self.scheduler.only_job_with_queued_tasks() else { return };
+        for worker in self.workers.on_their_last_task().collect::<Vec<_>>() {
+            let Some(next) = self.scheduler.next_to_pipeline(ctx, &self.tasks, &self.workers, job, worker) else {
+                continue;
+            };
+            if self.tasks[next].has_inputs() {
+                let batch = self.scheduler.take_dispatch_batch(&self.tasks, next);
+                self.execute(ctx, worker, &batch);
+            } else {
+                self.fetch_inputs(next);
+            }
+        }
+    }
+
+    pub fn has_actors_to_feed(&self) -> bool {
+        self.actors.has_dirty()
+    }
+
+    /// Sends each actor the calls that have their inputs and are next in their caller's order.
+    pub fn feed_actors(&mut self, ctx: &mut Context) {
+        while let Some(ReadyCalls { worker, calls, obstacle }) = self.actors.next_ready(&self.tasks) {
+            match obstacle {
+                Some(Obstacle::AwaitsInputs(call)) => self.fetch_inputs(call),
+                Some(Obstacle::InputMissing { call, miss, dropped }) => {
+                    self.end_task(ctx, call, AttemptResult::InputMissing(miss));
+                    dropped.into_iter().for_each(|call| _ = self.remove_task(ctx, call));
+                }
+                None => {}
+            }
+            self.execute(ctx, worker, &calls);
+        }
+    }
+
+    fn execute(&mut self, ctx: &mut Context, worker: OwnerId, attempt_ids: &[AttemptId]) {
+        self.workers.note_sent(worker, attempt_ids, &self.tasks);
+        let gpus = self.scheduler.gpus_of(worker).unwrap_or_default();
+        let mut messages = Vec::new();
+        for &attempt_id in attempt_ids {
+            let (batch, execution) = self.tasks.send(attempt_id, worker, ctx.new_id(), gpus);
+            match messages.last_mut() {
+                Some(NodeToOwner::Execute { batch: same, executions }) if same == batch => executions.push(execution),
+                _ => messages.push(NodeToOwner::Execute { batch: batch.clone(), executions: vec![execution] }),
+            }
+        }
+        messages.into_iter().for_each(|message| ctx.send_to_owner(worker, message));
+    }
+
+    pub fn backpressure_due_at(&self) -> Option<Time> {
+        self.backpressure.due_at()
+    }
+
+    /// Tells the owners whose tasks have been queued for a while that this node is busy.
+    pub fn signal_backpressure(&mut self, ctx: &mut Context) {
+        let now = ctx.now();
+        while let Some((attempt_id, task)) = self.backpressure.next_overdue(now, &self.tasks) {
+            // A task that is about to get an extra slot is better off here, where its job may have a warm worker.
+            if self.scheduler.is_about_to_get_extra_slot(ctx, task, &self.workers) {
+                self.backpressure.look_again_at(now + EXTRA_SLOT_DELAY, attempt_id);
+            } else {
+                self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.demand(), TICK);
+            }
+        }
+    }
+
+    pub fn batched_results_due_at(&self) -> Option<Time> {
+        self.result_batcher.due_at()
+    }
+
+    pub fn send_batched_results(&mut self, ctx: &mut Context) {
+        for reports in self.result_batcher.take_due(ctx.now(), |job| self.scheduler.queued_count(job)) {
+            reports.into_iter().for_each(|report| self.results.report(ctx, report));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The workers that could take a task now, by job, and the rule for how many of them the node keeps.
+//!
+//! The node has room for one idle worker for each of the jobs that ran most recently, so that each of those jobs' next
+//! task starts at once. It has room for one more idle worker for each CPU, which all the jobs share.
+
+use std::cmp::Reverse;
+
+use crate::Map;
+use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::time::Time;
+
+/// This many jobs may each keep an idle worker, or one job for each CPU if that is more.
+const JOBS_WITH_IDLE_WORKER: usize = 64;
+
+/// For each job that has not ended, its idle workers and since when each has been idle. The most recently used is last.
+#[derive(Debug, Default)]
+pub(super) struct IdleWorkers(Map<JobId, Vec<(OwnerId, Time)>>);
+
+impl IdleWorkers {
+    pub fn add_job(&mut self, job: JobId) {
+        self.0.entry(job).or_default();
+    }
+
+    pub fn remove_job(&mut self, job: JobId) {
+        self.0.remove(&job);
+    }
+
+    pub fn has_job(&self, job: JobId) -> bool {
+        self.0.contains_key(&job)
+    }
+
+    pub fn has_any(&self, job: JobId) -> bool {
+        self.0.get(&job).is_some_and(|workers| !workers.is_empty())
+    }
+
+    pub fn push(&mut self, now: Time, job: JobId, worker: OwnerId) {
+        self.0.get_mut(&job).into_iter().for_each(|workers| workers.push((worker, now)));
+    }
+
+    /// Takes the job's most recently used worker, whose caches are the warmest.
+    pub fn pop(&mut self, job: JobId) -> Option<OwnerId> {
+        self.0.get_mut(&job)?.pop().map(|(worker, _)| worker)
+    }
+
+    pub fn remove(&mut self, job: JobId, worker: OwnerId) {
+        self.0.get_mut(&job).into_iter().for_each(|workers| workers.retain(|&(idle, _)| idle != worker));
+    }
+
+    pub fn all(&self) -> Vec<(OwnerId, Time)> {
+        self.0.values().flatten().copied().collect()
+    }
+
+    /// Returns the idle workers for which a node with this many CPUs has no room.
+    pub fn surplus(&self, cpus: usize) -> Vec<(OwnerId, Time)> {
+        let (mut latest, mut spare) = (Vec::new(), Vec::new());
+        for (last, others) in self.0.values().filter_map(|workers| workers.split_last()) {
+            latest.push(*last);
+            spare.extend(others);
+        }
+        let beyond = |mut workers: Vec<(OwnerId, Time)>, room: usize| {
+            workers.sort_by_key(|&(_, idle_since)| Reverse(idle_since));
+            workers.split_off(room.min(workers.len()))
+        };
+        [beyond(latest, JOBS_WITH_IDLE_WORKER.max(cpus)), beyond(spare, cpus)].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::testing::node;
+
+    #[test]
+    fn each_job_keeps_its_latest_worker_and_the_oldest_spares_are_surplus() {
+        let (mut idle, worker) = (IdleWorkers::default(), |nth| OwnerId::worker(node(0), nth));
+        for nth in 0..6 {
+            let job = JobId { driver: OwnerId::driver(node(0), nth / 3) };
+            idle.add_job(job);
+            idle.push(Time(nth.into()), job, worker(nth));
+        }
+        assert_eq!(idle.surplus(2), [(worker(1), Time(1)), (worker(0), Time(0))]);
+        assert_eq!(idle.surplus(4), []);
+    }
+}

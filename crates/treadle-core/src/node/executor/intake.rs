@@ -1,0 +1,213 @@
+//! What the executor does with the messages of the owners that place tasks on this node, and with those owners' deaths.
+
+use std::sync::Arc;
+
+use super::Executor;
+use super::actor_host::CallRefused;
+use super::clients::Client;
+use super::result_reporter::Storage;
+use super::tasks::{Stage, Task};
+use crate::Set;
+use crate::node::context::Context;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, AttemptId, JobId, OwnerId, RecordId};
+use crate::protocol::job::TaskCounts;
+use crate::protocol::message::{
+    ActorCall, AttemptReport, AttemptResult, Batch, ChildPolicy, NodeToOwner, OutputBody, RetirePolicy, TaskOutput,
+    TaskSpec,
+};
+use crate::protocol::resources::Resources;
+use crate::protocol::segment::Segment;
+use crate::protocol::task::Job;
+use crate::protocol::time::Time;
+use crate::protocol::timing::ACTOR_EXIT_LIMIT;
+
+/// Jobs and their processes.
+impl Executor {
+    pub fn client(&mut self, owner: OwnerId) -> &mut Client {
+        self.clients.entry(owner).or_default()
+    }
+
+    pub fn define_job(&mut self, ctx: &mut Context, owner: OwnerId, job: Arc<Job>) {
+        self.client(owner).set_job(job.id);
+        if !ctx.is_dead(job.id.driver) {
+            ctx.request_death_notice(job.id.driver);
+            self.scheduler.add_job(job.id);
+            self.workers.add_job(job.id);
+            self.jobs.define(job);
+        }
+    }
+
+    pub fn on_task_counts(&mut self, owner: OwnerId, counts: TaskCounts) {
+        self.job_of(owner).into_iter().for_each(|job| self.jobs.set_task_counts(job, owner, counts));
+    }
+
+    pub fn set_silent_drivers(&mut self, silent: &Set<OwnerId>) {
+        self.jobs.ids().for_each(|job| self.scheduler.set_driver_silent(job, silent.contains(&job.driver)));
+    }
+
+    /// Ends the dead process's actors and cancels its tasks, because nobody is left to hear how they went. The calls
+    /// that the process made to other owners' actors still run.
+    pub fn on_process_died(&mut self, ctx: &mut Context, owner: OwnerId) {
+        for (actor, epoch) in self.actors.remove_lease_of(owner) {
+            self.stop_actor(ctx, actor, epoch, true);
+        }
+        self.job_of(owner).into_iter().for_each(|job| self.jobs.close_task_counts(job, owner));
+        if self.clients.remove(&owner).is_some() {
+            for attempt_id in self.tasks.select(|id, task| id.record.owner == owner && task.batch.call.is_none()) {
+                self.cancel(ctx, attempt_id, false, ChildPolicy::Unwanted);
+            }
+        }
+    }
+
+    /// Kills the job's workers and drops its queued tasks. Returns whether the executor knew of the job.
+    pub fn end_job(&mut self, ctx: &mut Context, job: JobId) -> bool {
+        if !self.jobs.remove(job) {
+            return false;
+        }
+        self.scheduler.remove_job(job);
+        self.workers.end_job(ctx, job);
+        for attempt_id in self.tasks.select(|_, task| task.job == job && task.stage == Stage::Queued) {
+            self.remove_task(ctx, attempt_id);
+        }
+        if self.jobs.is_empty() {
+            self.tasks.shrink_to_fit();
+        }
+        true
+    }
+}
+
+/// Tasks.
+impl Executor {
+    pub fn accept_tasks(&mut self, ctx: &mut Context, owner: OwnerId, batch: Arc<Batch>, specs: Vec<TaskSpec>) {
+        // If the job has ended, the sender is about to be killed.
+        let Some(job) = self.job_of(owner) else { return };
+        let function = self.clients[&owner].function(batch.template.function);
+        let mut last = None;
+        for mut spec in specs {
+            let attempt_id =
+                AttemptId { record: RecordId { owner, serial: spec.serial, item: 0 }, attempt: spec.attempt };
+            let input_list = spec.inputs.take().map(|(id, indices)| (self.clients[&owner].input_list(id), indices));
+            let has_inputs = input_list.is_some();
+            self.tasks.insert(attempt_id, Task::new(ctx, job, batch.clone(), function.clone(), spec, input_list));
+            match batch.call {
+                Some(call) => self.enqueue_call(ctx, call, attempt_id),
+                None => self.enqueue(ctx, attempt_id),
+            }
+            if has_inputs && self.tasks.reserve_prefetch(ctx, attempt_id) {
+                self.fetch_inputs(attempt_id);
+            }
+            last = Some(attempt_id);
+        }
+        if let Some(last) = last.filter(|_| batch.call.is_none()) {
+            self.backpressure.time_wait_of(ctx.now(), last);
+        }
+    }
+
+    fn enqueue_call(&mut self, ctx: &mut Context, call: ActorCall, attempt_id: AttemptId) {
+        match self.actors.enqueue(call, attempt_id) {
+            Ok(()) => {}
+            Err(CallRefused::ActorNotHere) => {
+                self.end_task(ctx, attempt_id, AttemptResult::ActorGone { may_have_run: false })
+            }
+            Err(CallRefused::StaleRound) => _ = self.remove_task(ctx, attempt_id),
+        }
+    }
+
+    pub fn cancel(&mut self, ctx: &mut Context, attempt_id: AttemptId, force: bool, children: ChildPolicy) {
+        let cancelled = Failure::Cancelled { task: attempt_id.record };
+        match self.tasks.mark_cancelled(attempt_id) {
+            Some(Stage::Sent(worker)) if force => self.kill_worker_to_stop(ctx, worker, attempt_id, cancelled),
+            Some(Stage::Sent(worker)) => ctx.send_to_owner(worker, NodeToOwner::Interrupt { attempt_id, children }),
+            Some(Stage::Queued | Stage::Assigned(_)) => {
+                self.end_task(ctx, attempt_id, AttemptResult::failed(cancelled))
+            }
+            None => {}
+        }
+    }
+
+    /// Hands an attempt back to its owner if the attempt is still waiting for its inputs.
+    pub fn recall_attempt(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if self.tasks.get(attempt_id).is_some_and(|task| !task.has_inputs() && !matches!(task.stage, Stage::Sent(_))) {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+        }
+    }
+
+    /// Hands back up to `most` of the owner's queued tasks that need `demand`, starting with those that would run last.
+    pub fn recall_queued_tasks(&mut self, ctx: &mut Context, owner: OwnerId, demand: Resources, most: u32) {
+        let queued = self.job_of(owner).into_iter().flat_map(|job| self.scheduler.queue_from_back(job, &demand));
+        let mut recalled: Vec<AttemptId> =
+            queued.filter(|id| id.record.owner == owner).take(most as usize + 1).collect();
+        let more = recalled.len() > most as usize;
+        recalled.truncate(most as usize);
+        recalled.into_iter().for_each(|attempt_id| self.end_task(ctx, attempt_id, AttemptResult::NotStarted));
+        if !more {
+            self.backpressure.allow_next_signal(owner, &demand);
+        }
+        ctx.send_to_owner(owner, NodeToOwner::QueuedTasksRecalled { demand, more });
+        self.scheduler.mark_dirty();
+    }
+
+    /// Commits a large `put`. A put does not count against its job's uncommitted bytes, because no task produced it.
+    pub fn on_put(&mut self, ctx: &mut Context, attempt_id: AttemptId, segment: Segment, second_copy: bool) {
+        let job = self.workers.get(attempt_id.record.owner).map(|worker| worker.job);
+        let output = TaskOutput { body: OutputBody::Inline(segment), digest: 0, nested: None };
+        let storage = Storage { inline_bytes: 0, second_copy, job, charged_job: None };
+        self.report_output(ctx, AttemptReport::new(attempt_id, AttemptResult::Succeeded(output)), storage);
+    }
+}
+
+/// Actors.
+impl Executor {
+    pub fn stop_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, force: bool) {
+        match self.actors.worker_of(actor, epoch) {
+            Some(worker) if force => {
+                self.remove_actor(ctx, worker);
+                self.workers.kill(ctx, worker);
+            }
+            Some(worker) => self.retire_actor(ctx, worker, None),
+            // The actor's constructor may still be waiting for a worker.
+            None => self.cancel(ctx, AttemptId { record: actor, attempt: epoch }, true, ChildPolicy::Unwanted),
+        }
+    }
+
+    pub fn crash_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt) {
+        self.actors.worker_of(actor, epoch).into_iter().for_each(|worker| self.workers.kill(ctx, worker));
+    }
+
+    /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.
+    pub(super) fn retire_actor(&mut self, ctx: &mut Context, worker: OwnerId, reason: Option<&str>) {
+        let Some((actor, epoch)) = self.remove_actor(ctx, worker) else { return };
+        if let Some(reason) = reason.map(str::to_owned) {
+            ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false });
+        }
+        self.workers.retire(ctx, worker, RetirePolicy::WhenIdle);
+        self.workers.set_deadline(worker, Some(ctx.now() + ACTOR_EXIT_LIMIT));
+    }
+
+    /// Stops hosting the actor in this worker, and returns that actor and its epoch, if the worker still hosts one.
+    fn remove_actor(&mut self, ctx: &mut Context, worker: OwnerId) -> Option<(RecordId, Attempt)> {
+        let actor = self.workers.get(worker)?.actor?;
+        Some((actor, self.hand_back_calls_to(ctx, actor, worker)?))
+    }
+
+    /// If `worker` still hosts the actor, this stops hosting it, hands back its queued calls and returns its epoch.
+    pub(super) fn hand_back_calls_to(
+        &mut self,
+        ctx: &mut Context,
+        actor: RecordId,
+        worker: OwnerId,
+    ) -> Option<Attempt> {
+        let (epoch, calls) = self.actors.remove(actor, worker)?;
+        calls.into_iter().for_each(|call| self.end_task(ctx, call, AttemptResult::ActorGone { may_have_run: false }));
+        Some(epoch)
+    }
+
+    pub fn renew_leases(&mut self, ctx: &mut Context) {
+        self.actors.tick(ctx);
+    }
+
+    pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
+        self.actors.on_lease_granted(ctx, owner, asked);
+    }
+}

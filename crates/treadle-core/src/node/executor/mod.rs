@@ -1,0 +1,416 @@
+//! Runs the tasks and actors that owners place on this node, in worker processes.
+//!
+//! The executor guarantees three things:
+//!
+//! - Every attempt that it accepts for a living job is reported to its owner once, after the attempt's result has been
+//!   committed. The exception is an actor call that is dropped behind a call whose input is missing, which the caller
+//!   knows to send again.
+//! - The calls from one caller to one actor reach the actor's worker in order.
+//! - An attempt is reported as crashed only if it is known to have been running when its worker died.
+//!
+//! It leaves to owners which node a task runs on and whether a task is retried. It touches no bytes itself. It asks for
+//! inputs and for commits with [`ExecutorEvent`]s, so it can be tested with nothing but a context.
+//!
+//! - `clients` and `jobs` hold what owners have defined, and `tasks` holds the attempts.
+//! - `scheduler` decides which task gets the next slot. A new scheduling rule belongs there.
+//! - `worker_pool` starts, tracks and stops workers, and `idle_workers` decides how many idle ones to keep.
+//! - `actor_host` orders the calls to each actor, and renews the actors' leases.
+//! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
+//!   sending.
+//! - `history` remembers when tasks ran.
+//!
+//! Those parts do not change each other. `Executor` moves a task between them, in this file and three more: `intake`
+//! acts on what owners send, `dispatch` gives tasks to workers, and `worker_events` acts on what workers do.
+
+mod actor_host;
+mod backpressure;
+mod clients;
+mod dispatch;
+mod history;
+mod idle_workers;
+mod intake;
+mod jobs;
+mod result_batcher;
+mod result_reporter;
+mod scheduler;
+mod tasks;
+#[cfg(test)]
+mod tests;
+mod worker_events;
+mod worker_pool;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use self::actor_host::ActorHost;
+use self::backpressure::Backpressure;
+use self::clients::Client;
+use self::jobs::JobTable;
+use self::result_batcher::ResultBatcher;
+use self::result_reporter::{ResultReporter, Storage};
+use self::scheduler::Scheduler;
+use self::tasks::{Inputs, Stage, Task, TaskTable};
+use self::worker_pool::{Release, WorkerPool};
+use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::reader::{InputRequest, Reader};
+use crate::node::replicator::{CommitRequest, NoRoom, Replicator};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::job::JobStats;
+use crate::protocol::member::Member;
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
+    PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
+};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::resources::Resources;
+use crate::protocol::task::Template;
+use crate::protocol::time::Time;
+
+#[derive(Debug)]
+pub(crate) struct Executor {
+    clients: Map<OwnerId, Client>,
+    jobs: JobTable,
+    tasks: TaskTable,
+    scheduler: Scheduler,
+    workers: WorkerPool,
+    actors: ActorHost,
+    results: ResultReporter,
+    result_batcher: ResultBatcher,
+    backpressure: Backpressure,
+    /// The node is leaving, so a task that would be queued is handed back to its owner instead.
+    is_leaving: bool,
+    /// A queued task has got its inputs since `pipeline_tasks` last ran.
+    may_pipeline: bool,
+    events: VecDeque<ExecutorEvent>,
+}
+
+#[derive(Debug)]
+pub(crate) enum ExecutorEvent {
+    /// The answer must be given to [`Executor::on_inputs_gathered`].
+    InputsNeeded(InputRequest),
+    InputsNotNeeded(AttemptId),
+    /// From now on, the attempt's inputs may be streamed to this worker, or to none.
+    InputRecipientChanged(AttemptId, Option<OwnerId>),
+    /// One of a running task's inputs has failed its checksum, so the worker needs verified copies of all of them.
+    RereadNeeded {
+        worker: OwnerId,
+        id: RequestId,
+        sources: Arc<Sources>,
+        input_indices: InputIndices,
+    },
+    /// The answer must be given to [`Executor::on_commit_ended`].
+    CommitNeeded(CommitRequest),
+    /// This attempt's output will never be reported to its owner, so its first replica can be removed.
+    ResultDiscarded(AttemptId),
+    WorkerStarted(OwnerId),
+}
+
+/// The steps of a task's life that several of the executor's files share.
+impl Executor {
+    pub fn new(me: &Member) -> Self {
+        Self {
+            clients: Map::default(),
+            jobs: JobTable::default(),
+            tasks: TaskTable::default(),
+            scheduler: Scheduler::new(&me.resources),
+            workers: WorkerPool::default(),
+            actors: ActorHost::default(),
+            results: ResultReporter::default(),
+            result_batcher: ResultBatcher::default(),
+            backpressure: Backpressure::default(),
+            is_leaving: false,
+            may_pipeline: false,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn next_event(&mut self) -> Option<ExecutorEvent> {
+        self.events.pop_front().or_else(|| self.results.next_discarded().map(ExecutorEvent::ResultDiscarded))
+    }
+
+    /// Puts a function or a constructor in the scheduler's queue.
+    fn enqueue(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if self.is_leaving {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+        } else if !self.scheduler.enqueue(attempt_id, &self.tasks[attempt_id]) {
+            // The task's worker handed it back after the job had ended.
+            self.remove_task(ctx, attempt_id);
+        }
+    }
+
+    /// Takes a task that has not run away from its worker, and queues it again.
+    fn requeue(&mut self, ctx: &mut Context, worker: OwnerId, attempt_id: AttemptId) {
+        self.release_from_worker(ctx, worker, attempt_id, Release::HandedBack);
+        // The node no longer has the inputs that it streamed to that worker, so they must be read again.
+        if let Some(streamed_to) = self.tasks.return_to_queue(attempt_id) {
+            self.events.push_back(ExecutorEvent::InputsNotNeeded(attempt_id));
+            ctx.send_to_owner(streamed_to, NodeToOwner::DropInputs(attempt_id));
+        }
+        self.update_input_recipient(attempt_id);
+        self.enqueue(ctx, attempt_id);
+        self.backpressure.time_wait_of(ctx.now(), attempt_id);
+    }
+
+    /// Ends an attempt on which no worker will report. It does nothing if the attempt has ended already.
+    fn end_task(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
+        self.end_task_with(ctx, AttemptReport::new(attempt_id, result));
+    }
+
+    fn end_task_with(&mut self, ctx: &mut Context, report: AttemptReport) {
+        if let Some(task) = self.remove_task(ctx, report.attempt_id) {
+            self.jobs.count_if_failed(ctx, &task, &report.result);
+            self.results.report(ctx, report);
+        }
+    }
+
+    /// Removes an attempt from every part of the executor, without telling its owner.
+    fn remove_task(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> Option<Box<Task>> {
+        let task = self.tasks.remove(attempt_id)?;
+        if matches!(task.inputs, Inputs::Coming) {
+            self.events.push_back(ExecutorEvent::InputsNotNeeded(attempt_id));
+        }
+        if let Some(worker) = task.streamed_to {
+            ctx.send_to_owner(worker, NodeToOwner::DropInputs(attempt_id));
+        }
+        self.scheduler.on_task_removed(&task);
+        match (task.worker(), task.batch.call) {
+            (Some(worker), _) => self.release_from_worker(ctx, worker, attempt_id, Release::Ended),
+            (None, Some(call)) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
+            (None, None) => {}
+        }
+        Some(task)
+    }
+
+    /// A worker keeps its slot until it has no task left. An actor's worker keeps its slot until it exits.
+    fn release_from_worker(&mut self, ctx: &Context, worker: OwnerId, attempt_id: AttemptId, release: Release) {
+        if self.workers.release_task(ctx.now(), worker, attempt_id, release) {
+            self.scheduler.release_slot(worker);
+        }
+    }
+
+    /// Asks for a task's inputs, unless the task has none or they have been asked for already.
+    fn fetch_inputs(&mut self, attempt_id: AttemptId) {
+        if self.tasks[attempt_id].needs_inputs() {
+            let recipient = self.input_recipient(&self.tasks[attempt_id]);
+            self.events.push_back(ExecutorEvent::InputsNeeded(self.tasks.request_inputs(attempt_id, recipient)));
+        }
+    }
+
+    /// Call this whenever the result of `input_recipient` may have changed for a task.
+    fn update_input_recipient(&mut self, attempt_id: AttemptId) {
+        let task = &self.tasks[attempt_id];
+        if matches!(task.inputs, Inputs::Coming) {
+            self.events.push_back(ExecutorEvent::InputRecipientChanged(attempt_id, self.input_recipient(task)));
+        }
+    }
+
+    /// Returns the worker that will run a task, if that is settled and the worker has attached.
+    fn input_recipient(&self, task: &Task) -> Option<OwnerId> {
+        let worker = task.batch.call.map_or(task.worker(), |call| self.actors.worker_of(call.actor, call.epoch))?;
+        self.workers.get(worker).is_some_and(|worker| worker.is_attached).then_some(worker)
+    }
+
+    pub fn on_inputs_streamed(&mut self, attempt_id: AttemptId, worker: OwnerId) {
+        self.tasks.note_streamed(attempt_id, worker);
+    }
+
+    pub fn on_inputs_gathered(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        result: Result<InputPieces, ReadMiss>,
+    ) {
+        let Some(task) = self.tasks.set_inputs(attempt_id, result) else { return };
+        match (task.batch.call, &task.inputs, task.worker()) {
+            (Some(call), ..) => self.actors.mark_dirty(call.actor, attempt_id.record.owner),
+            (None, &Inputs::Missing(miss), _) => self.end_task(ctx, attempt_id, AttemptResult::InputMissing(miss)),
+            (None, _, Some(worker)) => self.workers.mark_dirty(worker),
+            (None, _, None) => self.may_pipeline = true,
+        }
+    }
+
+    /// Reports a result to its owner, after a commit if the result is too large to go in the report.
+    fn report_output(&mut self, ctx: &mut Context, report: AttemptReport, storage: Storage) {
+        if let Some(request) = self.results.report_output(ctx, report, storage) {
+            if let Some(job) = storage.charged_job {
+                self.scheduler.count_uncommitted(job, request.segment.contents.bytes() as i64);
+            }
+            self.events.push_back(ExecutorEvent::CommitNeeded(request));
+        }
+    }
+
+    pub fn on_commit_ended(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        result: Result<ReplicaLocations, NoRoom>,
+    ) {
+        if let Some((job, bytes)) = self.results.on_commit_ended(ctx, attempt_id, result) {
+            self.scheduler.count_uncommitted(job, -(bytes as i64));
+        }
+    }
+}
+
+/// Leaving the cluster.
+impl Executor {
+    pub fn stop_accepting_tasks(&mut self) {
+        self.is_leaving = true;
+    }
+
+    pub fn begin_drain(&mut self, ctx: &mut Context) {
+        self.stop_accepting_tasks();
+        self.hand_back_queued_tasks(ctx);
+        self.workers.hurry_retiring_workers(ctx);
+    }
+
+    /// A task that may not run twice gets no speculative attempt, so handing it back is its only way to a better node.
+    pub fn hand_back_queued_tasks(&mut self, ctx: &mut Context) {
+        for attempt_id in self.scheduler.queued_tasks().collect::<Vec<_>>() {
+            self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
+        }
+    }
+
+    pub fn retire_idle_workers(&mut self, ctx: &mut Context) {
+        let policy = if self.is_leaving { RetirePolicy::BeforeItsNodeLeaves } else { RetirePolicy::WhenUnneeded };
+        self.workers.retire_all_idle(ctx, policy);
+    }
+
+    pub fn has_results_awaiting_commit(&self) -> bool {
+        !self.results.is_empty()
+    }
+
+    /// Yields the time since which it has had nothing to do, for each attached worker that has neither tasks nor an
+    /// actor.
+    pub fn idle_since_of_each_worker(&self) -> impl Iterator<Item = Time> {
+        self.workers.iter().filter(|(_, worker)| worker.is_attached && !worker.has_work()).map(|(_, it)| it.idle_since)
+    }
+}
+
+/// What the rest of the node, and people, can ask.
+impl Executor {
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.ids()
+    }
+
+    /// Returns the job of an owner that has defined its job here, unless that job has ended.
+    pub fn job_of(&self, owner: OwnerId) -> Option<JobId> {
+        self.clients.get(&owner)?.job().filter(|&job| self.jobs.contains(job))
+    }
+
+    /// Lists the job's processes, on any node, that have defined the job here.
+    pub fn clients_of(&self, job: JobId) -> impl Iterator<Item = OwnerId> {
+        self.clients.iter().filter(move |(_, client)| client.job() == Some(job)).map(|(&owner, _)| owner)
+    }
+
+    pub fn attached_workers_of(&self, job: JobId) -> impl Iterator<Item = OwnerId> {
+        self.workers.iter().filter(move |(_, worker)| worker.job == job && worker.is_attached).map(|(id, _)| id)
+    }
+
+    /// Returns whether the process is one of this node's workers, and has not been sent any task.
+    pub fn is_worker_idle(&self, process: OwnerId) -> bool {
+        self.workers.get(process).is_some_and(|worker| worker.sent.is_empty())
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.workers.count()
+    }
+
+    pub fn actor_count(&self) -> usize {
+        self.workers.iter().filter(|(_, worker)| worker.actor.is_some()).count()
+    }
+
+    pub fn has_tasks(&self) -> bool {
+        self.tasks.count() > 0
+    }
+
+    pub fn queued_and_running_tasks(&self) -> (usize, usize) {
+        let queued = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Queued).count();
+        (queued, self.tasks.count() - queued)
+    }
+
+    pub fn task_templates(&self) -> impl Iterator<Item = &Template> {
+        self.tasks.iter().map(|(_, task)| &*task.batch.template)
+    }
+
+    pub fn available_resources(&self) -> Resources {
+        self.scheduler.available()
+    }
+
+    pub fn job_stats(&self, peers: &Peers) -> Vec<JobStats> {
+        let mut stats = Map::default();
+        for job in self.jobs.ids() {
+            let (cpu, driver_is_silent) = (self.scheduler.cpu_used_by(job), self.scheduler.is_driver_silent(job));
+            let shows_origin = driver_is_silent || peers.processes().is_attached(job.driver);
+            let origin = self.jobs.definition(job).filter(|_| shows_origin).map(|job| job.origin.clone());
+            // A driver that has moved away is counted by the node that it is attached to now.
+            let task_counts = self.jobs.task_counts(job, |owner| peers.processes().is_attached(owner));
+            stats.insert(
+                job,
+                JobStats { job, origin, driver_is_silent, task_counts, cpu, workers: 0, tasks_running: 0 },
+            );
+        }
+        for (_, worker) in self.workers.iter() {
+            stats.entry(worker.job).and_modify(|stats| stats.workers += 1);
+        }
+        for (_, task) in self.tasks.iter().filter(|(_, task)| task.stage != Stage::Queued) {
+            stats.entry(task.job).and_modify(|stats| stats.tasks_running += 1);
+        }
+        stats.into_values().collect()
+    }
+
+    pub fn history(&self, ctx: &Context, job: JobId, before: u64) -> HistoryPage {
+        self.jobs.history(job).map(|history| history.page(ctx.real_now(), before)).unwrap_or_default()
+    }
+
+    /// Says what an attempt is waiting for.
+    pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
+        let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };
+        let reason = match task.stage {
+            Stage::Sent(worker) => {
+                return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
+            }
+            Stage::Queued if task.batch.call.is_none() => PendingReason::WaitingForResources(task.demand().clone()),
+            _ if !task.has_inputs() => PendingReason::Fetching,
+            Stage::Queued => PendingReason::WaitingForEarlierCall,
+            Stage::Assigned(_) => PendingReason::WorkerStarting,
+        };
+        Explanation::of(reason).lasting(Some(ctx.now() - task.arrived_at))
+    }
+
+    /// Checks the executor's own state, and that the lower components are doing what the executor is waiting for.
+    pub fn check_invariants(&self, peers: &Peers, reader: &Reader, replicator: &Replicator) {
+        self.check_own_invariants();
+        assert_eq!(self.is_leaving, peers.is_leaving(), "the executor has not been told that its node is leaving");
+        for (worker, _) in self.workers.iter() {
+            assert!(peers.processes().is_started_worker(worker), "a worker would be taken for dead: {worker:?}");
+        }
+        let is_coming = |(_, task): &(AttemptId, &Task)| matches!(task.inputs, Inputs::Coming);
+        let awaited: Map<_, _> =
+            self.tasks.iter().filter(is_coming).map(|(id, task)| (id, self.input_recipient(task))).collect();
+        assert_eq!(
+            awaited,
+            reader.inputs_being_gathered().collect(),
+            "the executor and the reader disagree about inputs"
+        );
+        for attempt_id in self.results.committing() {
+            assert!(
+                replicator.is_committing(attempt_id),
+                "a result waits for a commit that is not running: {attempt_id:?}"
+            );
+        }
+    }
+
+    fn check_own_invariants(&self) {
+        self.tasks.check_invariants();
+        self.workers.check_invariants(&self.tasks);
+        self.actors.check_invariants(&self.tasks, &self.workers);
+        self.scheduler.check_invariants(&self.tasks, &self.workers, |job| self.results.uncommitted_bytes_of(job));
+        self.results.check_invariants(&self.workers);
+    }
+}

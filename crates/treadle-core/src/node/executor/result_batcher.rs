@@ -1,0 +1,53 @@
+//! Batches the results of brief tasks for an owner on another node, whose machine pays for every packet.
+//!
+//! The results wait for each other while more of the job's tasks are queued here than have ended. So a node that is
+//! kept supplied reports half of what it holds at a time, and is sent as much again in one packet. The last results
+//! never wait.
+
+use std::time::Duration;
+
+use crate::Map;
+use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::message::{AttemptReport, AttemptResult, Batch, OutputBody, TaskOutput};
+use crate::protocol::time::Time;
+
+const LONGEST_WAIT: Duration = Duration::from_millis(5);
+
+#[derive(Debug, Default)]
+pub(super) struct ResultBatcher(Map<OwnerId, HeldResults>);
+
+#[derive(Debug)]
+struct HeldResults {
+    job: JobId,
+    due: Time,
+    reports: Vec<AttemptReport>,
+}
+
+impl ResultBatcher {
+    /// Other messages may overtake a result that is held. That is safe only for a small result that involves no refs.
+    pub fn accepts(batch: &Batch, report: &AttemptReport) -> bool {
+        let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(segment), nested: None, .. }) =
+            &report.result
+        else {
+            return false;
+        };
+        batch.is_brief()
+            && batch.call.is_none()
+            && segment.data.len() <= batch.inline_bytes as usize
+            && report.borrower.is_none()
+    }
+
+    pub fn add(&mut self, now: Time, job: JobId, report: AttemptReport) {
+        let new = || HeldResults { job, due: now + LONGEST_WAIT, reports: Vec::new() };
+        self.0.entry(report.attempt_id.record.owner).or_insert_with(new).reports.push(report);
+    }
+
+    pub fn due_at(&self) -> Option<Time> {
+        self.0.values().map(|held| held.due).min()
+    }
+
+    pub fn take_due(&mut self, now: Time, queued_tasks: impl Fn(JobId) -> usize) -> Vec<Vec<AttemptReport>> {
+        let due = self.0.extract_if(|_, held| held.due <= now || held.reports.len() >= queued_tasks(held.job));
+        due.map(|(_, held)| held.reports).collect()
+    }
+}

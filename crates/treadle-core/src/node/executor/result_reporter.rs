@@ -1,0 +1,200 @@
+//! Sends each result to its owner once the result is safe to report.
+//!
+//! A small result goes to its owner at once. A large result is reported only after it has been committed. A result that
+//! has refs inside also waits for its worker to supply the standby records of those refs, which the worker does once
+//! their bytes are stored. The reports from one task stay in order, so the items of a stream never overtake each other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::worker_pool::WorkerPool;
+use crate::node::context::Context;
+use crate::node::replicator::{CommitRequest, NoRoom};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, OutputBody, SavedRecord, TaskOutput};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(super) struct ResultReporter {
+    /// The unsent reports of each task that has a result which is not ready, in order. The first is never ready.
+    queues: Map<AttemptId, VecDeque<AttemptReport>>,
+    /// The queued results that are being committed, each with the job that is charged for its bytes, and those bytes.
+    committing: Map<AttemptId, Option<(JobId, u64)>>,
+    /// The queued results that wait for standby records, each with the worker that must supply the records.
+    awaiting_records: Map<AttemptId, OwnerId>,
+    /// The queued results that cannot be reported as they are, each with what to report in its place, if anything.
+    replaced: Map<AttemptId, Option<AttemptResult>>,
+    /// The replaced results whose first replicas have not been removed yet.
+    discarded: VecDeque<AttemptId>,
+}
+
+/// Says how a result is to be stored.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Storage {
+    /// A result up to this size goes to its owner inside the report, and is not stored.
+    pub inline_bytes: u32,
+    pub second_copy: bool,
+    /// The job of the process that created the result's record, if that is known.
+    pub job: Option<JobId>,
+    /// The job whose tasks are held back while too many of its bytes are uncommitted.
+    pub charged_job: Option<JobId>,
+}
+
+impl ResultReporter {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn next_discarded(&mut self) -> Option<AttemptId> {
+        self.discarded.pop_front()
+    }
+
+    /// Sends a report that needs no commit, behind any unsent reports from the same task.
+    pub fn report(&mut self, ctx: &mut Context, report: AttemptReport) {
+        match self.queues.get_mut(&report.attempt_id.task()) {
+            Some(queue) => queue.push_back(report),
+            None => ctx.send_to_owner(report.attempt_id.record.owner, NodeToOwner::AttemptEnded(report)),
+        }
+    }
+
+    /// Takes a report that may carry an output. If that output must be committed first, this returns the request for
+    /// the commit.
+    pub fn report_output(
+        &mut self,
+        ctx: &mut Context,
+        report: AttemptReport,
+        storage: Storage,
+    ) -> Option<CommitRequest> {
+        let (attempt_id, mut request) = (report.attempt_id, None);
+        if let AttemptResult::Succeeded(TaskOutput { body, nested, .. }) = &report.result {
+            if let Some(nested) = nested.as_ref().filter(|nested| nested.records.is_none()) {
+                self.awaiting_records.insert(attempt_id, nested.worker);
+                self.queues.entry(attempt_id.task()).or_default();
+            }
+            if let OutputBody::Inline(segment) = body
+                && segment.data.len() > storage.inline_bytes as usize
+                && !ctx.is_dead(attempt_id.record.owner)
+            {
+                self.committing.insert(attempt_id, storage.charged_job.map(|job| (job, segment.contents.bytes())));
+                self.queues.entry(attempt_id.task()).or_default();
+                let Storage { second_copy, job, .. } = storage;
+                request = Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, job });
+            }
+        }
+        self.report(ctx, report);
+        request
+    }
+
+    /// Returns the job that was charged for the result's bytes, and those bytes.
+    pub fn on_commit_ended(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        result: Result<ReplicaLocations, NoRoom>,
+    ) -> Option<(JobId, u64)> {
+        let charge = self.committing.remove(&attempt_id).expect("each commit ends once");
+        match result {
+            Ok(locations) => self.queued_output(attempt_id).body = OutputBody::Stored(Arc::new(locations)),
+            Err(NoRoom) => self.fail(attempt_id, Failure::NoRoom { node: ctx.me() }),
+        }
+        self.send_ready(ctx, attempt_id.task());
+        charge
+    }
+
+    /// Returns the worker that supplied the records, if a result was waiting for them.
+    pub fn on_standby_records(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        records: Result<Vec<SavedRecord>, Failure>,
+    ) -> Option<OwnerId> {
+        let worker = self.awaiting_records.remove(&attempt_id)?;
+        match records {
+            Ok(records) => {
+                self.queued_output(attempt_id).nested.as_mut().expect("the result has refs inside").records =
+                    Some(records)
+            }
+            Err(failure) => self.fail(attempt_id, failure),
+        }
+        self.send_ready(ctx, attempt_id.task());
+        Some(worker)
+    }
+
+    pub fn tasks_awaiting_records_from(&self, worker: OwnerId) -> impl Iterator<Item = AttemptId> {
+        self.awaiting_records
+            .iter()
+            .filter(move |(_, supplier)| **supplier == worker)
+            .map(|(attempt_id, _)| attempt_id.task())
+    }
+
+    /// A worker may exit before it has supplied the records for some of its results. Each of those tasks then ends with
+    /// `result`, and the items that the task yielded from the first such result on are not reported.
+    pub fn on_worker_exited(&mut self, ctx: &mut Context, worker: OwnerId, result: &AttemptResult) {
+        let incomplete = self.awaiting_records.extract_if(|_, supplier| *supplier == worker);
+        let incomplete: Set<AttemptId> = incomplete.map(|(attempt_id, _)| attempt_id).collect();
+        for task in incomplete.iter().map(|attempt_id| attempt_id.task()).collect::<Set<_>>() {
+            let queued = self.queues[&task].iter().map(|report| report.attempt_id);
+            for attempt_id in queued.skip_while(|attempt_id| !incomplete.contains(attempt_id)) {
+                self.replaced.entry(attempt_id).or_insert_with(|| (attempt_id == task).then(|| result.clone()));
+            }
+            self.send_ready(ctx, task);
+        }
+    }
+
+    fn fail(&mut self, attempt_id: AttemptId, failure: Failure) {
+        self.replaced.entry(attempt_id).or_insert(Some(AttemptResult::Failed { failure, retryable: true }));
+    }
+
+    fn queued_output(&mut self, attempt_id: AttemptId) -> &mut TaskOutput {
+        let queue = self.queues.get_mut(&attempt_id.task());
+        match queue.and_then(|queue| queue.iter_mut().find(|report| report.attempt_id == attempt_id)) {
+            Some(AttemptReport { result: AttemptResult::Succeeded(output), .. }) => output,
+            _ => unreachable!("a result stays queued until it is committed and has its records"),
+        }
+    }
+
+    fn is_ready(&self, attempt_id: AttemptId) -> bool {
+        !self.committing.contains_key(&attempt_id) && !self.awaiting_records.contains_key(&attempt_id)
+    }
+
+    /// Sends the reports at the front of a task's queue, up to the first result that is not ready.
+    fn send_ready(&mut self, ctx: &mut Context, task: AttemptId) {
+        let mut queue = self.queues.remove(&task).expect("the caller has seen a result in the queue");
+        while let Some(mut report) = queue.pop_front_if(|report| self.is_ready(report.attempt_id)) {
+            if let Some(replacement) = self.replaced.remove(&report.attempt_id) {
+                // The owner will never see the refs inside the result, so it cannot unpin them. The stripes that other
+                // nodes have stored are left to orphan collection.
+                if let AttemptResult::Succeeded(TaskOutput { nested: Some(nested), .. }) = &report.result {
+                    ctx.send_to_owner(nested.worker, NodeToOwner::ResultDiscarded(report.attempt_id));
+                }
+                self.discarded.push_back(report.attempt_id);
+                let Some(result) = replacement else { continue };
+                report.result = result;
+            }
+            ctx.send_to_owner(task.record.owner, NodeToOwner::AttemptEnded(report));
+        }
+        if !queue.is_empty() {
+            self.queues.insert(task, queue);
+        }
+    }
+
+    pub fn committing(&self) -> impl Iterator<Item = AttemptId> {
+        self.committing.keys().copied()
+    }
+
+    pub fn uncommitted_bytes_of(&self, job: JobId) -> u64 {
+        self.committing.values().flatten().filter(|(charged, _)| *charged == job).map(|(_, bytes)| bytes).sum()
+    }
+
+    pub fn check_invariants(&self, workers: &WorkerPool) {
+        for (task, queue) in &self.queues {
+            let is_waiting = queue.front().is_some_and(|first| !self.is_ready(first.attempt_id));
+            assert!(is_waiting, "a result that is ready would never be reported: {task:?}");
+        }
+        for (attempt_id, &worker) in &self.awaiting_records {
+            assert!(workers.get(worker).is_some(), "a result waits for records from a dead worker: {attempt_id:?}");
+        }
+    }
+}

@@ -1,0 +1,446 @@
+//! Decides which queued task gets the next slot, and keeps account of the slots that workers hold.
+//!
+//! Jobs take turns: the job that uses the fewest CPUs goes first, and among equals the one that has waited longest. The
+//! scheduler guarantees that no job alone is granted more CPUs than the node has, and that a task which needs much is
+//! not passed over for ever by tasks that need little.
+//!
+//! It only reads the tasks and the workers. Starting a worker and sending it a task are left to the executor.
+//!
+//! - `queues` holds one job's queued tasks and its usage.
+//! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
+//! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
+//!
+//! A new rule about whether a task may start belongs in `Scheduler::best_task_of`. A new rule about which job goes
+//! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`.
+
+mod admission;
+mod extra_slots;
+mod queues;
+mod reservation;
+mod slots;
+
+use std::mem;
+use std::time::Duration;
+
+use self::admission::Admission;
+use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
+use self::queues::JobQueues;
+use self::reservation::Reservation;
+use self::slots::{SlotGrant, Slots};
+use super::tasks::{Stage, Task, TaskTable};
+use super::worker_pool::{Worker, WorkerPool};
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::resources::{Resources, UNIT};
+use crate::protocol::time::Time;
+use crate::protocol::timing::EXTRA_SLOT_DELAY;
+use crate::{Map, Set};
+
+/// A reservation depends on how long tasks have waited and run, so it is reviewed this often even if nothing happens.
+const REVIEW_RESERVATION_AFTER: Duration = Duration::from_millis(20);
+/// A job's tasks wait while this much of their output, for each CPU of the node, has not been committed.
+const UNCOMMITTED_BYTES_PER_CPU: u64 = 64 << 20;
+/// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
+const DISPATCH_BATCH_TIME: Duration = Duration::from_millis(1);
+const DISPATCH_BATCH_TASKS: usize = 128;
+
+#[derive(Debug)]
+pub(super) struct Scheduler {
+    /// The jobs that have not ended.
+    jobs: Map<JobId, JobQueues>,
+    slots: Slots,
+    extra_slots: ExtraSlots,
+    /// The slot that each worker holds, with the worker's job.
+    grants: Map<OwnerId, (JobId, SlotGrant)>,
+    admission: Admission,
+    /// Something has changed since the last round that may let a task start.
+    is_dirty: bool,
+    /// When a round is due although nothing has changed: a task may then take an extra slot, or a reservation may
+    /// lapse.
+    review_at: Option<Time>,
+}
+
+/// What the present round holds back for tasks that have waited long.
+#[derive(Debug)]
+struct Reservations<'t> {
+    resources: Option<Reservation<'t>>,
+    /// The arrival of the task for which memory for inputs is reserved.
+    input_memory: Option<u64>,
+}
+
+/// The queues.
+impl Scheduler {
+    pub fn new(resources: &Resources) -> Self {
+        Self {
+            jobs: Map::default(),
+            slots: Slots::new(resources.clone()),
+            extra_slots: ExtraSlots::new((resources.cpu / UNIT) as usize),
+            grants: Map::default(),
+            admission: Admission::default(),
+            is_dirty: false,
+            review_at: None,
+        }
+    }
+
+    pub fn add_job(&mut self, job: JobId) {
+        self.jobs.entry(job).or_default();
+    }
+
+    pub fn remove_job(&mut self, job: JobId) {
+        self.jobs.remove(&job);
+    }
+
+    /// Returns false, and queues nothing, if the task's job has ended.
+    pub fn enqueue(&mut self, attempt_id: AttemptId, task: &Task) -> bool {
+        self.is_dirty = true;
+        self.jobs.get_mut(&task.job).map(|job| job.insert(attempt_id, task)).is_some()
+    }
+
+    pub fn on_task_removed(&mut self, task: &Task) {
+        self.is_dirty |= task.has_bulk_inputs();
+        if task.stage == Stage::Queued && task.batch.call.is_none() {
+            self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(task));
+        }
+    }
+
+    pub fn queued_tasks(&self) -> impl Iterator<Item = AttemptId> {
+        self.jobs.values().flat_map(JobQueues::tasks)
+    }
+
+    pub fn queued_count(&self, job: JobId) -> usize {
+        self.jobs.get(&job).map_or(0, JobQueues::count)
+    }
+
+    /// Lists the job's queued tasks that need `demand`, starting with the task that would run last.
+    pub fn queue_from_back(&self, job: JobId, demand: &Resources) -> impl Iterator<Item = AttemptId> {
+        self.jobs
+            .get(&job)
+            .and_then(|job| job.queue(demand))
+            .into_iter()
+            .flat_map(|queue| queue.values().rev().copied())
+    }
+
+    pub fn note_run_time(&mut self, task: &Task, took: Duration) {
+        if task.batch.estimate.is_none() {
+            self.jobs
+                .get_mut(&task.job)
+                .into_iter()
+                .for_each(|job| job.note_first_run(task.batch.template.function, took));
+        }
+    }
+
+    pub fn count_uncommitted(&mut self, job: JobId, change: i64) {
+        if let Some(job) = self.jobs.get_mut(&job) {
+            job.count_uncommitted(change);
+            self.is_dirty = true;
+        }
+    }
+}
+
+/// Choosing the next task.
+impl Scheduler {
+    pub fn mark_dirty(&mut self) {
+        self.is_dirty = true;
+    }
+
+    pub fn due_at(&self, now: Time) -> Option<Time> {
+        if self.is_dirty { Some(now) } else { self.review_at }
+    }
+
+    /// Returns whether a round is due. If so, the caller must call `choose_next` until that returns `None`.
+    pub fn start_round_if_due(&mut self, now: Time) -> bool {
+        if !mem::take(&mut self.is_dirty) && self.review_at.is_none_or(|at| at > now) {
+            return false;
+        }
+        // Long tasks do not keep extra slots. They move to the regular slots that come free, ahead of any queued task.
+        while let Some(worker) = self.extra_slots.overdue_occupant(now).filter(|_| self.slots.has_idle_cpu()) {
+            self.move_to_regular_slot(worker);
+        }
+        true
+    }
+
+    /// Returns the task that should start next, if any can start now. The task stays queued until `grant_slot`.
+    pub fn choose_next(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<AttemptId> {
+        let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
+        let input_memory = self.admission.review(ctx, tasks, workers, heads);
+        let reservations = Reservations { resources: self.reserve_resources(ctx, tasks, workers), input_memory };
+        let has_reservation = reservations.resources.is_some() || input_memory.is_some();
+        let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER);
+        let candidates = self.jobs.iter().filter_map(|(&id, job)| {
+            let attempt_id = self.best_task_of(ctx, tasks, workers, job, &reservations, &mut review_at)?;
+            Some((job.is_driver_silent(), job.turn(), id, attempt_id))
+        });
+        let next = candidates.min();
+        self.review_at = review_at;
+        next.map(|(.., attempt_id)| attempt_id)
+    }
+
+    fn reserve_resources<'t>(
+        &self,
+        ctx: &Context,
+        tasks: &'t TaskTable,
+        workers: &WorkerPool,
+    ) -> Option<Reservation<'t>> {
+        let jobs = self.jobs.values().filter(|job| !has_too_much_uncommitted(ctx, job));
+        let heads = jobs.flat_map(|job| job.heads().map(|attempt_id| (job.turn(), &tasks[attempt_id])));
+        let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor.is_some());
+        Reservation::choose(
+            ctx,
+            &self.slots,
+            heads,
+            self.grants.iter().map(|(&worker, (_, grant))| (grant, is_actor(worker))),
+        )
+    }
+
+    /// Returns the job's first task that could start now. It brings `review_at` forward for any task that could take an
+    /// extra slot later.
+    fn best_task_of(
+        &self,
+        ctx: &Context,
+        tasks: &TaskTable,
+        workers: &WorkerPool,
+        job: &JobQueues,
+        reservations: &Reservations,
+        review_at: &mut Option<Time>,
+    ) -> Option<AttemptId> {
+        if has_too_much_uncommitted(ctx, job) {
+            return None;
+        }
+        let mut can_start = |task: &Task| {
+            let has_worker = workers.has_idle(task.job, &task.batch.template) || workers.may_start(ctx);
+            // The job's extra slots count too, so a free regular slot does not show that the job is within the node's
+            // CPUs.
+            let is_within_cpus =
+                task.demand().cpu == 0 || job.cpu_used() + task.demand().cpu <= ctx.member().resources.cpu;
+            if !has_worker
+                || !is_within_cpus
+                || !self.admission.admits(ctx, tasks, workers, task, reservations.input_memory)
+            {
+                return false;
+            }
+            if self.slots.fits(task.demand()) {
+                return reservations
+                    .resources
+                    .as_ref()
+                    .is_none_or(|reservation| !reservation.holds_back(job.turn(), task));
+            }
+            let Some(due) = self.extra_slot_due(ctx, workers, job, task) else { return false };
+            if due > ctx.now() {
+                *review_at = Some(review_at.map_or(due, |at| at.min(due)));
+            }
+            due <= ctx.now()
+        };
+        let startable =
+            job.heads().map(|attempt_id| (&tasks[attempt_id], attempt_id)).filter(|(task, _)| can_start(task));
+        startable.min_by_key(|(task, _)| task.rank).map(|(_, attempt_id)| attempt_id)
+    }
+
+    /// Returns when a task that does not fit in the regular slots may take an extra slot.
+    fn extra_slot_due(&self, ctx: &Context, workers: &WorkerPool, job: &JobQueues, task: &Task) -> Option<Time> {
+        if job.cpu_used() + task.demand().cpu > ctx.member().resources.cpu
+            || !self.slots.fits_but_for_cpus(task.demand())
+        {
+            return None;
+        }
+        let request = ExtraSlotRequest {
+            job: task.job,
+            template: &task.batch.template,
+            length: job.expected_run_time(&task.batch),
+            arrived_at: task.arrived_at,
+            has_idle_worker: workers.has_idle(task.job, &task.batch.template),
+            job_is_running: job.cpu_used() > 0,
+        };
+        self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())
+    }
+
+    pub fn is_about_to_get_extra_slot(&self, ctx: &Context, task: &Task, workers: &WorkerPool) -> bool {
+        let is_imminent = |due| ctx.now() < due && due <= ctx.now() + EXTRA_SLOT_DELAY;
+        self.extra_slot_due(ctx, workers, &self.jobs[&task.job], task).is_some_and(is_imminent)
+    }
+
+    pub fn has_regular_slot_for(&self, demand: &Resources) -> bool {
+        self.slots.fits(demand)
+    }
+
+    /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
+    /// ended.
+    pub fn could_start_at_once(&self, job: JobId, demand: &Resources) -> bool {
+        self.jobs.get(&job).is_none_or(|job| self.slots.fits(demand) && job.queue(demand).is_none())
+    }
+
+    pub fn only_job_with_queued_tasks(&self) -> Option<JobId> {
+        let mut jobs = self.jobs.iter().filter(|(_, job)| job.queue_count() > 0).map(|(&id, _)| id);
+        jobs.next().filter(|_| jobs.next().is_none())
+    }
+
+    /// Returns the queued task of `job` that could follow the task which `worker` is running, in the same slot.
+    pub fn next_to_pipeline(
+        &self,
+        ctx: &Context,
+        tasks: &TaskTable,
+        workers: &WorkerPool,
+        job: JobId,
+        worker: OwnerId,
+    ) -> Option<AttemptId> {
+        let (_, grant) = self.grants.get(&worker).filter(|(its_job, grant)| *its_job == job && !grant.is_lent())?;
+        let (worker, job) = (workers.get(worker)?, &self.jobs[&job]);
+        if worker.is_retiring || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
+            return None;
+        }
+        let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.demand())?.values().next()?);
+        // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
+        let is_full = !self.slots.fits(grant.demand()) && job.cpu_used() <= ctx.member().resources.cpu;
+        (is_full && tasks[next].may_follow(&tasks[running])).then_some(next)
+    }
+
+    /// Takes `first` from the head of its queue, together with the brief tasks behind it that should go to the same
+    /// worker.
+    pub fn take_dispatch_batch(&mut self, tasks: &TaskTable, first: AttemptId) -> Vec<AttemptId> {
+        let task = &tasks[first];
+        let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
+        let mut batch = vec![first];
+        if task.batch.is_brief() && task.may_share_a_worker() {
+            let queue = job.queue(task.demand()).expect("the task is queued");
+            let by_time =
+                DISPATCH_BATCH_TIME.div_duration_f32(task.batch.estimate.unwrap_or(DISPATCH_BATCH_TIME)) as usize;
+            // The batch leaves some of the queue for the other slots that are free.
+            let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.demand()).clamp(1, 4) as usize);
+            let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
+            let may_go_along = |&&other: &&AttemptId| tasks[other].may_follow(task) && tasks[other].has_inputs();
+            batch.extend(queue.values().skip(1).take(more).take_while(may_go_along));
+        }
+        batch.iter().for_each(|&attempt_id| job.remove(&tasks[attempt_id]));
+        batch
+    }
+}
+
+/// The slots that workers hold.
+impl Scheduler {
+    /// Gives `worker` a slot for the task that `choose_next` returned. Returns the tasks that the worker is to run.
+    pub fn grant_slot(
+        &mut self,
+        ctx: &mut Context,
+        tasks: &TaskTable,
+        first: AttemptId,
+        worker: OwnerId,
+    ) -> Vec<AttemptId> {
+        let (now, task, batch) = (ctx.now(), &tasks[first], self.take_dispatch_batch(tasks, first));
+        let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
+        job.take_turn(ctx.new_id(), task.demand().cpu);
+        let is_extra = !self.slots.fits(task.demand());
+        if is_extra {
+            self.extra_slots.take(
+                now,
+                worker,
+                task.job,
+                task.batch.template.clone(),
+                job.expected_run_time(&task.batch),
+            );
+        } else if task.demand().cpu > 0 {
+            self.extra_slots.note_regular_grant(now);
+        }
+        self.grants.insert(worker, (task.job, self.slots.take(now, task.demand(), is_extra)));
+        self.admission.note_admitted(now, first, task);
+        batch
+    }
+
+    /// Frees the worker's slot, if it has one.
+    pub fn release_slot(&mut self, worker: OwnerId) {
+        self.is_dirty = true;
+        if let Some((job, grant)) = self.grants.remove(&worker) {
+            self.extra_slots.release(worker);
+            let change = self.slots.give_back(grant);
+            self.count_cpus(job, change);
+        }
+    }
+
+    /// Lets other tasks use the worker's CPUs while the worker is blocked or frozen, or takes those CPUs back.
+    pub fn set_cpus_lent(&mut self, worker: OwnerId, is_lent: bool) {
+        let Some((job, grant)) = self.grants.get_mut(&worker) else { return };
+        let (job, change) = (*job, self.slots.set_lent(grant, is_lent));
+        if is_lent {
+            self.move_to_regular_slot(worker);
+        }
+        self.count_cpus(job, change);
+    }
+
+    /// While a job's driver is silent, the job's running tasks and actors go on, but other jobs may use their CPUs.
+    /// Tasks that start later take slots as usual, so that the job cannot pile up workers without limit.
+    pub fn set_driver_silent(&mut self, job: JobId, is_silent: bool) {
+        if self.jobs.get_mut(&job).is_some_and(|job| job.set_driver_silent(is_silent)) {
+            let mut change = 0;
+            for (&worker, (_, grant)) in self.grants.iter_mut().filter(|(_, (its_job, _))| *its_job == job) {
+                self.extra_slots.release(worker);
+                self.slots.make_regular(grant);
+                change += self.slots.set_surrendered(grant, is_silent);
+            }
+            self.count_cpus(job, change);
+        }
+    }
+
+    /// If the worker holds an extra slot, its task counts against the node's CPUs from now on.
+    fn move_to_regular_slot(&mut self, worker: OwnerId) {
+        self.extra_slots.release(worker);
+        self.grants.get_mut(&worker).into_iter().for_each(|(_, grant)| self.slots.make_regular(grant));
+    }
+
+    fn count_cpus(&mut self, job: JobId, change: i64) {
+        self.jobs.get_mut(&job).into_iter().for_each(|job| job.count_cpus(change));
+        self.is_dirty = true;
+    }
+
+    /// Returns the GPUs of the worker's slot, or `None` if the worker has no slot.
+    pub fn gpus_of(&self, worker: OwnerId) -> Option<&[u32]> {
+        self.grants.get(&worker).map(|(_, grant)| grant.gpus())
+    }
+
+    pub fn available(&self) -> Resources {
+        self.slots.available()
+    }
+
+    pub fn cpu_used_by(&self, job: JobId) -> u64 {
+        self.jobs.get(&job).map_or(0, JobQueues::cpu_used)
+    }
+
+    pub fn is_driver_silent(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(JobQueues::is_driver_silent)
+    }
+
+    pub fn check_invariants(
+        &self,
+        tasks: &TaskTable,
+        workers: &WorkerPool,
+        uncommitted_bytes_of: impl Fn(JobId) -> u64,
+    ) {
+        self.slots.check_invariants(self.grants.values().map(|(_, grant)| grant));
+        let in_extra_slots: Set<OwnerId> =
+            self.grants.iter().filter(|(_, (_, it))| it.is_extra()).map(|(&id, _)| id).collect();
+        assert_eq!(in_extra_slots, self.extra_slots.occupants().collect(), "an extra slot has leaked");
+        for &worker in self.grants.keys() {
+            assert!(
+                workers.get(worker).is_some_and(Worker::has_work),
+                "a worker with no work holds a slot: {worker:?}"
+            );
+        }
+        for (&id, job) in &self.jobs {
+            let cpu_used: u64 = self.grants.values().filter(|(job, _)| *job == id).map(|(_, it)| it.cpu_in_use()).sum();
+            let counted = (job.cpu_used(), job.uncommitted_bytes());
+            assert_eq!(counted, (cpu_used, uncommitted_bytes_of(id)), "a job's usage is miscounted: {id:?}");
+        }
+        let is_queued = |task: &Task| task.stage == Stage::Queued && task.batch.call.is_none();
+        assert!(
+            self.queued_tasks().all(|it| tasks.get(it).is_some_and(is_queued)),
+            "a queue lists a task that is not queued"
+        );
+        assert_eq!(
+            self.queued_tasks().count(),
+            tasks.iter().filter(|(_, task)| is_queued(task)).count(),
+            "a task is in no queue"
+        );
+    }
+}
+
+fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
+    let cpus = (ctx.member().resources.cpu / UNIT).max(1);
+    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).min(ctx.member().store_bytes / 2)
+}

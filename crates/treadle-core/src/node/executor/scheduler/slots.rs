@@ -1,0 +1,185 @@
+//! Counts the node's resources, and how much of each is in use. A worker in an extra slot takes none of these CPUs.
+
+use std::mem;
+
+use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
+use crate::protocol::time::Time;
+
+#[derive(Debug)]
+pub(super) struct Slots {
+    total: Resources,
+    /// The CPUs in use may exceed the total, because a task that wakes from `get` does not wait for its CPUs.
+    used: Resources,
+    /// The unused fraction of each GPU.
+    gpus: Vec<u64>,
+}
+
+/// The resources that one worker holds.
+#[derive(Debug)]
+pub(super) struct SlotGrant {
+    demand: Resources,
+    gpus: Vec<u32>,
+    /// The worker is blocked or frozen, so other tasks may use its CPUs meanwhile.
+    is_lent: bool,
+    /// The job's driver has fallen silent, so other jobs may use these CPUs until the driver is back.
+    is_surrendered: bool,
+    /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
+    is_extra: bool,
+    since: Time,
+}
+
+impl SlotGrant {
+    pub fn demand(&self) -> &Resources {
+        &self.demand
+    }
+
+    pub fn gpus(&self) -> &[u32] {
+        &self.gpus
+    }
+
+    pub fn is_lent(&self) -> bool {
+        self.is_lent
+    }
+
+    pub fn is_extra(&self) -> bool {
+        self.is_extra
+    }
+
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    /// Returns what the grant takes from the node's resources just now.
+    pub fn in_use(&self) -> Resources {
+        let mut in_use = self.demand.clone();
+        in_use.cpu = if self.is_extra { 0 } else { self.cpu_in_use() };
+        in_use
+    }
+
+    /// Returns the CPUs that count against the grant's job just now, whether or not the slot is an extra one.
+    pub fn cpu_in_use(&self) -> u64 {
+        if self.is_lent || self.is_surrendered { 0 } else { self.demand.cpu }
+    }
+}
+
+impl Slots {
+    pub fn new(total: Resources) -> Self {
+        Self { gpus: vec![UNIT; total.get(GPU).div_ceil(UNIT) as usize], total, used: Resources::default() }
+    }
+
+    pub fn available(&self) -> Resources {
+        let mut available = self.total.clone();
+        available.subtract(&self.used);
+        available
+    }
+
+    /// Returns how many more tasks with this demand the idle CPUs could run.
+    pub fn cpu_room(&self, demand: &Resources) -> u64 {
+        self.total.cpu.saturating_sub(self.used.cpu).checked_div(demand.cpu).unwrap_or(u64::MAX)
+    }
+
+    pub fn has_idle_cpu(&self) -> bool {
+        self.used.cpu < self.total.cpu
+    }
+
+    /// Returns how many CPUs are in use beyond the total, not counting the extra slots.
+    pub fn overcommitted_cpus(&self) -> usize {
+        self.used.cpu.saturating_sub(self.total.cpu).div_ceil(UNIT) as usize
+    }
+
+    pub fn fits(&self, demand: &Resources) -> bool {
+        self.cpu_room(demand) > 0 && self.fits_but_for_cpus(demand)
+    }
+
+    pub fn fits_but_for_cpus(&self, demand: &Resources) -> bool {
+        demand.named().all(|(name, amount)| self.used.get(name) + amount <= self.total.get(name))
+            && self.choose_gpus(demand).is_some()
+    }
+
+    /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
+    fn choose_gpus(&self, demand: &Resources) -> Option<Vec<u32>> {
+        let wanted = demand.get(GPU);
+        if wanted == 0 {
+            return Some(Vec::new());
+        }
+        let mut with_room: Vec<u32> = (0..self.gpus.len() as u32).collect();
+        with_room.retain(|&gpu| self.gpus[gpu as usize] >= wanted.min(UNIT));
+        with_room.sort_by_key(|&gpu| self.gpus[gpu as usize]);
+        with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
+    }
+
+    pub fn take(&mut self, now: Time, demand: &Resources, is_extra: bool) -> SlotGrant {
+        let gpus = self.choose_gpus(demand).expect("the caller checked that the demand fits");
+        gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= demand.get(GPU).min(UNIT));
+        let grant =
+            SlotGrant { demand: demand.clone(), gpus, is_lent: false, is_surrendered: false, is_extra, since: now };
+        self.used.add(&grant.in_use());
+        grant
+    }
+
+    /// From now on the grant counts against the node's CPUs, even if that overcommits them.
+    pub fn make_regular(&mut self, grant: &mut SlotGrant) {
+        if mem::take(&mut grant.is_extra) {
+            self.used.cpu += grant.cpu_in_use();
+        }
+    }
+
+    /// Returns the change in the CPUs that the grant is using.
+    pub fn set_lent(&mut self, grant: &mut SlotGrant, is_lent: bool) -> i64 {
+        self.change(grant, |grant| grant.is_lent = is_lent)
+    }
+
+    /// Returns the change in the CPUs that the grant is using.
+    pub fn set_surrendered(&mut self, grant: &mut SlotGrant, is_surrendered: bool) -> i64 {
+        self.change(grant, |grant| grant.is_surrendered = is_surrendered)
+    }
+
+    fn change(&mut self, grant: &mut SlotGrant, change: impl FnOnce(&mut SlotGrant)) -> i64 {
+        let before = grant.cpu_in_use();
+        change(grant);
+        let difference = grant.cpu_in_use() as i64 - before as i64;
+        if !grant.is_extra {
+            self.used.cpu = self.used.cpu.strict_add_signed(difference);
+        }
+        difference
+    }
+
+    /// Returns the change in the CPUs that the grant is using.
+    pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
+        let change = self.set_lent(&mut grant, true);
+        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));
+        grant.demand.cpu = 0;
+        self.used.subtract(&grant.demand);
+        change
+    }
+
+    pub fn check_invariants<'g>(&self, grants: impl Iterator<Item = &'g SlotGrant>) {
+        let (mut granted, mut gpus) = (Resources::default(), self.gpus.clone());
+        for grant in grants {
+            granted.add(&grant.in_use());
+            grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.demand.get(GPU).min(UNIT));
+        }
+        for (name, total) in self.total.iter() {
+            assert_eq!(self.used.get(name), granted.get(name), "a resource has leaked: {name}");
+            assert!(name == CPU || granted.get(name) <= total, "a resource is overcommitted: {name}");
+        }
+        assert!(gpus.iter().all(|&gpu| gpu == UNIT), "a share of a GPU has leaked");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fractions_are_packed_onto_one_gpu_so_that_a_whole_gpu_stays_free() {
+        let gpus = |amount| Resources::from_amounts([(GPU, amount)]);
+        let mut slots = Slots::new(gpus(2.0));
+        let grants = [0.5, 0.25, 1.0].map(|amount| slots.take(Time(0), &gpus(amount), false));
+        assert_eq!(grants.each_ref().map(SlotGrant::gpus), [[0], [0], [1]]);
+        assert!(slots.fits(&gpus(0.25)) && !slots.fits(&gpus(0.5)));
+        slots.check_invariants(grants.iter());
+        grants.into_iter().for_each(|grant| _ = slots.give_back(grant));
+        assert!(slots.fits(&gpus(2.0)));
+    }
+}

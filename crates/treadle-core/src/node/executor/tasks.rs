@@ -1,0 +1,290 @@
+//! The attempts that owners have placed on this node, from their arrival until they end.
+//!
+//! The other parts of the executor read a [`Task`] freely, but only the [`TaskTable`] changes one.
+
+use std::cmp::Reverse;
+use std::mem;
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::clients::InputList;
+use crate::Set;
+use crate::node::context::Context;
+use crate::node::reader::{BULK_FROM_BYTES, InputRequest};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
+use crate::protocol::resources::Resources;
+use crate::protocol::task::{Function, Kind, Returns};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blob;
+use crate::serial_map::SerialMap;
+
+/// At most this much input is fetched ahead for tasks that have no slot yet, or a quarter of the store if that is less.
+const PREFETCH_BYTES: u64 = 256 << 20;
+/// The pause between two tasks is not worth hiding if the tasks take longer than this.
+const PIPELINE_BELOW: Duration = Duration::from_millis(40);
+
+#[derive(Debug, Default)]
+pub(super) struct TaskTable {
+    tasks: SerialMap<AttemptId, Box<Task>>,
+    /// The sum of the tasks' `prefetch_bytes`.
+    prefetch_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Task {
+    pub job: JobId,
+    pub batch: Arc<Batch>,
+    /// An actor's method has no function of its own.
+    pub function: Option<Arc<Function>>,
+    pub rank: Rank,
+    pub arrived_at: Time,
+    /// The owner would rather have the task back than have it run in an extra slot.
+    pub may_spill_back: bool,
+    /// The owner has cancelled the task after the task was sent to a worker.
+    pub is_cancelled: bool,
+    pub stage: Stage,
+    pub input_list: Option<(Arc<InputList>, InputIndices)>,
+    pub inputs: Inputs,
+    /// The worker that has been sent some of the task's inputs ahead of the task itself.
+    pub streamed_to: Option<OwnerId>,
+    arguments: Blob,
+    /// The task was among several that a worker held when it crashed, so it must run alone to be blamed or cleared.
+    must_run_alone: bool,
+    /// Orders the tasks that have been sent to one worker.
+    sent_order: u64,
+    /// How much of the prefetch budget the task holds until it ends.
+    prefetch_bytes: u64,
+}
+
+/// The order in which one job's tasks get slots: deepest first, and then oldest first. A blocked task keeps its
+/// process, so a tree of tasks must be run depth first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub depth: Reverse<u16>,
+    pub arrival: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The task is in the scheduler's queue, or in its caller's queue if it is an actor call.
+    Queued,
+    /// The task has a slot, and waits for its worker to attach or for its inputs to come.
+    Assigned(OwnerId),
+    Sent(OwnerId),
+}
+
+#[derive(Debug)]
+pub(super) enum Inputs {
+    /// The inputs have not been asked for, or they have been sent to a worker.
+    NotRequested,
+    Coming,
+    Here(InputPieces),
+    /// Only an actor call stays in this state, until the calls before it have been sent and it can be handed back.
+    Missing(ReadMiss),
+}
+
+impl Task {
+    pub fn new(
+        ctx: &mut Context,
+        job: JobId,
+        batch: Arc<Batch>,
+        function: Option<Arc<Function>>,
+        spec: TaskSpec,
+        input_list: Option<(Arc<InputList>, InputIndices)>,
+    ) -> Self {
+        Self {
+            job,
+            batch,
+            function,
+            rank: Rank { depth: Reverse(spec.depth), arrival: ctx.new_id() },
+            arrived_at: ctx.now(),
+            may_spill_back: spec.may_spill_back,
+            is_cancelled: false,
+            stage: Stage::Queued,
+            input_list,
+            inputs: Inputs::NotRequested,
+            streamed_to: None,
+            arguments: spec.arguments,
+            must_run_alone: false,
+            sent_order: 0,
+            prefetch_bytes: 0,
+        }
+    }
+
+    pub fn demand(&self) -> &Resources {
+        &self.batch.template.demand
+    }
+
+    pub fn worker(&self) -> Option<OwnerId> {
+        match self.stage {
+            Stage::Queued => None,
+            Stage::Assigned(worker) | Stage::Sent(worker) => Some(worker),
+        }
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        self.input_list.is_none() || matches!(self.inputs, Inputs::Here(_))
+    }
+
+    pub fn needs_inputs(&self) -> bool {
+        self.input_list.is_some() && matches!(self.inputs, Inputs::NotRequested)
+    }
+
+    pub fn has_bulk_inputs(&self) -> bool {
+        self.input_list.as_ref().is_some_and(|(list, _)| list.expected_bytes > BULK_FROM_BYTES)
+    }
+
+    /// Returns whether a worker may hold this task together with other tasks. It is not always known which of a
+    /// worker's tasks crashed the worker, so each of them must be one that may run again.
+    pub fn may_share_a_worker(&self) -> bool {
+        let template = &self.batch.template;
+        let is_plain = template.timeout.is_none() && template.max_calls == 0 && template.returns != Returns::Stream;
+        let is_short = self.batch.estimate.is_some_and(|estimate| estimate < PIPELINE_BELOW);
+        is_short && template.kind == Kind::Function && template.retries > 0 && is_plain && !self.must_run_alone
+    }
+
+    /// Returns whether this task may be sent to a worker that is running `other`.
+    pub fn may_follow(&self, other: &Task) -> bool {
+        self.batch.template.function == other.batch.template.function && self.may_share_a_worker()
+    }
+}
+
+impl Index<AttemptId> for TaskTable {
+    type Output = Task;
+
+    fn index(&self, attempt_id: AttemptId) -> &Task {
+        &self.tasks[&attempt_id]
+    }
+}
+
+impl TaskTable {
+    pub fn count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub fn get(&self, attempt_id: AttemptId) -> Option<&Task> {
+        self.tasks.get(&attempt_id).map(|task| &**task)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (AttemptId, &Task)> {
+        self.tasks.iter().map(|(&attempt_id, task)| (attempt_id, &**task))
+    }
+
+    pub fn select(&self, is_selected: impl Fn(AttemptId, &Task) -> bool) -> Vec<AttemptId> {
+        self.iter()
+            .filter(|&(attempt_id, task)| is_selected(attempt_id, task))
+            .map(|(attempt_id, _)| attempt_id)
+            .collect()
+    }
+
+    pub fn in_order_sent(&self, sent: &Set<AttemptId>) -> Vec<AttemptId> {
+        let mut sent = Vec::from_iter(sent.iter().copied());
+        sent.sort_by_cached_key(|&attempt_id| self[attempt_id].sent_order);
+        sent
+    }
+
+    pub fn insert(&mut self, attempt_id: AttemptId, task: Task) {
+        self.tasks.insert(attempt_id, Box::new(task));
+    }
+
+    pub fn remove(&mut self, attempt_id: AttemptId) -> Option<Box<Task>> {
+        self.tasks.remove(&attempt_id).inspect(|task| self.prefetch_bytes -= task.prefetch_bytes)
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.tasks.shrink_to_fit();
+    }
+
+    fn known(&mut self, attempt_id: AttemptId) -> &mut Task {
+        self.tasks.get_mut(&attempt_id).expect("the caller knows that the task has not ended")
+    }
+
+    /// Returns whether the prefetch budget had room for the task's inputs.
+    pub fn reserve_prefetch(&mut self, ctx: &Context, attempt_id: AttemptId) -> bool {
+        let Some(task) = self.tasks.get_mut(&attempt_id) else { return false };
+        let bytes = task.input_list.as_ref().map_or(0, |(list, _)| list.expected_bytes);
+        let has_room = self.prefetch_bytes + bytes <= PREFETCH_BYTES.min(ctx.member().store_bytes / 4);
+        if has_room {
+            task.prefetch_bytes = bytes;
+            self.prefetch_bytes += bytes;
+        }
+        has_room
+    }
+
+    pub fn request_inputs(&mut self, attempt_id: AttemptId, recipient: Option<OwnerId>) -> InputRequest {
+        let task = self.known(attempt_id);
+        task.inputs = Inputs::Coming;
+        let (list, input_indices) = task.input_list.as_ref().expect("only a task that has inputs asks for them");
+        let (sources, input_indices, prefetch_bytes) =
+            (list.sources.clone(), input_indices.clone(), task.prefetch_bytes);
+        InputRequest { attempt_id, input_list: list.id, sources, input_indices, recipient, prefetch_bytes }
+    }
+
+    pub fn note_streamed(&mut self, attempt_id: AttemptId, worker: OwnerId) {
+        self.known(attempt_id).streamed_to = Some(worker);
+    }
+
+    /// Returns the task, unless it has ended.
+    pub fn set_inputs(&mut self, attempt_id: AttemptId, result: Result<InputPieces, ReadMiss>) -> Option<&Task> {
+        let task = self.tasks.get_mut(&attempt_id)?;
+        task.inputs = result.map_or_else(Inputs::Missing, Inputs::Here);
+        Some(task)
+    }
+
+    pub fn assign(&mut self, attempt_id: AttemptId, worker: OwnerId) {
+        self.known(attempt_id).stage = Stage::Assigned(worker);
+    }
+
+    /// Marks the task as sent, and moves its inputs into the message for the worker.
+    pub fn send(
+        &mut self,
+        attempt_id: AttemptId,
+        worker: OwnerId,
+        order: u64,
+        gpus: &[u32],
+    ) -> (&Arc<Batch>, Execution) {
+        let task = self.known(attempt_id);
+        (task.stage, task.sent_order) = (Stage::Sent(worker), order);
+        assert!(
+            task.streamed_to.take().is_none_or(|to| to == worker),
+            "a task's inputs were streamed to another worker"
+        );
+        let inputs = match mem::replace(&mut task.inputs, Inputs::NotRequested) {
+            Inputs::Here(pieces) => pieces,
+            _ => InputPieces::default(),
+        };
+        let input_ids = task.input_list.as_ref().map(|(list, indices)| list.id_hash(indices)).unwrap_or_default();
+        let (depth, arguments) = (task.rank.depth.0, task.arguments.clone());
+        (&task.batch, Execution { attempt_id, depth, arguments, inputs, input_ids, gpus: gpus.to_vec() })
+    }
+
+    /// Marks the task as queued. If some of its inputs were streamed to a worker, this forgets all of them and returns
+    /// that worker.
+    pub fn return_to_queue(&mut self, attempt_id: AttemptId) -> Option<OwnerId> {
+        let task = self.known(attempt_id);
+        task.stage = Stage::Queued;
+        task.streamed_to.take().inspect(|_| task.inputs = Inputs::NotRequested)
+    }
+
+    /// Returns the task's stage, unless the task has ended.
+    pub fn mark_cancelled(&mut self, attempt_id: AttemptId) -> Option<Stage> {
+        let task = self.tasks.get_mut(&attempt_id)?;
+        task.is_cancelled = true;
+        Some(task.stage)
+    }
+
+    pub fn require_to_run_alone(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).must_run_alone = true;
+    }
+
+    pub fn check_invariants(&self) {
+        let reserved: u64 = self.tasks.values().map(|task| task.prefetch_bytes).sum();
+        assert_eq!(self.prefetch_bytes, reserved, "the prefetch budget has leaked");
+        for (attempt_id, task) in self.iter() {
+            let will_get_inputs = !matches!(task.stage, Stage::Assigned(_)) || !task.needs_inputs();
+            assert!(will_get_inputs, "a task holds a slot but has not asked for its inputs: {attempt_id:?}");
+        }
+    }
+}

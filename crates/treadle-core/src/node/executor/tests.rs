@@ -1,0 +1,328 @@
+use std::iter;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::*;
+use crate::node::cluster::Cluster;
+use crate::node::event::Effect;
+use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, output, sent_to_owners, template, wait};
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{Attempt, InputListId};
+use crate::protocol::job::JobOrigin;
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorCall, Batch, OutputBody, TaskOutput, TaskSpec};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::task::{Job, Kind};
+use crate::protocol::wire;
+use crate::protocol::wire::Blob;
+
+const BRIEF: Option<Duration> = Some(Duration::from_micros(100));
+
+/// The executor of a node with two CPUs, on which `driver()` has defined its job.
+struct Fixture {
+    ctx: Context,
+    cluster: Cluster,
+    executor: Executor,
+    /// What has happened since the test last looked: the tasks sent to workers, and the results sent to owners.
+    executed: Vec<(OwnerId, u64)>,
+    results: Vec<(u64, AttemptResult)>,
+}
+
+fn batch(template: Template) -> Batch {
+    Batch { template: template.into(), estimate: None, short: false, inline_bytes: 100, call: None, restarted: false }
+}
+
+fn needing_cpus(cpus: u64) -> Batch {
+    batch(Template { demand: Resources::cpus(cpus), retries: 1, ..template("task") })
+}
+
+fn succeeded(pieces: u32) -> AttemptResult {
+    AttemptResult::Succeeded(TaskOutput { body: OutputBody::Inline(output(0, pieces)), digest: 0, nested: None })
+}
+
+fn miss() -> ReadMiss {
+    ReadMiss { object: attempt(99).record.object(0), sought_for: Duration::ZERO, cut_off: false, isolated: false }
+}
+
+/// The locations of an object of this size whose only replica is on this node.
+fn locations(bytes: u64) -> ReplicaLocations {
+    ReplicaLocations {
+        attempt: Attempt(0),
+        pieces: 1,
+        bytes,
+        home: node(0),
+        row: StripeRow::default(),
+        moved: Vec::new(),
+    }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (ctx, cluster) = cluster_with([node(1)]);
+        let mut fixture =
+            Self { executor: Executor::new(ctx.member()), ctx, cluster, executed: Vec::new(), results: Vec::new() };
+        fixture.define_job(driver());
+        fixture
+    }
+
+    fn define_job(&mut self, driver: OwnerId) {
+        let job = Job { id: JobId { driver }, origin: JobOrigin::default(), setup: Blob::default() };
+        self.executor.define_job(&mut self.ctx, driver, job.into());
+        self.executor.client(driver).define_function(template("").function, Blob::default());
+    }
+
+    /// Submits tasks, each of which has one stored input of `input_bytes` unless that is zero.
+    fn submit_as(&mut self, owner: OwnerId, batch: Batch, serials: Range<u64>, input_bytes: u64) {
+        let spec = |serial| {
+            let sources =
+                Sources(vec![(attempt(1000 + serial).record, Outcome::Stored(locations(input_bytes).into()))]);
+            self.executor.client(owner).define_input_list(InputListId(serial), &wire::to_bytes(&sources));
+            let inputs = (input_bytes > 0).then_some((InputListId(serial), InputIndices::Same(0)));
+            TaskSpec {
+                serial,
+                attempt: Attempt(0),
+                depth: 0,
+                may_spill_back: false,
+                arguments: Blob::default(),
+                inputs,
+            }
+        };
+        let specs = serials.map(spec).collect();
+        self.executor.accept_tasks(&mut self.ctx, owner, batch.into(), specs);
+    }
+
+    fn submit(&mut self, batch: Batch, serials: Range<u64>) {
+        self.submit_as(driver(), batch, serials, 0);
+    }
+
+    /// Runs the executor's steps, attaches the workers that it starts, and returns the serials of the tasks that it
+    /// sends.
+    fn poll(&mut self) -> Vec<u64> {
+        let Self { ctx, executor, .. } = self;
+        executor.kill_overdue_workers(ctx);
+        executor.grant_slots(ctx);
+        for effect in effects(ctx) {
+            match effect {
+                Effect::StartWorker { worker, .. } => executor.on_worker_attached(ctx, worker),
+                Effect::KillWorker(worker) => executor.on_worker_exited(ctx, worker, "killed"),
+                _ => {}
+            }
+        }
+        executor.feed_workers(ctx);
+        executor.pipeline_tasks(ctx);
+        executor.feed_actors(ctx);
+        executor.check_own_invariants();
+        let before = self.executed.len();
+        for (to, message) in sent_to_owners(ctx) {
+            match message {
+                NodeToOwner::Execute { executions, .. } => {
+                    self.executed.extend(executions.iter().map(|execution| (to, execution.attempt_id.record.serial)));
+                }
+                NodeToOwner::AttemptEnded(report) => {
+                    self.results.push((report.attempt_id.record.serial, report.result))
+                }
+                _ => {}
+            }
+        }
+        let mut serials: Vec<u64> = self.executed[before..].iter().map(|&(_, serial)| serial).collect();
+        serials.sort_unstable();
+        serials
+    }
+
+    fn worker_of(&self, serial: u64) -> OwnerId {
+        self.executed.iter().rfind(|&&(_, sent)| sent == serial).expect("the task has been sent").0
+    }
+
+    fn report(&mut self, serial: u64, result: AttemptResult) {
+        let (worker, report) = (self.worker_of(serial), AttemptReport::new(attempt(serial), result));
+        self.executor.on_worker_report(&mut self.ctx, self.cluster.peers(), worker, report);
+    }
+
+    fn give_inputs(&mut self, serial: u64, result: Result<InputPieces, ReadMiss>) {
+        self.executor.on_inputs_gathered(&mut self.ctx, attempt(serial), result);
+    }
+
+    fn events(&mut self) -> Vec<ExecutorEvent> {
+        iter::from_fn(|| self.executor.next_event()).collect()
+    }
+
+    /// Starts an actor whose constructor is `attempt(0)`, and returns the batch for a round of calls to that actor.
+    fn start_actor(&mut self) -> impl Fn(u32) -> Batch + use<> {
+        self.submit(batch(Template { kind: Kind::Actor, ..template("actor") }), 0..1);
+        self.poll();
+        self.report(0, succeeded(1));
+        self.poll();
+        self.results.clear();
+        |round| Batch {
+            call: Some(ActorCall { actor: attempt(0).record, epoch: Attempt(0), round }),
+            ..batch(Template { kind: Kind::Method, ..template("method") })
+        }
+    }
+}
+
+#[test]
+fn tasks_wait_for_a_slot_and_reuse_the_worker_that_had_it() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(1), 0..3);
+    assert_eq!(fixture.poll(), [0, 1]);
+    fixture.report(0, succeeded(1));
+    assert_eq!(fixture.poll(), [2]);
+    assert_eq!(fixture.worker_of(2), fixture.worker_of(0));
+    assert!(matches!(fixture.results[..], [(0, AttemptResult::Succeeded(_))]));
+}
+
+#[test]
+fn jobs_take_turns() {
+    let (mut fixture, other) = (Fixture::new(), OwnerId::driver(node(1), 1));
+    fixture.define_job(other);
+    fixture.submit(needing_cpus(1), 0..5);
+    fixture.submit_as(other, needing_cpus(1), 10..15, 0);
+    assert_eq!(fixture.poll(), [0, 10]);
+}
+
+#[test]
+fn a_blocked_task_lends_its_cpus() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(2), 0..2);
+    assert_eq!(fixture.poll(), [0]);
+    let worker = fixture.worker_of(0);
+    fixture.executor.on_worker_blocked(&mut fixture.ctx, worker, true);
+    assert_eq!(fixture.poll(), [1]);
+}
+
+#[test]
+fn a_large_task_that_has_waited_long_reserves_the_slots_that_come_free() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(1), 0..1);
+    fixture.submit(needing_cpus(2), 1..2);
+    fixture.submit(needing_cpus(1), 2..10);
+    assert_eq!(fixture.poll(), [0, 2]);
+    wait(&mut fixture.ctx, Duration::from_secs(1));
+    fixture.report(0, succeeded(1));
+    assert_eq!(fixture.poll(), [3], "the other running task looks long, so nothing is reserved");
+    fixture.report(2, succeeded(1));
+    assert_eq!(fixture.poll(), [0; 0]);
+    fixture.report(3, succeeded(1));
+    assert_eq!(fixture.poll(), [1]);
+}
+
+#[test]
+fn tasks_whose_inputs_would_not_fit_in_memory_together_run_one_at_a_time() {
+    let mut fixture = Fixture::new();
+    fixture.submit_as(driver(), needing_cpus(1), 0..2, 60 * MIB);
+    fixture.poll();
+    assert_eq!(fixture.executor.queued_and_running_tasks(), (1, 1));
+}
+
+#[test]
+fn a_large_result_is_reported_only_after_its_commit() {
+    for is_stored in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.submit(needing_cpus(1), 0..1);
+        fixture.poll();
+        fixture.report(0, succeeded(4));
+        fixture.poll();
+        assert!(fixture.results.is_empty() && matches!(fixture.events()[..], [.., ExecutorEvent::CommitNeeded(_)]));
+        fixture.executor.on_commit_ended(
+            &mut fixture.ctx,
+            attempt(0),
+            if is_stored { Ok(locations(1)) } else { Err(NoRoom) },
+        );
+        fixture.poll();
+        match &fixture.results[..] {
+            [(0, AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(_), .. }))] => assert!(is_stored),
+            [(0, AttemptResult::Failed { failure: Failure::NoRoom { .. }, .. })] => assert!(!is_stored),
+            other => panic!("{other:?}"),
+        }
+        assert_eq!(matches!(fixture.events()[..], [ExecutorEvent::ResultDiscarded(_)]), !is_stored);
+    }
+}
+
+#[test]
+fn a_crash_among_brief_tasks_blames_none_of_them_until_one_crashes_alone() {
+    let mut fixture = Fixture::new();
+    fixture.submit(Batch { estimate: BRIEF, ..needing_cpus(2) }, 0..3);
+    assert_eq!(fixture.poll(), [0, 1, 2]);
+    for (rerun, failures) in [(0, 0), (1, 1)] {
+        let worker = fixture.worker_of(0);
+        fixture.executor.on_worker_exited(&mut fixture.ctx, worker, "signal 11");
+        assert_eq!((fixture.poll(), fixture.results.len()), (vec![rerun], failures));
+    }
+}
+
+#[test]
+fn a_task_that_overruns_its_timeout_fails_and_its_worker_is_killed() {
+    let (mut fixture, timeout) = (Fixture::new(), Duration::from_secs(1));
+    fixture.submit(batch(Template { timeout: Some(timeout), ..template("slow") }), 0..1);
+    fixture.poll();
+    assert_eq!(fixture.executor.next_worker_deadline(), Some(fixture.ctx.now() + timeout));
+    wait(&mut fixture.ctx, timeout);
+    fixture.poll();
+    assert!(matches!(fixture.results[..], [(0, AttemptResult::Failed { failure: Failure::TimedOut(_), .. })]));
+    assert_eq!(fixture.executor.worker_count(), 0);
+}
+
+#[test]
+fn inputs_that_were_streamed_to_a_worker_that_freezes_are_read_again() {
+    let (mut fixture, worker) = (Fixture::new(), OwnerId::worker(node(0), 1));
+    fixture.submit_as(driver(), needing_cpus(1), 0..1, 60 * MIB);
+    fixture.poll();
+    assert!(matches!(fixture.events()[..], [.., ExecutorEvent::InputRecipientChanged(_, Some(to))] if to == worker));
+    fixture.executor.on_inputs_streamed(attempt(0), worker);
+    fixture.executor.on_worker_health(&mut fixture.ctx, worker, Health::Suspect);
+    fixture.poll();
+    assert!(matches!(fixture.events()[..], [ExecutorEvent::InputsNotNeeded(_), _, ExecutorEvent::InputsNeeded(_), _]));
+    fixture.give_inputs(0, Ok(InputPieces::default()));
+    assert_eq!(fixture.poll(), [0]);
+    assert_ne!(fixture.worker_of(0), worker);
+}
+
+#[test]
+fn a_call_never_overtakes_an_earlier_call_that_waits_for_its_inputs() {
+    let mut fixture = Fixture::new();
+    let calls = fixture.start_actor();
+    fixture.submit_as(driver(), calls(0), 1..2, 1);
+    fixture.submit(calls(0), 2..3);
+    assert_eq!(fixture.poll(), [0; 0]);
+    fixture.give_inputs(1, Ok(InputPieces::default()));
+    fixture.poll();
+    assert!(matches!(fixture.executed[..], [(_, 0), (_, 1), (_, 2)]));
+}
+
+#[test]
+fn the_calls_behind_a_missing_input_are_dropped_until_the_caller_begins_a_new_round() {
+    let mut fixture = Fixture::new();
+    let calls = fixture.start_actor();
+    fixture.submit_as(driver(), calls(0), 1..2, 1);
+    fixture.submit(calls(0), 2..3);
+    fixture.give_inputs(1, Err(miss()));
+    fixture.poll();
+    fixture.submit(calls(0), 3..4);
+    assert_eq!(fixture.poll(), [0; 0]);
+    assert!(matches!(fixture.results[..], [(1, AttemptResult::InputMissing(_))]) && !fixture.executor.has_tasks());
+    fixture.submit(calls(1), 1..4);
+    assert_eq!(fixture.poll(), [1, 2, 3]);
+}
+
+#[test]
+fn a_draining_node_hands_back_its_queued_tasks_and_any_that_arrive_later() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(2), 0..2);
+    fixture.poll();
+    fixture.executor.begin_drain(&mut fixture.ctx);
+    fixture.submit(needing_cpus(2), 2..3);
+    fixture.poll();
+    assert!(matches!(fixture.results[..], [(1, AttemptResult::NotStarted), (2, AttemptResult::NotStarted)]));
+}
+
+#[test]
+fn the_end_of_a_job_frees_everything_that_it_held() {
+    let mut fixture = Fixture::new();
+    fixture.submit(needing_cpus(1), 0..5);
+    fixture.poll();
+    assert!(fixture.executor.end_job(&mut fixture.ctx, JobId { driver: driver() }));
+    fixture.poll();
+    assert!(!fixture.executor.has_tasks() && fixture.executor.worker_count() == 0);
+    assert_eq!((fixture.executor.available_resources(), fixture.ctx.counters.tasks_failed), (Resources::cpus(2), 0));
+}

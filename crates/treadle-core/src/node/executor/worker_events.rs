@@ -1,0 +1,292 @@
+//! What the executor does when a worker attaches, reports on a task, blocks, freezes, overruns a deadline or exits.
+
+use std::time::Duration;
+
+use super::result_batcher::ResultBatcher;
+use super::result_reporter::Storage;
+use super::tasks::{Inputs, Stage};
+use super::worker_pool::{Release, Worker};
+use super::{Executor, ExecutorEvent};
+use crate::Set;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::reader::Reader;
+use crate::node::reader::describe_miss;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, ReadMiss, RequestId, SavedRecord, Sources};
+use crate::protocol::task::{Kind, Strategy};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, SUSPECT_AFTER};
+
+/// A worker that is working normally.
+impl Executor {
+    /// Does nothing unless `id` is one of this node's workers.
+    pub fn on_worker_attached(&mut self, ctx: &mut Context, id: OwnerId) {
+        let Some(worker) = self.workers.on_attached(ctx.now(), id) else { return };
+        if let Some(job) = self.jobs.definition(worker.job) {
+            ctx.send_to_owner(id, NodeToOwner::DefineJob(job.clone()));
+        }
+        worker.unsent.clone().into_iter().for_each(|attempt_id| self.update_input_recipient(attempt_id));
+        self.scheduler.mark_dirty();
+    }
+
+    /// Takes a worker's report on a task, or on one item of a task that returns a stream.
+    pub fn on_worker_report(&mut self, ctx: &mut Context, peers: &Peers, worker: OwnerId, mut report: AttemptReport) {
+        let attempt_id = report.attempt_id.task();
+        let Some(task) = self.tasks.get(attempt_id).filter(|task| task.stage == Stage::Sent(worker)) else { return };
+        let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
+        let storage =
+            Storage { inline_bytes: task.batch.inline_bytes, second_copy, job: Some(job), charged_job: Some(job) };
+        if report.attempt_id != attempt_id {
+            return self.report_output(ctx, report, storage);
+        }
+        match (&report.result, kind) {
+            (AttemptResult::NotStarted | AttemptResult::NoWorker, _) => return self.requeue(ctx, worker, attempt_id),
+            (AttemptResult::Succeeded(_), _) | (_, Kind::Function) => {}
+            (_, Kind::Actor) => self.retire_actor(ctx, worker, None),
+            (AttemptResult::ActorGone { .. }, Kind::Method) => self.on_exit_actor(ctx, worker),
+            (&AttemptResult::InputMissing(miss), Kind::Method) => {
+                return self.take_back_calls(ctx, worker, attempt_id, miss);
+            }
+            (
+                AttemptResult::Failed { .. }
+                | AttemptResult::Interrupted { .. }
+                | AttemptResult::InputMissingOutOfOrder(_),
+                Kind::Method,
+            ) => {}
+        }
+        self.workers.count_call(ctx, worker, &self.tasks[attempt_id].batch.template);
+        let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
+        ctx.counters.tasks_finished += 1;
+        self.jobs.count_if_failed(ctx, &task, &report.result);
+        // The time at which the task ended means nothing on another machine, so it goes no further than the history.
+        if let (ended_at, Some(took)) = (report.at.take(), report.took) {
+            self.scheduler.note_run_time(&task, took);
+            ended_at.into_iter().for_each(|at| self.jobs.record_run(ctx, &task, worker, &report.result, at, took));
+        }
+        if ResultBatcher::accepts(&task.batch, &report) && !peers.processes().is_attached(attempt_id.record.owner) {
+            self.result_batcher.add(ctx.now(), job, report);
+        } else {
+            self.report_output(ctx, report, storage);
+        }
+    }
+
+    /// The worker could not read an input of the call `unread`, and has dropped the calls that the same caller made
+    /// after it. They all return to the front of the caller's queue, as if this node had found the input missing.
+    fn take_back_calls(&mut self, ctx: &mut Context, worker: OwnerId, unread: AttemptId, miss: ReadMiss) {
+        let caller = unread.record.owner;
+        let sent = self.workers.get(worker).into_iter().flat_map(|worker| self.tasks.in_order_sent(&worker.sent));
+        let calls: Vec<AttemptId> =
+            sent.filter(|call| call.record.owner == caller).skip_while(|&call| call != unread).collect();
+        ctx.send_to_owner(worker, NodeToOwner::ResumeCalls(caller));
+        for attempt_id in calls.into_iter().rev() {
+            let task = &self.tasks[attempt_id];
+            let actor = task.batch.call.expect("an actor's worker is sent only calls").actor;
+            if task.is_cancelled {
+                self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task: attempt_id.record }));
+            } else if self.actors.enqueue_at_front(actor, worker, attempt_id) {
+                self.release_from_worker(ctx, worker, attempt_id, Release::HandedBack);
+                self.tasks.return_to_queue(attempt_id);
+                if attempt_id == unread {
+                    self.tasks.set_inputs(attempt_id, Err(miss));
+                }
+            } else {
+                self.end_task(ctx, attempt_id, AttemptResult::ActorGone { may_have_run: false });
+            }
+        }
+    }
+
+    pub fn on_standby_records(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        records: Result<Vec<SavedRecord>, Failure>,
+    ) {
+        let Some(id) = self.results.on_standby_records(ctx, attempt_id, records) else { return };
+        // These records may have been all that delayed the killing of the worker.
+        let stopped_task =
+            self.workers.get(id).and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
+        if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
+            self.workers.kill(ctx, id);
+        }
+    }
+
+    pub fn reread_inputs(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        worker: OwnerId,
+        id: RequestId,
+        attempt_id: AttemptId,
+    ) {
+        if let Some((list, input_indices)) = self.tasks.get(attempt_id).and_then(|task| task.input_list.clone()) {
+            self.events.push_back(ExecutorEvent::RereadNeeded {
+                worker,
+                id,
+                sources: list.sources.clone(),
+                input_indices,
+            });
+        } else {
+            let miss = describe_miss(ctx, peers, &Sources::default(), attempt_id.record.object(0), Duration::ZERO);
+            ctx.send_to_owner(worker, NodeToOwner::ReadResult { id, result: Err(miss) });
+        }
+    }
+
+    /// Other tasks may use a worker's CPUs while its task waits in `get` or `wait`. An actor keeps its CPUs.
+    pub fn on_worker_blocked(&mut self, ctx: &mut Context, id: OwnerId, is_blocked: bool) {
+        let Some(worker) = self.workers.set_blocked(id, is_blocked) else { return };
+        if let Some(&attempt_id) = worker.sent.iter().next().filter(|_| is_blocked) {
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::TaskBlocked(attempt_id));
+        }
+        self.scheduler.set_cpus_lent(id, !worker.is_active());
+    }
+
+    pub fn on_exit_actor(&mut self, ctx: &mut Context, worker: OwnerId) {
+        self.retire_actor(ctx, worker, Some("it called exit_actor"));
+    }
+}
+
+/// A worker that is stuck, must be stopped, or has died.
+impl Executor {
+    /// Acts on a change in the health of a process. It does nothing unless `id` is one of this node's workers.
+    ///
+    /// A frozen worker is not killed, because it may own objects or be an actor, and it may thaw. It gets no more
+    /// tasks, and lends out its CPUs. A frozen actor keeps its slot and its calls, and its owner is told when the actor
+    /// is given up on and when it answers again.
+    pub fn on_worker_health(&mut self, ctx: &mut Context, id: OwnerId, health: Health) {
+        let Some(worker) = self.workers.get(id) else { return };
+        if let Some(actor) = worker.actor {
+            return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
+        }
+        let is_frozen = health != Health::Healthy;
+        let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
+        if is_frozen {
+            self.move_tasks_off_frozen_worker(ctx, id, health == Health::GivenUp);
+        }
+        self.scheduler.set_cpus_lent(id, !is_active);
+        self.scheduler.mark_dirty();
+    }
+
+    /// The tasks that the worker has not been sent return to the queue. It may have started the others, so those stay
+    /// with it and their owners are told. Only an owner knows whether a task may run twice.
+    fn move_tasks_off_frozen_worker(&mut self, ctx: &mut Context, id: OwnerId, is_given_up: bool) {
+        let worker = self.workers.get(id).expect("a frozen worker has not exited");
+        let (unsent, sent) = (worker.unsent.clone(), Vec::from_iter(worker.sent.iter().copied()));
+        unsent.into_iter().for_each(|attempt_id| self.requeue(ctx, id, attempt_id));
+        // A second attempt may need the resources that the first holds. A frozen process keeps its GPUs' memory,
+        // though.
+        let may_run_twice = sent.iter().all(|&attempt_id| self.tasks[attempt_id].batch.template.retries > 0);
+        if self.scheduler.gpus_of(id).is_some_and(|gpus| is_given_up || (may_run_twice && gpus.is_empty())) {
+            self.scheduler.release_slot(id);
+        }
+        // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
+        for attempt_id in sent.into_iter().chain(self.results.tasks_awaiting_records_from(id)).collect::<Set<_>>() {
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::WorkerFrozen { attempt_id, is_given_up });
+        }
+    }
+
+    /// Retires the workers that have been idle for long, and hands back the tasks whose workers are failing to start.
+    pub fn review_workers(&mut self, ctx: &mut Context, reader: &Reader) {
+        self.workers.retire_long_idle(ctx);
+        if !self.workers.are_starts_stalled(ctx.now()) {
+            return;
+        }
+        // A task whose inputs are still coming stays, so that a miss is reported as a miss. A bulk read that has paused
+        // for want of a worker will never end, though.
+        let may_move = |&attempt_id: &AttemptId| {
+            let task = &self.tasks[attempt_id];
+            !matches!(task.batch.template.strategy, Strategy::OnNode { soft: false, .. })
+                && (!matches!(task.inputs, Inputs::Coming) || reader.are_inputs_paused(ctx, attempt_id))
+                && ctx.now() - task.arrived_at >= DISK_UNUSABLE_AFTER
+        };
+        let starting = self.workers.iter().filter(|(_, worker)| !worker.is_attached);
+        for attempt_id in
+            starting.flat_map(|(_, worker)| worker.unsent.iter().copied()).filter(may_move).collect::<Vec<_>>()
+        {
+            self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
+        }
+    }
+
+    pub fn next_worker_deadline(&self) -> Option<Time> {
+        self.workers.next_deadline()
+    }
+
+    /// A worker's deadline is its task's timeout, the time that its actor was given to exit, or the end of a delayed
+    /// kill.
+    pub fn kill_overdue_workers(&mut self, ctx: &mut Context) {
+        while let Some((id, worker)) = self.workers.next_overdue(ctx.now()) {
+            let timeout = |&attempt_id: &AttemptId| Some((attempt_id, self.tasks[attempt_id].batch.template.timeout?));
+            match worker.sent.iter().find_map(timeout) {
+                Some((attempt_id, timeout)) => {
+                    self.kill_worker_to_stop(ctx, id, attempt_id, Failure::TimedOut(timeout))
+                }
+                None => self.workers.kill(ctx, id),
+            }
+        }
+    }
+
+    /// Kills a worker in order to stop one task, which then ends with `failure`. If an earlier task's result still
+    /// waits for the worker to supply its records, the worker is first given a moment to do so, because that task would
+    /// otherwise fail through no fault of its own.
+    pub(super) fn kill_worker_to_stop(&mut self, ctx: &mut Context, id: OwnerId, task: AttemptId, failure: Failure) {
+        let owes_records = self.results.tasks_awaiting_records_from(id).any(|other| other != task);
+        if self.workers.mark_killed_to_stop(id, task, failure) && owes_records {
+            self.workers.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
+        } else {
+            self.workers.kill(ctx, id);
+        }
+    }
+
+    /// Does nothing unless `id` is one of this node's workers.
+    pub fn on_worker_exited(&mut self, ctx: &mut Context, id: OwnerId, reason: &str) {
+        let Some(worker) = self.workers.remove(id) else { return };
+        self.scheduler.release_slot(id);
+        let crash =
+            AttemptResult::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
+        let lost_result =
+            if worker.actor.is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
+        self.results.on_worker_exited(ctx, id, &lost_result);
+        self.end_sent_tasks(ctx, id, &worker, &crash);
+        for &attempt_id in &worker.unsent {
+            // A worker that never attached could not be started, and another worker would most likely fail in the same
+            // way.
+            if worker.is_attached && self.jobs.contains(worker.job) {
+                self.requeue(ctx, id, attempt_id);
+            } else {
+                self.end_task(ctx, attempt_id, crash.clone());
+            }
+        }
+        if let Some(actor) = worker.actor
+            && let Some(epoch) = self.hand_back_calls_to(ctx, actor, id)
+        {
+            let reason = format!("its process ended: {reason}");
+            ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: true });
+        }
+    }
+
+    /// Only a task that is known to have been running loses a retry for its worker's crash. The others are queued
+    /// again, and each then runs alone so that it can be blamed or cleared.
+    fn end_sent_tasks(&mut self, ctx: &mut Context, id: OwnerId, worker: &Worker, crash: &AttemptResult) {
+        let sent = self.tasks.in_order_sent(&worker.sent);
+        // A worker reports brief tasks together, so several of those may have run unreported. Otherwise only the first
+        // has.
+        let is_culprit_unknown =
+            sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
+        let culprit = sent.first().copied().filter(|_| !is_culprit_unknown && worker.killed_to_stop.is_none());
+        for attempt_id in sent {
+            let result = match &worker.killed_to_stop {
+                Some((stopped, failure)) if *stopped == attempt_id => AttemptResult::failed(failure.clone()),
+                _ if self.tasks[attempt_id].batch.call.is_some() => AttemptResult::ActorGone { may_have_run: true },
+                _ if culprit != Some(attempt_id) && self.jobs.contains(worker.job) => {
+                    self.tasks.require_to_run_alone(attempt_id);
+                    self.requeue(ctx, id, attempt_id);
+                    continue;
+                }
+                _ => crash.clone(),
+            };
+            self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..AttemptReport::new(attempt_id, result) });
+        }
+    }
+}

@@ -1,0 +1,438 @@
+//! The worker processes: which tasks each holds, and starting, retiring and killing them.
+//!
+//! The other parts of the executor read a [`Worker`] freely, but only the [`WorkerPool`] changes one. The pool knows
+//! nothing of slots, which belong to the scheduler.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::idle_workers::IdleWorkers;
+use super::tasks::{Stage, TaskTable};
+use crate::node::context::Context;
+use crate::node::event::Effect;
+use crate::protocol::failure::Failure;
+use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
+use crate::protocol::message::{NodeToOwner, RetirePolicy};
+use crate::protocol::task::{Function, Kind, Template};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER};
+use crate::protocol::wire::Blob;
+use crate::{Map, Set};
+
+const MOST_WORKERS: usize = 8192;
+/// This many workers may be starting at once, in addition to one for each CPU.
+const EXTRA_STARTS: usize = 8;
+/// A worker is told to forget its functions when it has this many of them, or this many bytes of them.
+const MOST_FUNCTIONS: usize = 1024;
+const MOST_FUNCTION_BYTES: usize = 256 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct WorkerPool {
+    workers: Map<OwnerId, Worker>,
+    /// The workers that have no work and are neither retiring nor frozen.
+    idle: IdleWorkers,
+    /// How many workers have ever been started. It is also the number of the latest worker.
+    started: u32,
+    /// How many workers have not attached yet.
+    starting: usize,
+    /// When a worker last attached, or was started while no other worker was starting.
+    start_progress_at: Time,
+    /// The workers whose unsent tasks may have become ready to send.
+    dirty: Vec<OwnerId>,
+    /// The workers that are running a short task, and have not been sent the next task.
+    on_last_task: Set<OwnerId>,
+    /// When each worker that has a deadline is to be killed, soonest first.
+    deadlines: BTreeSet<(Time, OwnerId)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Worker {
+    pub job: JobId,
+    pub is_attached: bool,
+    /// The tasks that are assigned to the worker, and wait to be sent.
+    pub unsent: Vec<AttemptId>,
+    pub sent: Set<AttemptId>,
+    /// Once a worker has been sent a constructor, it serves only that actor until it exits.
+    pub actor: Option<RecordId>,
+    /// The worker has been told to exit or is being killed, so it gets no more tasks.
+    pub is_retiring: bool,
+    /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
+    pub killed_to_stop: Option<(AttemptId, Failure)>,
+    pub idle_since: Time,
+    /// The worker's task is waiting in `get` or `wait`.
+    is_blocked: bool,
+    /// The worker has stopped answering, so it gets no tasks.
+    is_frozen: bool,
+    deadline: Option<Time>,
+    /// The functions that the worker has been sent, and their total size.
+    functions: Set<FunctionId>,
+    function_bytes: usize,
+    /// How often the worker has run each function that has a `max_calls`.
+    calls: Map<FunctionId, u32>,
+}
+
+/// Says why a task is leaving a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Release {
+    Ended,
+    HandedBack,
+}
+
+impl Worker {
+    fn new(job: JobId, now: Time) -> Self {
+        Self {
+            job,
+            is_attached: false,
+            unsent: Vec::new(),
+            sent: Set::default(),
+            actor: None,
+            is_retiring: false,
+            killed_to_stop: None,
+            idle_since: now,
+            is_blocked: false,
+            is_frozen: false,
+            deadline: None,
+            functions: Set::default(),
+            function_bytes: 0,
+            calls: Map::default(),
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty()
+    }
+
+    /// Returns whether the worker can be using its CPUs, because it is neither blocked nor frozen.
+    pub fn is_active(&self) -> bool {
+        !self.is_blocked && !self.is_frozen
+    }
+
+    fn is_available(&self) -> bool {
+        !self.has_work() && !self.is_retiring && !self.is_frozen
+    }
+}
+
+/// Starting workers and giving them tasks.
+impl WorkerPool {
+    pub fn count(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn get(&self, id: OwnerId) -> Option<&Worker> {
+        self.workers.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (OwnerId, &Worker)> {
+        self.workers.iter().map(|(&id, worker)| (id, worker))
+    }
+
+    fn known(&mut self, id: OwnerId) -> &mut Worker {
+        self.workers.get_mut(&id).expect("the caller knows that the worker has not exited")
+    }
+
+    pub fn add_job(&mut self, job: JobId) {
+        self.idle.add_job(job);
+    }
+
+    /// An actor always gets a new process. A process that has run tasks may own objects, which would die with the
+    /// actor.
+    pub fn has_idle(&self, job: JobId, template: &Template) -> bool {
+        template.kind == Kind::Function && self.idle.has_any(job)
+    }
+
+    pub fn take_idle(&mut self, job: JobId, template: &Template) -> Option<OwnerId> {
+        if template.kind == Kind::Function { self.idle.pop(job) } else { None }
+    }
+
+    pub fn may_start(&self, ctx: &Context) -> bool {
+        self.starting < ctx.cpus() + EXTRA_STARTS && self.count() < MOST_WORKERS
+    }
+
+    pub fn start(&mut self, ctx: &mut Context, job: JobId, preload: Blob) -> OwnerId {
+        // A surplus worker is kept for a moment in case its job needs it again, but not while another job needs a new
+        // one.
+        let mut surplus = self.idle.surplus(ctx.cpus());
+        surplus.retain(|(id, _)| self.workers[id].job != job);
+        self.retire_if_idle_for(ctx, surplus, Duration::ZERO, RetirePolicy::WhenUnneeded);
+        if self.starting == 0 {
+            self.start_progress_at = ctx.now();
+        }
+        self.started += 1;
+        self.starting += 1;
+        ctx.counters.workers_started += 1;
+        let id = OwnerId::worker(ctx.me(), self.started);
+        self.workers.insert(id, Worker::new(job, ctx.now()));
+        ctx.emit(Effect::StartWorker { worker: id, preload });
+        id
+    }
+
+    /// Returns the worker, unless `id` is some other process.
+    pub fn on_attached(&mut self, now: Time, id: OwnerId) -> Option<&Worker> {
+        let worker = self.workers.get_mut(&id)?;
+        worker.is_attached = true;
+        self.starting -= 1;
+        self.start_progress_at = now;
+        self.dirty.push(id);
+        Some(worker)
+    }
+
+    /// Returns whether workers are starting but none has attached for a long time. A worker must read files in the
+    /// node's folder before it can attach, so the usual cause is a stalled disk.
+    pub fn are_starts_stalled(&self, now: Time) -> bool {
+        self.starting > 0 && now - self.start_progress_at >= DISK_UNUSABLE_AFTER
+    }
+
+    pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>) {
+        let worker = self.known(id);
+        (worker.unsent, worker.is_blocked) = (attempt_ids, false);
+        self.mark_dirty(id);
+    }
+
+    pub fn mark_dirty(&mut self, id: OwnerId) {
+        self.dirty.push(id);
+    }
+
+    pub fn has_dirty(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    /// Returns a worker whose unsent tasks can all be sent now, together with those tasks. The caller must send them.
+    pub fn next_ready(&mut self, tasks: &TaskTable) -> Option<(OwnerId, Vec<AttemptId>)> {
+        while let Some(id) = self.dirty.pop() {
+            if let Some(worker) = self.workers.get_mut(&id)
+                && is_ready(worker, &self.idle, tasks)
+            {
+                return Some((id, mem::take(&mut worker.unsent)));
+            }
+        }
+        None
+    }
+
+    /// Sends a function to a worker that does not have it yet.
+    pub fn define_function(&mut self, ctx: &mut Context, id: OwnerId, function: &Arc<Function>) {
+        let worker = self.known(id);
+        if worker.functions.contains(&function.id) {
+            return;
+        }
+        if worker.functions.len() >= MOST_FUNCTIONS || worker.function_bytes >= MOST_FUNCTION_BYTES {
+            (worker.functions, worker.function_bytes) = Default::default();
+            ctx.send_to_owner(id, NodeToOwner::ForgetFunctions);
+        }
+        worker.functions.insert(function.id);
+        worker.function_bytes += function.code.len();
+        ctx.send_to_owner(id, NodeToOwner::DefineFunction(function.clone()));
+    }
+
+    pub fn set_actor(&mut self, id: OwnerId, actor: RecordId) {
+        self.known(id).actor = Some(actor);
+    }
+
+    pub fn note_sent(&mut self, id: OwnerId, attempt_ids: &[AttemptId], tasks: &TaskTable) {
+        let worker = self.known(id);
+        worker.sent.extend(attempt_ids);
+        let is_on_last_task =
+            worker.sent.len() == 1 && attempt_ids.first().is_some_and(|&only| tasks[only].may_share_a_worker());
+        self.set_on_last_task(id, is_on_last_task);
+    }
+
+    fn set_on_last_task(&mut self, id: OwnerId, is_on_last_task: bool) {
+        _ = if is_on_last_task { self.on_last_task.insert(id) } else { self.on_last_task.remove(&id) };
+    }
+
+    pub fn on_their_last_task(&self) -> impl Iterator<Item = OwnerId> {
+        self.on_last_task.iter().copied()
+    }
+
+    /// Takes a task away from a worker, and returns whether that has left the worker with no work.
+    pub fn release_task(&mut self, now: Time, id: OwnerId, attempt_id: AttemptId, release: Release) -> bool {
+        let Some(worker) = self.workers.get_mut(&id) else { return false };
+        if !worker.sent.remove(&attempt_id) {
+            worker.unsent.retain(|&unsent| unsent != attempt_id);
+            self.dirty.push(id);
+        }
+        // A worker that hands a task back is busy with a long task, and would hand back the next task as well.
+        let is_on_last_task = worker.sent.len() == 1 && worker.actor.is_none() && release == Release::Ended;
+        let has_no_work = !worker.has_work();
+        if has_no_work {
+            worker.idle_since = now;
+            if worker.is_available() {
+                self.idle.push(now, worker.job, id);
+            }
+            self.set_deadline(id, None);
+        }
+        self.set_on_last_task(id, is_on_last_task);
+        has_no_work
+    }
+
+    /// Retires the worker if it has now run this function as often as one worker may.
+    pub fn count_call(&mut self, ctx: &mut Context, id: OwnerId, template: &Template) {
+        if template.max_calls > 0 {
+            let calls = self.known(id).calls.entry(template.function).or_default();
+            *calls += 1;
+            if *calls >= template.max_calls {
+                self.retire(ctx, id, RetirePolicy::WhenItsTasksEnd);
+            }
+        }
+    }
+
+    /// Returns the worker, unless it is an actor or `id` is some other process. An actor never counts as blocked.
+    pub fn set_blocked(&mut self, id: OwnerId, is_blocked: bool) -> Option<&Worker> {
+        let worker = self.workers.get_mut(&id).filter(|worker| worker.actor.is_none())?;
+        worker.is_blocked = is_blocked;
+        Some(worker)
+    }
+
+    pub fn set_frozen(&mut self, now: Time, id: OwnerId, is_frozen: bool) -> &Worker {
+        if is_frozen {
+            self.on_last_task.remove(&id);
+        }
+        let worker = self.workers.get_mut(&id).expect("the caller knows that the worker has not exited");
+        worker.is_frozen = is_frozen;
+        self.idle.remove(worker.job, id);
+        if worker.is_available() {
+            worker.idle_since = now;
+            self.idle.push(now, worker.job, id);
+        }
+        worker
+    }
+}
+
+/// Ending workers.
+impl WorkerPool {
+    fn stop_using(&mut self, id: OwnerId) {
+        if let Some(worker) = self.workers.get_mut(&id) {
+            worker.is_retiring = true;
+            self.idle.remove(worker.job, id);
+        }
+    }
+
+    /// Asks a worker to exit when `policy` allows.
+    pub fn retire(&mut self, ctx: &mut Context, id: OwnerId, policy: RetirePolicy) {
+        self.stop_using(id);
+        ctx.send_to_owner(id, NodeToOwner::Retire(policy));
+    }
+
+    pub fn retire_all_idle(&mut self, ctx: &mut Context, policy: RetirePolicy) {
+        self.retire_if_idle_for(ctx, self.idle.all(), Duration::ZERO, policy);
+    }
+
+    pub fn retire_long_idle(&mut self, ctx: &mut Context) {
+        self.retire_if_idle_for(ctx, self.idle.all(), KEEP_IDLE_WORKER, RetirePolicy::WhenUnneeded);
+        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), KEEP_SURPLUS_WORKER, RetirePolicy::WhenUnneeded);
+    }
+
+    fn retire_if_idle_for(
+        &mut self,
+        ctx: &mut Context,
+        idle: Vec<(OwnerId, Time)>,
+        least: Duration,
+        policy: RetirePolicy,
+    ) {
+        for (id, idle_since) in idle {
+            if self.workers[&id].is_attached && ctx.now() - idle_since >= least {
+                self.retire(ctx, id, policy);
+            }
+        }
+    }
+
+    /// Call this when the node begins to drain. Workers that retired earlier may have stayed only to serve their
+    /// objects.
+    pub fn hurry_retiring_workers(&self, ctx: &mut Context) {
+        for (id, _) in self.iter().filter(|(_, worker)| worker.is_retiring && worker.is_attached) {
+            ctx.send_to_owner(id, NodeToOwner::Retire(RetirePolicy::BeforeItsNodeLeaves));
+        }
+    }
+
+    pub fn kill(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.stop_using(id);
+        ctx.emit(Effect::KillWorker(id));
+    }
+
+    /// Records why a worker is about to be killed, and returns whether this is the first such reason.
+    pub fn mark_killed_to_stop(&mut self, id: OwnerId, task: AttemptId, failure: Failure) -> bool {
+        self.stop_using(id);
+        let reason = &mut self.known(id).killed_to_stop;
+        let is_first = reason.is_none();
+        reason.get_or_insert((task, failure));
+        is_first
+    }
+
+    pub fn end_job(&mut self, ctx: &mut Context, job: JobId) {
+        self.idle.remove_job(job);
+        let of_the_job: Vec<OwnerId> = self.iter().filter(|(_, worker)| worker.job == job).map(|(id, _)| id).collect();
+        of_the_job.into_iter().for_each(|id| self.kill(ctx, id));
+    }
+
+    pub fn set_deadline(&mut self, id: OwnerId, deadline: Option<Time>) {
+        let Some(worker) = self.workers.get_mut(&id) else { return };
+        if let Some(old) = mem::replace(&mut worker.deadline, deadline) {
+            self.deadlines.remove(&(old, id));
+        }
+        self.deadlines.extend(deadline.map(|at| (at, id)));
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.deadlines.first().map(|&(at, _)| at)
+    }
+
+    /// Returns a worker whose deadline has passed, and clears that deadline.
+    pub fn next_overdue(&mut self, now: Time) -> Option<(OwnerId, &Worker)> {
+        let &(_, id) = self.deadlines.first().filter(|(at, _)| *at <= now)?;
+        self.set_deadline(id, None);
+        Some((id, &self.workers[&id]))
+    }
+
+    /// Forgets a worker that has exited. The caller must deal with the tasks that the worker held.
+    pub fn remove(&mut self, id: OwnerId) -> Option<Worker> {
+        self.stop_using(id);
+        self.set_deadline(id, None);
+        self.on_last_task.remove(&id);
+        self.workers.remove(&id).inspect(|worker| self.starting -= usize::from(!worker.is_attached))
+    }
+
+    pub fn check_invariants(&self, tasks: &TaskTable) {
+        let (mut held, mut starting, mut deadlines) = (0, 0, BTreeSet::new());
+        for (id, worker) in self.iter() {
+            let unsent = worker.unsent.iter().map(|attempt_id| (attempt_id, Stage::Assigned(id)));
+            for (&attempt_id, stage) in unsent.chain(worker.sent.iter().map(|attempt_id| (attempt_id, Stage::Sent(id))))
+            {
+                assert_eq!(
+                    tasks.get(attempt_id).map(|task| task.stage),
+                    Some(stage),
+                    "a worker holds a task that is elsewhere"
+                );
+                held += 1;
+            }
+            let is_forgotten = is_ready(worker, &self.idle, tasks) && !self.dirty.contains(&id);
+            assert!(!is_forgotten, "a worker would never be sent its tasks: {id:?}");
+            starting += usize::from(!worker.is_attached);
+            deadlines.extend(worker.deadline.map(|at| (at, id)));
+        }
+        assert_eq!(
+            held,
+            tasks.iter().filter(|(_, task)| task.worker().is_some()).count(),
+            "a task's worker does not hold it"
+        );
+        assert_eq!(
+            (self.starting, &self.deadlines),
+            (starting, &deadlines),
+            "the pool's summaries do not match its workers"
+        );
+        let mut listed: Vec<OwnerId> = self.idle.all().into_iter().map(|(id, _)| id).collect();
+        let mut available: Vec<OwnerId> =
+            self.iter().filter(|(_, worker)| worker.is_available()).map(|(id, _)| id).collect();
+        listed.sort_unstable();
+        available.sort_unstable();
+        assert_eq!(listed, available, "the idle workers are not those that could take a task");
+    }
+}
+
+/// A worker whose job ended while the worker was starting has not been told of that job, and is about to be killed.
+fn is_ready(worker: &Worker, idle: &IdleWorkers, tasks: &TaskTable) -> bool {
+    worker.is_attached
+        && !worker.unsent.is_empty()
+        && idle.has_job(worker.job)
+        && worker.unsent.iter().all(|&attempt_id| tasks[attempt_id].has_inputs())
+}

@@ -1,0 +1,157 @@
+//! Caches fetched pieces that other readers on this node may want too. Objects never change, so an entry is never stale
+//! and no owner needs to know of it. An entry is evicted when it has not been used for a while.
+//!
+//! As in the 2Q algorithm, a scan does not fill the cache. The pieces of a scan are kept on probation, under a small
+//! limit, unless they are asked for a second time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::gather::GatherIndex;
+use crate::Map;
+use crate::protocol::ids::ObjectId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::TICK;
+
+pub(super) const KEEP_CACHED_FOR: Duration = Duration::from_secs(5);
+const PROBATION_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CacheAdmission {
+    AtOnce,
+    OnProbation,
+}
+
+#[derive(Debug)]
+pub(super) struct Cache {
+    capacity: u64,
+    bytes: u64,
+    /// Each piece, with the time of its last use.
+    pieces: Map<ObjectId, (Bytes, Time)>,
+    /// The latest pieces that came on probation, oldest first, each with its size.
+    probation: VecDeque<(ObjectId, u64)>,
+    probation_bytes: u64,
+    /// When each piece of a scan came, for as long as the piece has been asked for only once. The piece may have been
+    /// evicted since.
+    asked_once: Map<ObjectId, Time>,
+    /// The pieces that are being pulled, and the gathers that wait for each.
+    awaited: Map<ObjectId, Vec<GatherIndex>>,
+}
+
+impl Cache {
+    pub fn new(capacity: u64) -> Self {
+        let (pieces, probation, asked_once, awaited) = Default::default();
+        Self { capacity, bytes: 0, pieces, probation, probation_bytes: 0, asked_once, awaited }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&mut self, now: Time, object: ObjectId) -> Option<Bytes> {
+        let (piece, used_at) = self.pieces.get_mut(&object)?;
+        *used_at = now;
+        self.asked_once.remove(&object);
+        Some(piece.clone())
+    }
+
+    /// Adds a waiter to a piece that is being pulled. Returns false, and does nothing, if the piece is not being
+    /// pulled.
+    pub fn join(&mut self, object: ObjectId, target: GatherIndex) -> bool {
+        self.awaited.get_mut(&object).map(|targets| targets.push(target)).is_some()
+    }
+
+    pub fn expect(&mut self, object: ObjectId, target: GatherIndex) {
+        self.awaited.insert(object, vec![target]);
+    }
+
+    /// Ends the pull of a piece, and returns the gathers that were waiting for it. The last piece to come in may
+    /// overfill the cache, so that a single object of any size can be shared.
+    pub fn arrived(
+        &mut self,
+        now: Time,
+        object: ObjectId,
+        piece: Option<&Bytes>,
+        admission: CacheAdmission,
+    ) -> Vec<GatherIndex> {
+        let waiting = self.awaited.remove(&object).unwrap_or_default();
+        let Some(piece) = piece.filter(|_| self.bytes < self.capacity) else { return waiting };
+        self.remove(object);
+        self.bytes += piece.len() as u64;
+        self.pieces.insert(object, (piece.clone(), now));
+        let was_asked_before = self.asked_once.remove(&object).is_some() || waiting.len() > 1;
+        if admission == CacheAdmission::OnProbation && !was_asked_before {
+            self.put_on_probation(now, object, piece.len() as u64);
+        }
+        waiting
+    }
+
+    fn put_on_probation(&mut self, now: Time, object: ObjectId, bytes: u64) {
+        self.asked_once.insert(object, now);
+        self.probation.push_back((object, bytes));
+        self.probation_bytes += bytes;
+        let limit = PROBATION_BYTES.min(self.capacity / 2);
+        while let Some((oldest, bytes)) = self.probation.pop_front_if(|_| self.probation_bytes > limit) {
+            self.probation_bytes -= bytes;
+            if self.asked_once.contains_key(&oldest) {
+                self.remove(oldest);
+            }
+        }
+    }
+
+    pub fn remove(&mut self, object: ObjectId) {
+        self.bytes -= self.pieces.remove(&object).map_or(0, |(piece, _)| piece.len() as u64);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        // A full cache keeps only what is in use, to let new pieces in.
+        self.evict_unused(now, if self.bytes < self.capacity { KEEP_CACHED_FOR } else { TICK });
+    }
+
+    pub fn evict_unused(&mut self, now: Time, unused_for: Duration) {
+        self.pieces.retain(|_, (_, used_at)| now - *used_at < unused_for);
+        self.bytes = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
+        self.pieces.shrink_to(2 * self.pieces.len());
+        if self.pieces.is_empty() {
+            (self.probation, self.probation_bytes) = Default::default();
+        }
+        self.asked_once.retain(|_, came_at| now - *came_at < KEEP_CACHED_FOR);
+        self.asked_once.shrink_to(2 * self.asked_once.len());
+    }
+
+    pub fn waiting_targets(&self) -> impl Iterator<Item = GatherIndex> {
+        self.awaited.values().flatten().copied()
+    }
+
+    /// `being_pulled` lists the piece of each shared pull that is under way.
+    pub fn check_invariants(&self, being_pulled: impl Iterator<Item = ObjectId>) {
+        let bytes: u64 = self.pieces.values().map(|(piece, _)| piece.len() as u64).sum();
+        assert_eq!(self.bytes, bytes, "the cache has miscounted its bytes");
+        let being_pulled: Vec<ObjectId> = being_pulled.collect();
+        let is_one_each =
+            being_pulled.len() == self.awaited.len() && being_pulled.iter().all(|it| self.awaited.contains_key(it));
+        assert!(is_one_each, "an awaited piece does not have exactly one shared pull");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::reader::request::tests::request;
+
+    #[test]
+    fn a_scan_leaves_little_in_the_cache_unless_it_is_repeated() {
+        let (mut cache, piece) = (Cache::new(1 << 30), Bytes::from(vec![0; 1 << 20]));
+        let mut scan = || {
+            for object in (0..100).map(|serial| request(serial, 0).object()) {
+                if cache.get(Time(0), object).is_none() {
+                    cache.arrived(Time(0), object, Some(&piece), CacheAdmission::OnProbation);
+                }
+            }
+            cache.bytes()
+        };
+        assert_eq!([scan(), scan()], [PROBATION_BYTES, 100 << 20]);
+    }
+}

@@ -1,0 +1,323 @@
+//! Collects the list of pieces that one read wants, and delivers them.
+//!
+//! A short list is delivered whole. A bulk read is streamed instead: its pieces go on to the reading process as they
+//! come, and the read pauses while that process is behind. The node therefore never holds a second copy of a bulk read.
+//! A gather fails as soon as one of its pieces has run out of sources.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::Map;
+use crate::node::cluster::{LocalHealth, Peers};
+use crate::node::context::Context;
+use crate::node::credit::{Consumer, Grant};
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId};
+use crate::protocol::message::{
+    FetchStatus, InputPieces, NodeToNode, NodeToOwner, ReadMiss, RequestId, Sources, StreamId,
+};
+use crate::protocol::time::Time;
+use crate::protocol::wire::Blobs;
+
+/// A read that must load or fetch more than this is a bulk read.
+pub(crate) const BULK_FROM_BYTES: u64 = 16 << 20;
+/// A bulk read streams its pieces whenever it has this much.
+const STREAM_FROM_BYTES: u64 = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) enum ReaderEvent {
+    /// Some of the attempt's inputs have been sent ahead to this worker, and the node no longer has them.
+    InputsStreamed(AttemptId, OwnerId),
+    /// The attempt's inputs are complete, or one of them could not be read. Pieces that were streamed are empty.
+    InputsGathered(AttemptId, Result<InputPieces, ReadMiss>),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Gathers {
+    open: Map<Purpose, Gather>,
+    last_serial: u32,
+    /// The credit of proxy fetches that have been answered since the last `take_spent_grants`.
+    spent_grants: Vec<Grant>,
+    /// A gather has got a recipient or has been abandoned since the puller last looked at which gathers are paused.
+    may_have_resumed: bool,
+    events: VecDeque<ReaderEvent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    Task(AttemptId),
+    /// A local process's `Read` or `Reread`.
+    Get(OwnerId, RequestId),
+    /// Another node's fetch that the store cannot answer. A piece that cannot be found is left empty.
+    Serve(NodeId, RequestId),
+}
+
+/// Describes a read for a local task or process.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Read {
+    pub purpose: Purpose,
+    pub recipient: Option<OwnerId>,
+    pub prefetch_bytes: u64,
+    pub verify: bool,
+}
+
+#[derive(Debug, Default)]
+struct Gather {
+    /// Distinguishes this gather from an earlier gather for the same attempt.
+    serial: u32,
+    sources: Arc<Sources>,
+    /// A piece is empty until it comes, and is empty again once it has been streamed.
+    pieces: Vec<Bytes>,
+    /// How many pieces have not come yet. It is never zero.
+    missing: usize,
+    is_bulk: bool,
+    /// The process to which pieces may be streamed.
+    recipient: Option<OwnerId>,
+    /// While there is no recipient, the gather pauses when this many bytes are unsent.
+    most_unsent_bytes: u64,
+    /// The positions of the pieces that have come and have not been streamed, and their total size.
+    unsent: Vec<u32>,
+    unsent_bytes: u64,
+    /// When another node's fetch is answered with whatever has come.
+    deadline: Option<Time>,
+    /// The credit that a proxy fetch holds.
+    grant: Option<Grant>,
+}
+
+/// Names one position in one gather.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct GatherIndex {
+    purpose: Purpose,
+    serial: u32,
+    position: u32,
+}
+
+impl GatherIndex {
+    #[cfg(test)]
+    pub fn first_of(purpose: Purpose) -> Self {
+        Self { purpose, serial: 0, position: 0 }
+    }
+
+    pub fn at(self, position: usize) -> Self {
+        Self { position: position as u32, ..self }
+    }
+
+    pub fn purpose(self) -> Purpose {
+        self.purpose
+    }
+}
+
+impl Gathers {
+    pub fn next_event(&mut self) -> Option<ReaderEvent> {
+        self.events.pop_front()
+    }
+
+    /// Opens a gather in which `missing` of the `pieces` are still empty. Returns the index of its first position.
+    pub fn open(
+        &mut self,
+        read: Read,
+        sources: Arc<Sources>,
+        pieces: Vec<Bytes>,
+        missing: usize,
+        is_bulk: bool,
+    ) -> GatherIndex {
+        let (recipient, most_unsent_bytes) =
+            (read.recipient, if is_bulk { read.prefetch_bytes } else { BULK_FROM_BYTES });
+        self.insert(
+            read.purpose,
+            Gather { sources, pieces, missing, is_bulk, recipient, most_unsent_bytes, ..Gather::default() },
+        )
+    }
+
+    /// Opens a gather of `count` pieces that answers another node's fetch. Returns the index of its first position.
+    pub fn open_for_node(
+        &mut self,
+        (node, id): (NodeId, RequestId),
+        count: usize,
+        deadline: Option<Time>,
+        grant: Option<Grant>,
+    ) -> GatherIndex {
+        let (pieces, most_unsent_bytes) = (vec![Bytes::new(); count], u64::MAX);
+        self.insert(
+            Purpose::Serve(node, id),
+            Gather { pieces, missing: count, most_unsent_bytes, deadline, grant, ..Gather::default() },
+        )
+    }
+
+    fn insert(&mut self, purpose: Purpose, gather: Gather) -> GatherIndex {
+        self.last_serial = self.last_serial.wrapping_add(1);
+        self.open.insert(purpose, Gather { serial: self.last_serial, ..gather });
+        GatherIndex { purpose, serial: self.last_serial, position: 0 }
+    }
+
+    pub fn abandon(&mut self, attempt_id: AttemptId) {
+        self.may_have_resumed |= self.open.remove(&Purpose::Task(attempt_id)).is_some();
+    }
+
+    pub fn set_recipient(&mut self, attempt_id: AttemptId, worker: Option<OwnerId>) {
+        self.open.entry(Purpose::Task(attempt_id)).and_modify(|gather| gather.recipient = worker);
+        self.may_have_resumed = true;
+    }
+
+    pub fn may_have_resumed(&self) -> bool {
+        self.may_have_resumed
+    }
+
+    pub fn note_pulls_sent(&mut self) {
+        self.may_have_resumed = false;
+    }
+
+    /// Returns whether the gather that `index` belongs to is still open.
+    pub fn awaits(&self, index: GatherIndex) -> bool {
+        self.open.get(&index.purpose).is_some_and(|gather| gather.serial == index.serial)
+    }
+
+    /// Returns whether a gather should ask for nothing more just now, because it cannot pass on what it has.
+    pub fn is_paused(&self, ctx: &Context, purpose: Purpose) -> bool {
+        self.open.get(&purpose).is_some_and(|gather| match gather.recipient {
+            Some(process) => !ctx.transport.has_credit(process.into()),
+            None => gather.unsent_bytes >= gather.most_unsent_bytes,
+        })
+    }
+
+    /// Returns whose share of the disk's byte credit pays for loading a gather's pieces.
+    pub fn consumer(&self, purpose: Purpose) -> Consumer {
+        let recipient = self.open.get(&purpose).and_then(|gather| gather.recipient);
+        recipient.map_or(Consumer::Staging, |process| Consumer::Reader(process.into()))
+    }
+
+    /// Gives a gather one of its pieces. An error says for how long none of that piece's sources has been good.
+    pub fn fill(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        index: GatherIndex,
+        object: ObjectId,
+        result: Result<Bytes, Duration>,
+    ) {
+        let GatherIndex { purpose, serial, position } = index;
+        let Some(gather) = self.open.get_mut(&purpose).filter(|gather| gather.serial == serial) else { return };
+        let bytes = match (result, purpose) {
+            (Ok(bytes), _) => bytes,
+            (Err(_), Purpose::Serve(..)) => Bytes::new(),
+            (Err(stalled_for), _) => {
+                let miss = describe_miss(ctx, peers, &gather.sources, object, stalled_for);
+                self.open.remove(&purpose);
+                return self.deliver(ctx, purpose, Err(miss));
+            }
+        };
+        gather.missing -= 1;
+        gather.unsent.push(position);
+        gather.unsent_bytes += bytes.len() as u64;
+        gather.pieces[position as usize] = bytes;
+        if gather.missing == 0 {
+            self.finish(ctx, purpose);
+        } else if gather.unsent_bytes >= if gather.is_bulk { STREAM_FROM_BYTES } else { BULK_FROM_BYTES }
+            && let Some(process) = gather.recipient
+        {
+            let stream = match purpose {
+                Purpose::Task(attempt_id) => {
+                    self.events.push_back(ReaderEvent::InputsStreamed(attempt_id, process));
+                    StreamId::Task(attempt_id)
+                }
+                Purpose::Get(_, id) => StreamId::Read(id),
+                Purpose::Serve(..) => unreachable!("another node's fetch has no recipient"),
+            };
+            let positions = mem::take(&mut gather.unsent);
+            let pieces =
+                Blobs(positions.iter().map(|&position| mem::take(&mut gather.pieces[position as usize])).collect());
+            gather.unsent_bytes = 0;
+            ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
+        }
+    }
+
+    fn finish(&mut self, ctx: &mut Context, purpose: Purpose) {
+        let Gather { pieces, grant, .. } = self.open.remove(&purpose).expect("only an open gather is finished");
+        self.spent_grants.extend(grant);
+        self.deliver(ctx, purpose, Ok(pieces));
+    }
+
+    pub fn deliver(&mut self, ctx: &mut Context, purpose: Purpose, result: Result<Vec<Bytes>, ReadMiss>) {
+        let result = result.map(Blobs);
+        match purpose {
+            Purpose::Task(attempt_id) => {
+                self.events.push_back(ReaderEvent::InputsGathered(attempt_id, result.map(InputPieces::Listed)));
+            }
+            Purpose::Get(process, id) => ctx.send_to_owner(process, NodeToOwner::ReadResult { id, result }),
+            Purpose::Serve(node, id) => {
+                let pieces = result.unwrap_or_default();
+                ctx.send_to_node(node, NodeToNode::Fetched { id, pieces, status: FetchStatus::Whole });
+            }
+        }
+    }
+
+    pub fn deliver_resolved_inputs(&mut self, attempt_id: AttemptId, column: InputPieces) {
+        self.events.push_back(ReaderEvent::InputsGathered(attempt_id, Ok(column)));
+    }
+
+    /// Abandons the reads of processes that have died, and answers the fetches whose deadlines have passed.
+    pub fn review(&mut self, ctx: &mut Context) {
+        self.open.retain(|&purpose, _| !matches!(purpose, Purpose::Get(process, _) if ctx.is_dead(process)));
+        let overdue = self.open.iter().filter(|(_, gather)| gather.deadline.is_some_and(|at| at <= ctx.now()));
+        for purpose in overdue.map(|(&purpose, _)| purpose).collect::<Vec<_>>() {
+            self.finish(ctx, purpose);
+        }
+    }
+
+    pub fn has_spent_grants(&self) -> bool {
+        !self.spent_grants.is_empty()
+    }
+
+    pub fn take_spent_grants(&mut self) -> Vec<Grant> {
+        mem::take(&mut self.spent_grants)
+    }
+
+    pub fn grants(&self) -> impl Iterator<Item = &Grant> {
+        self.open.values().filter_map(|gather| gather.grant.as_ref()).chain(&self.spent_grants)
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = (AttemptId, Option<OwnerId>)> {
+        self.open.iter().filter_map(|(&purpose, gather)| match purpose {
+            Purpose::Task(attempt_id) => Some((attempt_id, gather.recipient)),
+            Purpose::Get(..) | Purpose::Serve(..) => None,
+        })
+    }
+
+    /// Lists the first position of each gather, with the number of pieces that the gather is missing.
+    pub fn missing_pieces(&self) -> impl Iterator<Item = (GatherIndex, usize)> {
+        self.open.iter().map(|(&purpose, it)| (GatherIndex { purpose, serial: it.serial, position: 0 }, it.missing))
+    }
+
+    pub fn check_invariants(&self) {
+        for (purpose, gather) in &self.open {
+            let unsent_bytes: u64 =
+                gather.unsent.iter().map(|&position| gather.pieces[position as usize].len() as u64).sum();
+            assert_eq!(gather.unsent_bytes, unsent_bytes, "a gather has miscounted its bytes: {purpose:?}");
+            assert!(gather.missing > 0, "a complete gather was not delivered: {purpose:?}");
+        }
+    }
+}
+
+/// Describes a failed read of `object` to the object's owner. `stalled_for` is how long the read's sources made no
+/// progress.
+pub(crate) fn describe_miss(
+    ctx: &Context,
+    peers: &Peers,
+    sources: &Sources,
+    object: ObjectId,
+    stalled_for: Duration,
+) -> ReadMiss {
+    let outcome = sources.0.iter().find(|(record, _)| *record == object.record).map(|(_, outcome)| outcome);
+    let endpoints = outcome.map(|outcome| outcome.sources(object)).unwrap_or_default();
+    let are_all_silent = outcome.is_some() && !endpoints.iter().any(|&source| peers.is_healthy(ctx, source));
+    let heard_at = endpoints.iter().map(|&source| peers.last_known_good(ctx, source)).max().filter(|_| are_all_silent);
+    ReadMiss {
+        object,
+        sought_for: heard_at.map_or(stalled_for, |at| ctx.now() - at),
+        cut_off: are_all_silent,
+        isolated: peers.local_health() >= LocalHealth::Degraded,
+    }
+}

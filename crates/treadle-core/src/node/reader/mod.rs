@@ -1,0 +1,363 @@
+//! Finds pieces for this node's tasks, for its processes' `get` calls, and for other nodes.
+//!
+//! The reader guarantees two things:
+//!
+//! - Every read ends, either with its pieces or with a miss that says how long the piece's sources have been failing.
+//! - The memory that a read takes in the node is bounded however large the read is, because a large read is streamed to
+//!   its process and pauses while that process is behind.
+//!
+//! It leaves to the object's owner what a miss means, and it never stores a replica.
+//!
+//! - `gather` collects the list of pieces that one read wants, and streams a long list.
+//! - `resolved_inputs` and `cache` avoid looking a piece up again and fetching it again.
+//! - `puller` tries a piece's sources in turn. `request` is its state for one piece, and `pull_queues` batches and
+//!   paces its requests.
+//! - `sources` chooses which source to ask and when to stop waiting for it. A new rule about sources belongs there.
+//! - `server` answers other nodes' fetches, and `proxy` fetches for a node that is partitioned from the holders.
+
+mod cache;
+mod gather;
+mod proxy;
+mod pull_queues;
+mod puller;
+mod request;
+mod resolved_inputs;
+mod server;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss};
+use self::gather::{Gathers, Purpose, Read};
+use self::proxy::Proxy;
+use self::puller::{Pulled, Puller};
+use self::request::PullRequest;
+use self::resolved_inputs::ResolvedInputCache;
+use self::server::Server;
+use crate::node::cluster::{Peers, Transfer};
+use crate::node::context::Context;
+use crate::node::event::{Extent, IoResult};
+use crate::node::store::{LoadFor, ReadLoad, Store};
+use crate::protocol::ids::{AttemptId, InputListId, NodeId, ObjectId, OwnerId};
+use crate::protocol::member::Member;
+use crate::protocol::message::{FetchOptions, FetchStatus, InputIndices, Redirect, RequestId, Sources};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
+use crate::protocol::time::Time;
+use crate::protocol::timing::REDIRECT_WAIT;
+use crate::protocol::wire::Blobs;
+
+/// A read of several pieces that come to more than this is a scan, whose pieces the cache takes only on probation.
+const SCAN_FROM_BYTES: u64 = 64 << 20;
+/// A read of this few pieces is likely to be one of many reads of the same objects, so all its pieces are cached.
+const CACHE_UP_TO_INPUTS: usize = 16;
+/// In a longer read, a piece is cached if it is at least this large or is its record's only piece.
+const CACHE_FROM_BYTES: u64 = 64 << 10;
+
+#[derive(Debug)]
+pub(crate) struct Reader {
+    gathers: Gathers,
+    resolved_inputs: ResolvedInputCache,
+    puller: Puller,
+    server: Server,
+    proxy: Proxy,
+}
+
+/// Asks for the inputs of one attempt.
+#[derive(Debug)]
+pub(crate) struct InputRequest {
+    pub attempt_id: AttemptId,
+    pub input_list: InputListId,
+    pub sources: Arc<Sources>,
+    pub input_indices: InputIndices,
+    /// The worker that will run the attempt, if that worker is known and has attached.
+    pub recipient: Option<OwnerId>,
+    /// How many bytes of a bulk read may wait in the node while there is no recipient.
+    pub prefetch_bytes: u64,
+}
+
+/// Reads for this node's tasks and processes.
+impl Reader {
+    pub fn new(me: &Member) -> Self {
+        let (gathers, resolved_inputs, server, proxy) = Default::default();
+        Self { gathers, resolved_inputs, puller: Puller::new(me.store_bytes / 5), server, proxy }
+    }
+
+    pub fn next_event(&mut self) -> Option<ReaderEvent> {
+        self.gathers.next_event()
+    }
+
+    /// Starts to collect an attempt's inputs. [`ReaderEvent::InputsGathered`] gives the result.
+    pub fn gather_inputs(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store, request: InputRequest) {
+        let InputRequest { attempt_id, input_list, sources, input_indices, recipient, prefetch_bytes } = request;
+        let list = (attempt_id.record.owner, input_list);
+        if let Some(column) = self.resolved_inputs.column(store.parts(), list, &sources, &input_indices) {
+            return self.gathers.deliver_resolved_inputs(attempt_id, column);
+        }
+        let read = Read { purpose: Purpose::Task(attempt_id), recipient, prefetch_bytes, verify: false };
+        self.gather(ctx, peers, store, read, &sources, &input_indices);
+    }
+
+    pub fn abandon_inputs(&mut self, attempt_id: AttemptId) {
+        self.gathers.abandon(attempt_id);
+    }
+
+    pub fn set_input_recipient(&mut self, attempt_id: AttemptId, worker: Option<OwnerId>) {
+        self.gathers.set_recipient(attempt_id, worker);
+    }
+
+    /// Returns whether the attempt's inputs have stopped coming because those that have come cannot be passed on.
+    pub fn are_inputs_paused(&self, ctx: &Context, attempt_id: AttemptId) -> bool {
+        self.gathers.is_paused(ctx, Purpose::Task(attempt_id))
+    }
+
+    /// Lists the attempts whose inputs are being collected, each with the worker to which they may be streamed.
+    pub fn inputs_being_gathered(&self) -> impl Iterator<Item = (AttemptId, Option<OwnerId>)> {
+        self.gathers.tasks()
+    }
+
+    /// Reads pieces for a local process. With `verify`, caches are bypassed and each holder checks its replica first.
+    #[expect(clippy::too_many_arguments, reason = "three of them are the lower components")]
+    pub fn read(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        (process, id): (OwnerId, RequestId),
+        sources: &Arc<Sources>,
+        input_indices: &InputIndices,
+        verify: bool,
+    ) {
+        let read = Read { purpose: Purpose::Get(process, id), recipient: Some(process), prefetch_bytes: 0, verify };
+        self.gather(ctx, peers, store, read, sources, input_indices);
+    }
+
+    fn gather(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        read: Read,
+        sources: &Arc<Sources>,
+        input_indices: &InputIndices,
+    ) {
+        let (mut missing, mut missing_bytes) = (Vec::new(), 0);
+        let mut pieces = Vec::with_capacity(sources.0.len());
+        for (position, (record, outcome)) in sources.0.iter().enumerate() {
+            let (found, bytes) = match outcome {
+                Outcome::Value(value) => (Some(Extent::Memory(value.0.clone())), 0),
+                Outcome::Stored(locations) => {
+                    let found = store.parts().find(locations.attempt_id(*record), input_indices.at(position));
+                    let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);
+                    (found.filter(|_| !read.verify), bytes)
+                }
+                _ => (None, 0),
+            };
+            pieces.push(if let Some(Extent::Memory(bytes)) = found {
+                bytes
+            } else {
+                missing.push(position);
+                missing_bytes += bytes;
+                Bytes::new()
+            });
+        }
+        if missing.is_empty() {
+            return self.gathers.deliver(ctx, read.purpose, Ok(pieces));
+        }
+
+        let (is_bulk, is_scan) =
+            (missing_bytes > BULK_FROM_BYTES, missing_bytes > SCAN_FROM_BYTES && missing.len() > 1);
+        let first = self.gathers.open(read, sources.clone(), pieces, missing.len(), is_bulk);
+        for position in missing {
+            let (record, outcome) = &sources.0[position];
+            let (object, target) = (record.object(input_indices.at(position)), first.at(position));
+            let is_shareable = !read.verify && is_likely_shared(outcome, sources.0.len());
+            if read.verify {
+                self.puller.evict(object);
+            } else if is_shareable && let Some(cached) = self.puller.cached(ctx.now(), object) {
+                self.gathers.fill(ctx, peers, target, object, Ok(cached));
+                continue;
+            }
+            let mut request = PullRequest::new(object, outcome, target, is_shareable);
+            (request.verify, request.is_paced, request.is_scan) = (read.verify, is_bulk, is_scan);
+            self.puller.start(ctx, peers, store, request);
+        }
+        self.fill_gathers(ctx, peers);
+    }
+
+    /// Passes the pulls that have ended to the gathers that wait for them. Call it after each call of the puller.
+    fn fill_gathers(&mut self, ctx: &mut Context, peers: &Peers) {
+        while let Some(Pulled { target, object, result }) = self.puller.next_pulled() {
+            self.gathers.fill(ctx, peers, target, object, result);
+        }
+    }
+
+    pub fn has_new_pulls(&self) -> bool {
+        self.puller.has_new_requests() || self.gathers.may_have_resumed()
+    }
+
+    /// Sends the requests that are ready, and queues the loads from this node's own disk.
+    pub fn send_pulls(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
+        self.gathers.note_pulls_sent();
+        while self.puller.send_ready(ctx, peers, store, &self.gathers) {
+            self.fill_gathers(ctx, peers);
+        }
+    }
+
+    pub fn on_fetched(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        id: RequestId,
+        pieces: Blobs,
+        status: FetchStatus,
+    ) {
+        self.puller.on_fetched(ctx, peers, store, id, pieces, status);
+        self.fill_gathers(ctx, peers);
+    }
+
+    pub fn on_redirect(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store, id: RequestId, to: NodeId) {
+        self.puller.on_redirect(ctx, peers, store, id, to);
+        self.fill_gathers(ctx, peers);
+    }
+
+    pub fn on_loaded(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        load: ReadLoad,
+        results: Vec<IoResult>,
+    ) {
+        match load {
+            ReadLoad::Pull(id) => self.puller.on_loaded(ctx, peers, store, id, results),
+            ReadLoad::Reassembly(id) => self.puller.on_reassembled(ctx, id, results),
+            ReadLoad::Reply(node, id) => self.server.on_loaded(ctx, store, (node, id), results),
+        }
+        self.fill_gathers(ctx, peers);
+    }
+
+    /// Turns away from sources that have stopped answering or are slow, and acts on the timers of pulls and gathers.
+    pub fn review_pulls(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
+        self.puller.review(ctx, peers, store);
+        self.fill_gathers(ctx, peers);
+        self.gathers.review(ctx);
+    }
+
+    pub fn pulls_in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
+        self.puller.in_flight(now)
+    }
+
+    pub fn check_invariants(&self, store: &Store) {
+        self.gathers.check_invariants();
+        self.puller.check_invariants(self.gathers.missing_pieces());
+        self.proxy.check_invariants(self.gathers.grants());
+        self.resolved_inputs.check_invariants(store.parts());
+        let loads = store.loads().filter(|load| matches!(load, LoadFor::Read(_))).count();
+        assert_eq!(loads, self.puller.loads() + self.server.loads(), "a read waits for a load that is not running");
+    }
+}
+
+/// Reads for other nodes.
+impl Reader {
+    pub fn serve(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        fetch: (NodeId, RequestId),
+        wanted: &[(AttemptId, u32)],
+        options: FetchOptions,
+    ) {
+        let only = if let [(attempt_id, index)] = *wanted { Some(attempt_id.record.object(index)) } else { None };
+        match only {
+            Some(object) if options.redirect == Redirect::Followed => self.serve_from_cache(ctx, peers, fetch, object),
+            Some(object) if self.server.try_to_redirect(ctx, fetch, object, options) => {}
+            _ => self.server.serve_from_store(ctx, store, fetch, wanted, options),
+        }
+    }
+
+    /// Answers a node that was redirected here. The piece may still be on its way to this node.
+    fn serve_from_cache(&mut self, ctx: &mut Context, peers: &Peers, fetch: (NodeId, RequestId), object: ObjectId) {
+        let target = self.gathers.open_for_node(fetch, 1, Some(ctx.now() + REDIRECT_WAIT), None);
+        let cached = self.puller.cached(ctx.now(), object);
+        if cached.is_some() || !self.puller.join_shared_pull(object, target) {
+            self.gathers.fill(ctx, peers, target, object, cached.ok_or(Duration::ZERO));
+        }
+    }
+
+    pub fn on_proxy_fetch(
+        &mut self,
+        ctx: &mut Context,
+        fetch: (NodeId, RequestId),
+        pieces: Vec<(AttemptId, u32, Holders)>,
+        options: FetchOptions,
+        expected_bytes: u64,
+    ) {
+        if let [(attempt_id, index, _)] = pieces[..]
+            && self.server.try_to_redirect(ctx, fetch, attempt_id.record.object(index), options)
+        {
+            return;
+        }
+        self.proxy.enqueue(fetch, pieces, options.verify, expected_bytes);
+    }
+
+    pub fn has_credit_to_settle(&self) -> bool {
+        self.gathers.has_spent_grants()
+    }
+
+    /// Takes back the credit for the proxied pieces that have been acknowledged, and starts the fetches that waited for
+    /// it.
+    pub fn settle_credit(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store) {
+        self.proxy.settle_credit(ctx, self.gathers.take_spent_grants());
+        while let Some(requests) = self.proxy.start_next(&mut self.gathers) {
+            for request in requests {
+                if request.verify {
+                    self.puller.evict(request.object());
+                }
+                self.puller.start(ctx, peers, store, request);
+            }
+        }
+        self.fill_gathers(ctx, peers);
+    }
+
+    pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
+        self.proxy.review_credit(ctx, peers);
+    }
+}
+
+/// The caches.
+impl Reader {
+    pub fn cached_bytes(&self) -> u64 {
+        self.puller.cached_bytes()
+    }
+
+    pub fn on_store_changed(&mut self, attempt_id: AttemptId) {
+        self.resolved_inputs.remove_lists_with(attempt_id);
+    }
+
+    pub fn expire_caches(&mut self, now: Time) {
+        self.puller.expire_cache(now);
+        self.server.expire_broadcast_trees(now);
+        self.resolved_inputs.remove_unused();
+    }
+
+    /// Evicts the cached pieces that have not been used for this long.
+    pub fn shrink_cache(&mut self, now: Time, unused_for: Duration) {
+        self.puller.shrink_cache(now, unused_for);
+    }
+}
+
+/// Returns whether other readers on this node may want the same piece. A small piece from a long list is most likely
+/// wanted by only one reducer.
+fn is_likely_shared(outcome: &Outcome, inputs: usize) -> bool {
+    let is_popular =
+        |locations: &ReplicaLocations| locations.pieces == 1 || locations.mean_piece_bytes() >= CACHE_FROM_BYTES;
+    inputs <= CACHE_UP_TO_INPUTS || matches!(outcome, Outcome::Stored(locations) if is_popular(locations))
+}

@@ -1,0 +1,96 @@
+//! Looks the segments of an input list up only once, when many tasks read from the same long list and all of the list
+//! is in this node's memory. That is the usual case for the reducers of a shuffle.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::node::store::{Part, PartTable, Place};
+use crate::protocol::ids::{AttemptId, InputListId, OwnerId};
+use crate::protocol::message::{InputIndices, InputPieces, Sources};
+use crate::protocol::outcome::Outcome;
+use crate::protocol::segment::Segment;
+use crate::{Map, Set};
+
+/// A shorter list is cheap enough to look up for each task.
+const CACHE_FROM_RECORDS: usize = 64;
+const MOST_LISTS: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct ResolvedInputCache(Map<(OwnerId, InputListId), ResolvedInputs>);
+
+#[derive(Debug)]
+struct ResolvedInputs {
+    /// One segment for each record of the list, in order.
+    segments: Arc<[Segment]>,
+    attempt_ids: Set<AttemptId>,
+    /// The indices that every segment has.
+    indices: Range<u32>,
+    expected_bytes: usize,
+    /// A task has read from the list since the last tick.
+    is_used: bool,
+}
+
+impl ResolvedInputCache {
+    /// Returns the same piece of every record of a list, if the list has been resolved or can be resolved now.
+    pub fn column(
+        &mut self,
+        parts: &PartTable,
+        list: (OwnerId, InputListId),
+        sources: &Sources,
+        input_indices: &InputIndices,
+    ) -> Option<InputPieces> {
+        let &InputIndices::Same(index) = input_indices else { return None };
+        if !self.0.contains_key(&list) && sources.0.len() >= CACHE_FROM_RECORDS && self.0.len() < MOST_LISTS {
+            self.0.insert(list, resolve(parts, sources, index)?);
+        }
+        let resolved = self.0.get_mut(&list).filter(|resolved| resolved.indices.contains(&index))?;
+        resolved.is_used = true;
+        Some(InputPieces::Column {
+            segments: resolved.segments.clone(),
+            index,
+            expected_bytes: resolved.expected_bytes,
+        })
+    }
+
+    /// An entry must not keep in memory a segment that the store has removed or spilled.
+    pub fn remove_lists_with(&mut self, attempt_id: AttemptId) {
+        if !self.0.is_empty() {
+            self.0.retain(|_, resolved| !resolved.attempt_ids.contains(&attempt_id));
+        }
+    }
+
+    pub fn remove_unused(&mut self) {
+        self.0.retain(|_, resolved| mem::take(&mut resolved.is_used));
+    }
+
+    pub fn check_invariants(&self, parts: &PartTable) {
+        for &attempt_id in self.0.values().flat_map(|resolved| &resolved.attempt_ids) {
+            let is_in_memory = parts.of(attempt_id).iter().any(|part| part.file().is_none());
+            assert!(is_in_memory, "a resolved input list pins a segment that left the store: {attempt_id:?}");
+        }
+    }
+}
+
+fn resolve(parts: &PartTable, sources: &Sources, index: u32) -> Option<ResolvedInputs> {
+    let (mut found, mut indices) = (Vec::new(), 0..u32::MAX);
+    for (record, outcome) in &sources.0 {
+        let Outcome::Stored(locations) = outcome else { return None };
+        let attempt_id = locations.attempt_id(*record);
+        let is_uncompacted =
+            |part: &&Part| part.indices.contains(&index) && part.contents.count() == part.indices.len();
+        let part = parts.of(attempt_id).iter().find(is_uncompacted)?;
+        let Place::Memory(data) = &part.place else { return None };
+        indices = indices.start.max(part.indices.start)..indices.end.min(part.indices.end);
+        found.push((attempt_id, &part.contents, data));
+    }
+    let segments =
+        found.iter().map(|&(_, contents, data)| Segment { contents: contents.clone(), data: data.clone().into() });
+    Some(ResolvedInputs {
+        segments: segments.collect(),
+        attempt_ids: found.iter().map(|(attempt_id, ..)| *attempt_id).collect(),
+        indices,
+        expected_bytes: sources.expected_bytes() as usize,
+        is_used: true,
+    })
+}

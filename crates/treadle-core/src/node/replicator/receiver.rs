@@ -1,0 +1,84 @@
+//! Takes in the replicas that other nodes push to this node.
+//!
+//! A push is acknowledged only after the store has admitted its replica. A replica that comes from a repair is also
+//! announced to the other holders and to the owner, because the node that pushed it may be about to leave.
+
+use super::pusher::Replica;
+use super::replica_table::{ReplicaSet, ReplicaTable};
+use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::store::{Store, StripeId};
+use crate::protocol::ids::NodeId;
+use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
+
+#[derive(Debug, Default)]
+pub(super) struct Receiver {
+    /// The pushes that have arrived and have not been answered, by their sender and id.
+    unanswered: Map<(NodeId, RequestId), (StripeId, PushOrigin)>,
+}
+
+impl Receiver {
+    /// Declines a push, or returns its replica. The caller must later call `answer` for a replica that is returned.
+    pub fn accept(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &Store,
+        (from, id): (NodeId, RequestId),
+        replica: Replica,
+        origin: PushOrigin,
+    ) -> Option<Replica> {
+        // A repair is verified here, because a drain or a rolling restart destroys its source as soon as it is
+        // acknowledged.
+        let was_intact = matches!(&origin, PushOrigin::Repair(repair) if repair.was_intact);
+        let is_damaged = was_intact && !replica.segment.is_intact(replica.stripe.attempt_id.record);
+        ctx.counters.corrupt_copies += u64::from(is_damaged);
+        if is_damaged || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id) {
+            ctx.send_to_node(from, NodeToNode::Pushed { id, push_result: PushResult::Declined });
+            return None;
+        }
+        self.unanswered.insert((from, id), (replica.stripe.clone(), origin));
+        Some(replica)
+    }
+
+    pub fn answer(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &Store,
+        table: &mut ReplicaTable,
+        (from, id): (NodeId, RequestId),
+        is_stored: bool,
+    ) {
+        let (stripe, origin) = self.unanswered.remove(&(from, id)).expect("each push is answered once");
+        let push_result = match is_stored {
+            // This node began to drain while the store was making room. It may be about to leave, so it must not be
+            // counted on.
+            true if peers.is_leaving() => PushResult::Declined,
+            true => PushResult::Stored,
+            false => PushResult::NoRoom,
+        };
+        if push_result == PushResult::Stored {
+            let (holders, second_copy) = match &origin {
+                PushOrigin::Commit => (&[from][..], true),
+                PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
+            };
+            let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.siblings());
+            let set = ReplicaSet::new(holders.iter().chain(known).copied(), second_copy);
+            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
+            peers.publish_that_replicas_exist(ctx);
+            if matches!(origin, PushOrigin::Repair(_)) {
+                let (attempt_id, replaces) = (stripe.attempt_id, Some(from).filter(|from| !holders.contains(from)));
+                for &node in holders {
+                    ctx.send_to_node(
+                        node,
+                        NodeToNode::ReplicaAdded { attempt_id, indices: stripe.indices.clone(), replaces },
+                    );
+                }
+                store.report_added(ctx, stripe);
+            }
+        }
+        ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
+    }
+}

@@ -1,0 +1,309 @@
+//! Decides which of this node's stripes need another replica, and how many may be copied at once.
+//!
+//! The planner guarantees that every stripe which is short of a replica is offered for copying until it has one, for as
+//! long as some node could take it. It also keeps the bytes that are being copied within a budget. It reacts to states
+//! and not to events: at each tick it compares the [`ReplicaTable`] with a [`ClusterView`]. A death, a drain, a corrupt
+//! replica and a new node are therefore all handled by the same rule, and no notification can be missed.
+//!
+//! The planner never removes a replica. A replica that became surplus when a partition healed is kept until its object
+//! is freed, because two holders that each removed their own replica on the strength of the other's would lose the
+//! object.
+//!
+//! Reading the bytes is left to the `repairer`, and choosing the target to the `pusher`.
+
+use std::mem;
+
+use indexmap::{IndexMap, IndexSet};
+use rustc_hash::FxBuildHasher;
+
+use super::replica_table::{ReplicaSet, ReplicaTable};
+use crate::node::store::StripeId;
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::Health;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{REPAIR_STALLED_AFTER, RETRY_REPAIR_AFTER};
+use crate::{BUDGET, Map};
+
+/// No copy is started that would put more than this in flight, unless it is the only copy. Stripes in memory and
+/// stripes on disk have a budget each, so that a stalled disk does not hold up the stripes in memory.
+const BUDGET_BYTES: u64 = 32 << 20;
+/// A smaller stripe is charged this much, which bounds the number of copies in flight.
+const LEAST_CHARGE_BYTES: u64 = 64 << 10;
+
+/// What this node believes of the nodes that matter to its replicas.
+#[derive(Debug)]
+pub(super) struct ClusterView {
+    pub me: NodeId,
+    pub is_draining: bool,
+    /// A sibling that is not listed here is dead.
+    pub siblings: Map<NodeId, Sibling>,
+    /// A sample of the nodes that could take a replica now, with some from other machines if there are any.
+    pub targets: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sibling {
+    pub health: Health,
+    pub is_draining: bool,
+}
+
+impl ClusterView {
+    fn siblings_where(&self, set: &ReplicaSet, test: impl Fn(Sibling) -> bool) -> impl Iterator<Item = NodeId> {
+        set.siblings().iter().copied().filter(move |node| self.siblings.get(node).is_some_and(|&it| test(it)))
+    }
+
+    fn has_target(&self, set: &ReplicaSet, goal: Goal) -> bool {
+        self.targets.iter().any(|&node| !set.siblings().contains(&node) && goal.accepts(self.me, node))
+    }
+}
+
+/// Why a stripe is copied, which limits where the new replica may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Goal {
+    AnotherReplica,
+    /// The stripe has enough replicas, but they are all on this node's machine.
+    AnotherMachine,
+}
+
+impl Goal {
+    pub fn accepts(self, source: NodeId, target: NodeId) -> bool {
+        self == Self::AnotherReplica || source.machine() != target.machine()
+    }
+}
+
+/// How safe this node's stripes were at the last tick, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Shortfall {
+    /// The stripes that should have two replicas, and of which this node has the only reachable one.
+    pub under_replicated: u64,
+    /// The stripes that must be copied before this node may leave. It is zero unless the node is draining.
+    pub to_move: u64,
+    /// The stripes that would be lost if this node left now. It is zero unless the node is draining.
+    pub last_copies: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RepairPlanner {
+    /// The groups of the table that lack a replica which some node could take.
+    shortages: IndexMap<ReplicaSet, Shortage, FxBuildHasher>,
+    /// The position in `shortages` whose turn is next.
+    turn: usize,
+    /// The stripes of which an owner wants one more replica, however many they have already.
+    requested: IndexSet<StripeId, FxBuildHasher>,
+    running: Map<StripeId, Running>,
+    charged_from_memory: u64,
+    charged_from_disk: u64,
+    /// Something has happened since the last call of `start` that may let another copy start.
+    may_start: bool,
+    shortfall: Shortfall,
+}
+
+#[derive(Debug)]
+struct Shortage {
+    goal: Goal,
+    /// The position in the group of the next stripe to consider.
+    cursor: usize,
+    /// While a draining sibling is expected to make the copies itself, this holds the group's size and when that size
+    /// last changed.
+    left_to_sibling: Option<(u64, Time)>,
+    /// When a copy last failed. It is `None` if a copy has succeeded since.
+    failed_at: Option<Time>,
+    retry_at: Time,
+}
+
+#[derive(Debug)]
+struct Running {
+    set: ReplicaSet,
+    charge: u64,
+    from_disk: bool,
+    loading_since: Option<Time>,
+}
+
+impl Shortage {
+    fn is_ours(&self, now: Time) -> bool {
+        self.left_to_sibling.is_none_or(|(_, changed_at)| now - changed_at >= REPAIR_STALLED_AFTER)
+    }
+}
+
+/// What one group of stripes lacks, and who is to supply it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    Nothing,
+    Copy(Goal),
+    /// A draining sibling makes the copy. This node steps in only if that makes no progress.
+    CopyBySibling,
+}
+
+impl RepairPlanner {
+    /// Works out afresh what each group of stripes needs. Call it on every tick.
+    pub fn assess(&mut self, now: Time, table: &ReplicaTable, view: &ClusterView) {
+        let mut known = mem::take(&mut self.shortages);
+        self.shortfall = Shortfall::default();
+        for (set, group) in table.groups() {
+            let need = self.judge(set, group.bytes, view);
+            let goal = if let Need::Copy(goal) = need { goal } else { Goal::AnotherReplica };
+            if need == Need::Nothing || !view.has_target(set, goal) {
+                continue;
+            }
+            let fresh = Shortage { goal, cursor: 0, left_to_sibling: None, failed_at: None, retry_at: now };
+            let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
+            shortage.left_to_sibling = match shortage.left_to_sibling {
+                _ if need != Need::CopyBySibling => None,
+                Some(seen) if seen.0 == group.bytes || shortage.is_ours(now) => Some(seen),
+                _ => Some((group.bytes, now)),
+            };
+            self.shortages.insert(set.clone(), shortage);
+        }
+        self.may_start = true;
+    }
+
+    /// Decides what one group needs, and adds the group's bytes to the shortfall.
+    fn judge(&mut self, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
+        let wanted = set.copies_wanted();
+        let is_reachable = |sibling: Sibling| sibling.health < Health::GivenUp;
+        let is_short = 1 + view.siblings_where(set, is_reachable).count() < wanted;
+        // A suspect's replica is not replaced yet. But an operator who asks whether it is safe to go on must not count
+        // on that replica.
+        let is_at_risk = 1 + view.siblings_where(set, |it| it.health == Health::Healthy).count() < wanted;
+        self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
+
+        if view.is_draining {
+            // Leaving cannot be undone, so a sibling that is merely suspect does not count.
+            let safe = view.siblings_where(set, |it| it.health == Health::Healthy && !it.is_draining).count();
+            let must_copy = safe == 0 || (safe < wanted && view.has_target(set, Goal::AnotherReplica));
+            self.shortfall.to_move += if must_copy { bytes } else { 0 };
+            self.shortfall.last_copies += if safe == 0 { bytes } else { 0 };
+            return if must_copy { Need::Copy(Goal::AnotherReplica) } else { Need::Nothing };
+        }
+        let staying = || view.siblings_where(set, |it| is_reachable(it) && !it.is_draining);
+        if is_short {
+            Need::Copy(Goal::AnotherReplica)
+        } else if 1 + staying().count() < wanted {
+            Need::CopyBySibling
+        } else if set.second_copy() && staying().all(|node| node.machine() == view.me.machine() && view.me < node) {
+            // Every holder sees the same problem, so the one with the lowest id solves it.
+            Need::Copy(Goal::AnotherMachine)
+        } else {
+            Need::Nothing
+        }
+    }
+
+    /// Asks for one more replica of a stripe. The copy is tried only once.
+    pub fn request(&mut self, stripe: StripeId) {
+        self.requested.insert(stripe);
+        self.may_start = true;
+    }
+
+    /// Returns the copies to start now. The caller must report the end of each with `finished`.
+    pub fn start(
+        &mut self,
+        now: Time,
+        table: &ReplicaTable,
+        is_on_disk: impl Fn(&StripeId) -> bool,
+    ) -> Vec<(StripeId, Goal)> {
+        let mut started = Vec::new();
+        if !mem::take(&mut self.may_start) {
+            return started;
+        }
+        for _ in 0..BUDGET.min(self.requested.len()) {
+            let stripe = self.requested.last().expect("the loop is no longer than the list").clone();
+            if table.get(&stripe).is_some() && !self.running.contains_key(&stripe) {
+                if !self.try_to_start(now, table, &stripe, is_on_disk(&stripe)) {
+                    break;
+                }
+                started.push((stripe, Goal::AnotherReplica));
+            }
+            self.requested.pop();
+        }
+
+        // The groups take turns, one stripe at a time. No stripe need be looked at twice in one call.
+        let sizes = self.shortages.keys().filter_map(|set| table.group(set)).map(|group| group.stripes.len());
+        let steps = sizes.max().unwrap_or(0) * self.shortages.len();
+        let first = self.turn;
+        for step in 0..steps.min(BUDGET) {
+            let turn = (first + step) % self.shortages.len();
+            let (set, shortage) = self.shortages.get_index_mut(turn).expect("the turn is within the list");
+            let Some(group) = table.group(set).filter(|_| shortage.is_ours(now) && now >= shortage.retry_at) else {
+                continue;
+            };
+            let (stripe, goal) = (&group.stripes[shortage.cursor % group.stripes.len()], shortage.goal);
+            shortage.cursor = (shortage.cursor + 1) % group.stripes.len();
+            if !self.running.contains_key(stripe) && self.try_to_start(now, table, stripe, is_on_disk(stripe)) {
+                started.push((stripe.clone(), goal));
+                self.turn = turn + 1;
+                // After a failure, single stripes test whether copying works again.
+                if self.shortages[turn].failed_at.is_some() {
+                    self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
+                }
+            }
+        }
+        started
+    }
+
+    fn try_to_start(&mut self, now: Time, table: &ReplicaTable, stripe: &StripeId, from_disk: bool) -> bool {
+        let (bytes, set) = table.get(stripe).expect("only a stripe that is in the table is started");
+        let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), self.charged(from_disk));
+        let fits = *charged == 0 || *charged + charge <= BUDGET_BYTES;
+        if fits {
+            *charged += charge;
+            let running = Running { set: set.clone(), charge, from_disk, loading_since: from_disk.then_some(now) };
+            self.running.insert(stripe.clone(), running);
+        }
+        fits
+    }
+
+    fn charged(&mut self, from_disk: bool) -> &mut u64 {
+        if from_disk { &mut self.charged_from_disk } else { &mut self.charged_from_memory }
+    }
+
+    /// Call this when a stripe has been loaded from the disk.
+    pub fn loaded(&mut self, stripe: &StripeId) {
+        self.running.get_mut(stripe).expect("only a running copy is loaded").loading_since = None;
+    }
+
+    /// Call this when a copy has ended. The copy `failed` if the stripe could not be read or no node took it.
+    pub fn finished(&mut self, now: Time, stripe: &StripeId, failed: bool) {
+        let running = self.running.remove(stripe).expect("each copy ends once");
+        *self.charged(running.from_disk) -= running.charge;
+        self.may_start = true;
+        if let Some(shortage) = self.shortages.get_mut(&running.set) {
+            shortage.failed_at = failed.then_some(now);
+            shortage.retry_at = if failed { now + RETRY_REPAIR_AFTER } else { now };
+        }
+    }
+
+    /// Returns whether `start` should be called again without waiting for the next tick.
+    pub fn has_work(&self) -> bool {
+        self.may_start && !(self.shortages.is_empty() && self.requested.is_empty())
+    }
+
+    /// Returns whether every replica that can be replaced has been replaced, as of the last `assess`. A replica cannot
+    /// be replaced if no node could take it, if a copy has failed since `then`, or if the disk that holds it has
+    /// stalled.
+    pub fn is_settled_since(&self, now: Time, then: Time) -> bool {
+        let loads = || self.running.values().map(|running| running.loading_since);
+        let is_sending = loads().any(|since| since.is_none());
+        let disk_has_stalled = loads().flatten().any(|since| now - since >= REPAIR_STALLED_AFTER);
+        let cannot_be_repaired = |shortage: &Shortage| !shortage.is_ours(now) || shortage.failed_at > Some(then);
+        !is_sending && (disk_has_stalled || self.shortages.values().all(cannot_be_repaired))
+    }
+
+    pub fn shortfall(&self) -> Shortfall {
+        self.shortfall
+    }
+
+    /// `under_way` lists the stripes that are being loaded or pushed for a repair.
+    pub fn check_invariants<'s>(&self, under_way: impl Iterator<Item = &'s StripeId>) {
+        let under_way: Vec<&StripeId> = under_way.collect();
+        let is_one_each =
+            under_way.len() == self.running.len() && under_way.iter().all(|it| self.running.contains_key(it));
+        assert!(is_one_each, "a repair is counted as running but would never end");
+        let charged =
+            |from_disk| self.running.values().filter(|it| it.from_disk == from_disk).map(|it| it.charge).sum();
+        let counted = (self.charged_from_memory, self.charged_from_disk);
+        assert_eq!(counted, (charged(false), charged(true)), "the repair budget has leaked");
+    }
+}
+
+#[cfg(test)]
+mod tests;

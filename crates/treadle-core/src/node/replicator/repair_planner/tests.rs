@@ -1,0 +1,198 @@
+use std::time::Duration;
+
+use super::super::replica_table::tests::stripe;
+use super::*;
+
+const MIB: u64 = 1 << 20;
+
+fn node(machine: u32, nth: u64) -> NodeId {
+    NodeId::new(machine, nth)
+}
+
+/// A holder on machine 1, whose usual sibling is on machine 2 and whose usual target is on machine 3.
+struct Holder {
+    planner: RepairPlanner,
+    table: ReplicaTable,
+    view: ClusterView,
+    now: Time,
+    /// The stripes with a serial below this are on disk.
+    spilled_below: u64,
+}
+
+impl Holder {
+    fn with_stripes(count: u64, bytes: u64, siblings: &[NodeId], second_copy: bool) -> Self {
+        let view =
+            ClusterView { me: node(1, 5), is_draining: false, siblings: Map::default(), targets: vec![node(3, 0)] };
+        let (planner, table) = Default::default();
+        let mut holder = Self { planner, table, view, now: Time(0), spilled_below: 0 };
+        for serial in 0..count {
+            holder.table.insert(stripe(serial, 0..1), bytes, ReplicaSet::new(siblings.iter().copied(), second_copy));
+        }
+        siblings.iter().for_each(|&sibling| holder.set_sibling(sibling, Health::Healthy, false));
+        holder
+    }
+
+    fn with_dead_sibling(count: u64, bytes: u64) -> Self {
+        let mut holder = Self::with_stripes(count, bytes, &[node(2, 0)], true);
+        holder.view.siblings.clear();
+        holder
+    }
+
+    fn set_sibling(&mut self, sibling: NodeId, health: Health, is_draining: bool) {
+        self.view.siblings.insert(sibling, Sibling { health, is_draining });
+    }
+
+    fn tick_after(&mut self, wait: Duration) -> Vec<(StripeId, Goal)> {
+        self.now = self.now + wait;
+        self.planner.assess(self.now, &self.table, &self.view);
+        self.start()
+    }
+
+    fn tick(&mut self) -> Vec<(StripeId, Goal)> {
+        self.tick_after(Duration::from_millis(1))
+    }
+
+    fn start(&mut self) -> Vec<(StripeId, Goal)> {
+        self.planner.start(self.now, &self.table, |stripe| stripe.attempt_id.record.serial < self.spilled_below)
+    }
+
+    fn succeed(&mut self, stripe: &StripeId, target: NodeId) {
+        self.set_sibling(target, Health::Healthy, false);
+        self.table.update_siblings(stripe, Some(target), |_| true);
+        self.planner.finished(self.now, stripe, false);
+    }
+
+    /// Lets every copy succeed, and returns how many there were.
+    fn copy_all(&mut self, mut running: Vec<(StripeId, Goal)>) -> usize {
+        let mut copies = 0;
+        while let Some((stripe, _)) = running.pop() {
+            self.succeed(&stripe, node(3, 0));
+            copies += 1;
+            running.extend(self.start());
+            assert!(self.planner.charged_from_memory.max(self.planner.charged_from_disk) <= BUDGET_BYTES);
+        }
+        copies
+    }
+
+    fn is_settled(&self) -> bool {
+        self.planner.is_settled_since(self.now, Time(0))
+    }
+}
+
+#[test]
+fn a_stripe_is_copied_once_its_sibling_is_given_up_on_and_not_while_that_is_only_suspect() {
+    let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
+    for (health, copies, at_risk) in [(Health::Healthy, 0, 0), (Health::Suspect, 0, MIB), (Health::GivenUp, 1, MIB)] {
+        holder.set_sibling(node(2, 0), health, false);
+        assert_eq!(holder.tick().len(), copies, "{health:?}");
+        assert_eq!(holder.planner.shortfall().under_replicated, at_risk);
+    }
+}
+
+#[test]
+fn every_stripe_is_copied_exactly_once_and_within_the_budget() {
+    let mut holder = Holder::with_dead_sibling(5000, MIB);
+    holder.spilled_below = 2000;
+    let running = holder.tick();
+    assert!(!holder.is_settled());
+    assert_eq!(holder.copy_all(running), 5000);
+    assert!(holder.tick().is_empty() && holder.is_settled());
+    assert_eq!(holder.planner.shortfall(), Shortfall::default());
+}
+
+#[test]
+fn a_stripe_that_is_larger_than_the_budget_goes_alone() {
+    assert_eq!(Holder::with_dead_sibling(3, 2 * BUDGET_BYTES).tick().len(), 1);
+}
+
+#[test]
+fn a_stalled_disk_holds_up_neither_the_stripes_in_memory_nor_a_node_that_is_catching_up() {
+    let mut holder = Holder::with_dead_sibling(200, MIB);
+    holder.spilled_below = 100;
+    let in_memory = holder.tick().into_iter().filter(|(stripe, _)| stripe.attempt_id.record.serial >= 100).collect();
+    assert_eq!(holder.copy_all(in_memory), 100);
+    assert!(holder.tick().is_empty() && !holder.is_settled());
+    assert!(holder.tick_after(REPAIR_STALLED_AFTER).is_empty() && holder.is_settled());
+}
+
+#[test]
+fn a_stripe_with_nowhere_to_go_is_counted_and_is_copied_when_a_node_joins() {
+    let mut holder = Holder::with_stripes(1, MIB, &[], true);
+    holder.view.targets.clear();
+    assert!(holder.tick().is_empty() && holder.is_settled());
+    assert_eq!(holder.planner.shortfall().under_replicated, MIB);
+    holder.view.targets.push(node(3, 0));
+    assert_eq!(holder.tick().len(), 1);
+}
+
+#[test]
+fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
+    let mut holder = Holder::with_dead_sibling(10, MIB);
+    for (stripe, _) in holder.tick() {
+        holder.planner.finished(holder.now, &stripe, true);
+    }
+    assert!(holder.tick().is_empty() && holder.is_settled());
+    assert!(!holder.planner.is_settled_since(holder.now, holder.now), "a later newcomer may have room");
+    let running = holder.tick_after(RETRY_REPAIR_AFTER);
+    assert_eq!(running.len(), 1);
+    assert_eq!(holder.copy_all(running), 10);
+}
+
+#[test]
+fn of_two_holders_on_one_machine_only_one_copies_and_only_to_another_machine() {
+    for (sibling, targets, goals) in [
+        (node(1, 9), vec![node(3, 0)], vec![Goal::AnotherMachine]),
+        (node(1, 1), vec![node(3, 0)], vec![]),
+        (node(1, 9), vec![node(1, 7)], vec![]),
+    ] {
+        let mut holder = Holder::with_stripes(1, MIB, &[sibling], true);
+        holder.view.targets = targets;
+        assert_eq!(holder.tick().into_iter().map(|(_, goal)| goal).collect::<Vec<_>>(), goals);
+    }
+}
+
+#[test]
+fn a_single_copy_by_choice_is_left_alone_until_its_node_drains() {
+    let mut holder = Holder::with_stripes(1, MIB, &[], false);
+    assert!(holder.tick().is_empty());
+    holder.view.is_draining = true;
+    let running = holder.tick();
+    assert_eq!(holder.planner.shortfall(), Shortfall { under_replicated: 0, to_move: MIB, last_copies: MIB });
+    assert_eq!(holder.copy_all(running), 1);
+    assert!(holder.tick().is_empty());
+    assert_eq!(holder.planner.shortfall(), Shortfall::default());
+}
+
+#[test]
+fn a_draining_node_counts_on_no_sibling_that_is_suspect_or_draining_too() {
+    for (health, is_draining, to_move) in
+        [(Health::Healthy, false, 0), (Health::Suspect, false, MIB), (Health::Healthy, true, MIB)]
+    {
+        let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
+        (holder.view.is_draining, holder.view.targets) = (true, Vec::new());
+        holder.set_sibling(node(2, 0), health, is_draining);
+        holder.tick();
+        assert_eq!(holder.planner.shortfall().to_move, to_move);
+    }
+}
+
+#[test]
+fn the_staying_holder_takes_over_from_a_draining_one_only_if_that_makes_no_progress() {
+    let mut holder = Holder::with_stripes(3, MIB, &[node(2, 0)], true);
+    holder.set_sibling(node(2, 0), Health::Healthy, true);
+    assert!(holder.tick().is_empty());
+    holder.set_sibling(node(3, 0), Health::Healthy, false);
+    holder.table.update_siblings(&stripe(0, 0..1), Some(node(3, 0)), |_| true);
+    assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
+    assert!(holder.tick_after(REPAIR_STALLED_AFTER / 2).is_empty());
+    assert_eq!(holder.tick_after(REPAIR_STALLED_AFTER / 2).len(), 2);
+}
+
+#[test]
+fn every_extra_copy_is_made_once_though_more_are_requested_than_can_be_made_at_a_time() {
+    let mut holder = Holder::with_stripes(400, MIB, &[node(2, 0)], true);
+    (0..400).chain(0..400).for_each(|serial| holder.planner.request(stripe(serial, 0..1)));
+    let running = holder.start();
+    assert_eq!(holder.copy_all(running), 400);
+    assert!(holder.table.groups().all(|(set, _)| set.siblings().len() == 2));
+}

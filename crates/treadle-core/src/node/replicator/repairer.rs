@@ -1,0 +1,151 @@
+//! Carries out the plans of the `repair_planner`. It describes the cluster to the planner, reads the stripes that the
+//! planner chooses, and hands those stripes to the `pusher`.
+
+use super::pusher::{EndedPush, PushReason, Pusher, Replica};
+use super::repair_planner::{ClusterView, Goal, RepairPlanner, Sibling};
+use super::replica_table::ReplicaTable;
+use super::targets::{last_resort_targets, may_push_to};
+use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::credit::Consumer;
+use crate::node::event::{Extent, FileId, IoError, IoJob, IoResult};
+use crate::node::store::{LoadFor, Store, StripeId};
+use crate::protocol::ids::NodeId;
+use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::segment::{Contents, Segment};
+
+/// How many possible targets the planner is shown from this machine, and how many from other machines. The number only
+/// has to exceed the number of a stripe's living siblings, for the sample to show whether the stripe has anywhere to
+/// go.
+const TARGET_SAMPLE: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Repairer {
+    planner: RepairPlanner,
+    /// The stripes that are being loaded from disk in order to be pushed.
+    loading: Map<StripeId, RepairLoad>,
+}
+
+#[derive(Debug)]
+struct RepairLoad {
+    goal: Goal,
+    contents: Contents,
+    file: FileId,
+}
+
+impl Repairer {
+    pub fn planner(&self) -> &RepairPlanner {
+        &self.planner
+    }
+
+    pub fn request(&mut self, stripe: StripeId) {
+        self.planner.request(stripe);
+    }
+
+    pub fn assess(&mut self, ctx: &Context, peers: &mut Peers, table: &ReplicaTable) {
+        let view = cluster_view(ctx, peers, table);
+        view.siblings.keys().for_each(|&node| peers.watch(ctx, node));
+        self.planner.assess(ctx.now(), table, &view);
+    }
+
+    pub fn start(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        table: &ReplicaTable,
+        pusher: &mut Pusher,
+    ) {
+        let is_on_disk =
+            |stripe: &StripeId| store.parts().with_stripe(stripe).is_some_and(|part| part.file().is_some());
+        for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk) {
+            let part = store.parts().with_stripe(&stripe).expect("the table lists only stripes that are stored");
+            let (contents, range) = part.contents.cut(stripe.indices.clone());
+            match part.extent(range) {
+                Extent::Memory(data) => {
+                    let replica = Replica { stripe, segment: Segment { contents, data: data.into() } };
+                    self.push(ctx, peers, store, table, pusher, (replica, goal));
+                }
+                extent @ Extent::Disk { file, .. } => {
+                    self.loading.insert(stripe.clone(), RepairLoad { goal, contents, file });
+                    store.load(ctx, Consumer::Maintenance, IoJob::Pack(vec![extent]), LoadFor::Repair(stripe));
+                }
+            }
+        }
+    }
+
+    /// Returns a loaded stripe that is fit to push. A replica that has gone bad on disk must not be passed on.
+    pub fn verify_loaded(
+        &mut self,
+        ctx: &mut Context,
+        store: &mut Store,
+        stripe: StripeId,
+        mut results: Vec<IoResult>,
+    ) -> Option<(Replica, Goal)> {
+        let RepairLoad { goal, contents, file } = self.loading.remove(&stripe).expect("each load ends once");
+        self.planner.loaded(&stripe);
+        let result = results.pop().expect("packing gives one result");
+        match result.map(|data| Segment { contents, data: data.into() }) {
+            Ok(segment) if segment.is_intact(stripe.attempt_id.record) => {
+                return Some((Replica { stripe, segment }, goal));
+            }
+            Err(IoError::Transient) => self.planner.finished(ctx.now(), &stripe, true),
+            Ok(_) | Err(IoError::Damaged) => {
+                store.remove_corrupt_part(ctx, stripe.attempt_id, |part| part.file() == Some(file));
+                self.planner.finished(ctx.now(), &stripe, false);
+            }
+        }
+        None
+    }
+
+    pub fn push(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &Store,
+        table: &ReplicaTable,
+        pusher: &mut Pusher,
+        (replica, goal): (Replica, Goal),
+    ) {
+        match table.get(&replica.stripe) {
+            Some((_, set)) => pusher.push_repair(ctx, peers, store, replica, goal, set),
+            // The stripe was freed while it was being loaded.
+            None => self.planner.finished(ctx.now(), &replica.stripe, false),
+        }
+    }
+
+    pub fn on_push_ended(&mut self, ctx: &Context, ended: &EndedPush) {
+        self.planner.finished(ctx.now(), &ended.stripe, ended.holder.is_none());
+    }
+
+    pub fn check_invariants(&self, store: &Store, pusher: &Pusher) {
+        let loads = store.loads().filter(|load| matches!(load, LoadFor::Repair(_))).count();
+        assert_eq!(self.loading.len(), loads, "a repair waits for a load that is not running");
+        let pushes = pusher.pushes().filter(|(_, reason)| matches!(reason, PushReason::Repair(_)));
+        self.planner.check_invariants(pushes.map(|(stripe, _)| stripe).chain(self.loading.keys()));
+    }
+}
+
+fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterView {
+    let describe = |node: NodeId| {
+        let (state, health) = (peers.membership().member_state(node)?, peers.health(ctx, node));
+        // If this node was paused, it has counted none of a sibling's silence. A surplus replica does no harm, so here
+        // it is enough that other nodes have given up on the sibling.
+        let others_have_given_up = health == Health::Suspect && state.status == MemberStatus::Silent;
+        let health = if others_have_given_up { Health::GivenUp } else { health };
+        (health != Health::Dead).then_some((node, Sibling { health, is_draining: state.has_begun_to_drain() }))
+    };
+    let sample = |is_here: bool| {
+        let nodes = peers.membership().others().filter(move |&node| ctx.is_on_this_machine(node) == is_here);
+        nodes.filter(|&node| may_push_to(ctx, peers, node)).take(TARGET_SAMPLE)
+    };
+    let targets = || sample(false).chain(sample(true)).chain(last_resort_targets(ctx, peers).take(TARGET_SAMPLE));
+    let has_replicas = table.groups().next().is_some();
+    ClusterView {
+        me: ctx.me(),
+        is_draining: peers.is_leaving(),
+        siblings: table.siblings().filter_map(describe).collect(),
+        targets: if has_replicas { targets().collect() } else { Vec::new() },
+    }
+}

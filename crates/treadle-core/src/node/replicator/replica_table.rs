@@ -1,0 +1,204 @@
+//! Lists, for each stripe that this node holds, the other nodes that hold it too (its siblings), and how many replicas
+//! it should have.
+//!
+//! Stripes with the same siblings are indexed together. A node has few peers, so there are few such groups however many
+//! stripes the node holds, and the `repair_planner` can judge all the groups at every tick.
+//!
+//! The table only records what it is told. It does not know which siblings are alive, and it holds no bytes.
+
+use std::ops::Range;
+
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+
+use crate::Map;
+use crate::node::store::StripeId;
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::replica_locations::Holders;
+
+/// Where a stripe's other replicas are, and how many replicas it should have in all.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ReplicaSet {
+    /// The siblings are sorted, so that equal sets compare equal. Some of these nodes may have died since they were
+    /// listed.
+    siblings: Holders,
+    second_copy: bool,
+}
+
+impl ReplicaSet {
+    pub fn new(siblings: impl IntoIterator<Item = NodeId>, second_copy: bool) -> Self {
+        let mut siblings: Holders = siblings.into_iter().collect();
+        siblings.sort_unstable();
+        siblings.dedup();
+        Self { siblings, second_copy }
+    }
+
+    pub fn siblings(&self) -> &[NodeId] {
+        &self.siblings
+    }
+
+    pub fn second_copy(&self) -> bool {
+        self.second_copy
+    }
+
+    pub fn copies_wanted(&self) -> usize {
+        1 + usize::from(self.second_copy)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ReplicaTable {
+    by_attempt: Map<AttemptId, SmallVec<[Stripe; 1]>>,
+    groups: Map<ReplicaSet, Group>,
+}
+
+#[derive(Debug)]
+struct Stripe {
+    indices: Range<u32>,
+    bytes: u64,
+    set: ReplicaSet,
+}
+
+/// The stripes that have the same replica set. A group is never empty.
+#[derive(Debug, Default)]
+pub(super) struct Group {
+    pub bytes: u64,
+    pub stripes: IndexSet<StripeId, FxBuildHasher>,
+}
+
+impl ReplicaTable {
+    /// Records a stripe, in place of any earlier entry for it. A stripe with no bytes left needs no entry.
+    pub fn insert(&mut self, id: StripeId, bytes: u64, set: ReplicaSet) {
+        self.remove(&id);
+        if bytes == 0 {
+            return;
+        }
+        let group = self.groups.entry(set.clone()).or_default();
+        group.bytes += bytes;
+        group.stripes.insert(id.clone());
+        self.by_attempt.entry(id.attempt_id).or_default().push(Stripe { indices: id.indices, bytes, set });
+    }
+
+    /// Returns the stripe's size and its replica set, if the table had it.
+    pub fn remove(&mut self, id: &StripeId) -> Option<(u64, ReplicaSet)> {
+        let stripes = self.by_attempt.get_mut(&id.attempt_id)?;
+        let stripe = stripes.swap_remove(stripes.iter().position(|stripe| stripe.indices == id.indices)?);
+        if stripes.is_empty() {
+            self.by_attempt.remove(&id.attempt_id);
+        }
+        if self.by_attempt.is_empty() {
+            self.by_attempt.shrink_to(1024);
+        }
+        let group = self.groups.get_mut(&stripe.set).expect("every stripe is in the group of its replica set");
+        group.bytes -= stripe.bytes;
+        group.stripes.swap_remove(id);
+        if group.stripes.is_empty() {
+            self.groups.remove(&stripe.set);
+        }
+        Some((stripe.bytes, stripe.set))
+    }
+
+    pub fn get(&self, id: &StripeId) -> Option<(u64, &ReplicaSet)> {
+        let stripe = self.by_attempt.get(&id.attempt_id)?.iter().find(|stripe| stripe.indices == id.indices)?;
+        Some((stripe.bytes, &stripe.set))
+    }
+
+    /// Adds the sibling `added`, if there is one, and keeps those of the others that pass `keep`.
+    pub fn update_siblings(&mut self, id: &StripeId, added: Option<NodeId>, keep: impl Fn(NodeId) -> bool) {
+        if let Some((bytes, set)) = self.remove(id) {
+            let kept = set.siblings.iter().copied().filter(|&node| keep(node));
+            self.insert(id.clone(), bytes, ReplicaSet::new(kept.chain(added), set.second_copy));
+        }
+    }
+
+    /// Measures an attempt's stripes again, after the store has removed or compacted some of its parts.
+    pub fn resize(&mut self, attempt_id: AttemptId, bytes_within: impl Fn(Range<u32>) -> u64) {
+        for id in self.stripes_of(attempt_id) {
+            let bytes = bytes_within(id.indices.clone());
+            if self.get(&id).is_some_and(|(recorded, _)| recorded != bytes)
+                && let Some((_, set)) = self.remove(&id)
+            {
+                self.insert(id, bytes, set);
+            }
+        }
+    }
+
+    pub fn stripes_of(&self, attempt_id: AttemptId) -> SmallVec<[StripeId; 1]> {
+        let stripes = self.by_attempt.get(&attempt_id).into_iter().flatten();
+        stripes.map(|stripe| StripeId { attempt_id, indices: stripe.indices.clone() }).collect()
+    }
+
+    pub fn group(&self, set: &ReplicaSet) -> Option<&Group> {
+        self.groups.get(set)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (&ReplicaSet, &Group)> {
+        self.groups.iter()
+    }
+
+    /// Lists every node that shares a stripe with this node. A node may be listed more than once.
+    pub fn siblings(&self) -> impl Iterator<Item = NodeId> {
+        self.groups.keys().flat_map(|set| set.siblings.iter().copied())
+    }
+
+    pub fn check_invariants(&self, stored_bytes: impl Fn(&StripeId) -> u64) {
+        for (set, group) in &self.groups {
+            let mut group_bytes = 0;
+            for id in &group.stripes {
+                let stored = stored_bytes(id);
+                assert!(stored > 0, "the replica table lists a stripe that is not stored: {id:?}");
+                let listed = self.get(id).filter(|(_, listed)| *listed == set);
+                group_bytes += listed.unwrap_or_else(|| panic!("a stripe is in the wrong group: {id:?}")).0;
+            }
+            assert!(group_bytes > 0 && group_bytes == group.bytes, "a group has miscounted its bytes: {set:?}");
+        }
+        let grouped: usize = self.groups.values().map(|group| group.stripes.len()).sum();
+        assert_eq!(
+            self.by_attempt.values().map(SmallVec::len).sum::<usize>(),
+            grouped,
+            "a stripe would never be repaired"
+        );
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::protocol::ids::{Attempt, OwnerId, RecordId};
+
+    pub fn stripe(serial: u64, indices: Range<u32>) -> StripeId {
+        let record = RecordId { owner: OwnerId::driver(NodeId::from_bits(0), 0), serial, item: 0 };
+        StripeId { attempt_id: AttemptId { record, attempt: Attempt(0) }, indices }
+    }
+
+    fn set(siblings: &[u64]) -> ReplicaSet {
+        ReplicaSet::new(siblings.iter().copied().map(NodeId::from_bits), true)
+    }
+
+    fn sizes(table: &ReplicaTable, sets: &[&[u64]]) -> Vec<Option<u64>> {
+        sets.iter().map(|siblings| table.group(&set(siblings)).map(|group| group.bytes)).collect()
+    }
+
+    #[test]
+    fn a_stripe_moves_between_groups_as_its_siblings_change() {
+        let mut table = ReplicaTable::default();
+        table.insert(stripe(1, 0..2), 10, set(&[2]));
+        table.insert(stripe(2, 0..2), 5, set(&[2]));
+        table.update_siblings(&stripe(1, 0..2), Some(NodeId::from_bits(1)), |_| true);
+        assert_eq!(sizes(&table, &[&[2], &[2, 1], &[]]), [Some(5), Some(10), None]);
+        table.update_siblings(&stripe(2, 0..2), None, |_| false);
+        assert_eq!(sizes(&table, &[&[2], &[2, 1], &[]]), [None, Some(10), Some(5)]);
+    }
+
+    #[test]
+    fn a_freed_stripe_leaves_the_table_and_a_compacted_one_shrinks() {
+        let mut table = ReplicaTable::default();
+        table.insert(stripe(1, 0..2), 10, set(&[2]));
+        table.insert(stripe(1, 2..4), 10, set(&[3]));
+        table.resize(stripe(1, 0..2).attempt_id, |indices| if indices.start == 0 { 0 } else { 4 });
+        assert_eq!(sizes(&table, &[&[2], &[3]]), [None, Some(4)]);
+        table.resize(stripe(1, 0..2).attempt_id, |_| 0);
+        assert!(table.by_attempt.is_empty() && table.groups.is_empty());
+    }
+}

@@ -1,0 +1,159 @@
+use super::*;
+use crate::Set;
+use crate::node::cluster::Cluster;
+use crate::node::testing::{attempt, cluster_with, node, output, sent_to_nodes};
+use crate::protocol::message::RepairOrigin;
+use crate::protocol::segment::Segment;
+
+struct Fixture {
+    ctx: Context,
+    cluster: Cluster,
+    store: Store,
+    replicator: Replicator,
+}
+
+fn stripe() -> StripeId {
+    StripeId { attempt_id: attempt(0), indices: 0..1 }
+}
+
+impl Fixture {
+    fn with_other_nodes(count: u32) -> Self {
+        let ((ctx, cluster), mut replicator) = (cluster_with((1..=count).map(node)), Replicator::default());
+        replicator.on_member_changed(&ctx, false);
+        Self { ctx, cluster, store: Store::default(), replicator }
+    }
+
+    /// Starts to commit `attempt(0)`, and says whether the store has room for the first replica.
+    fn commit(&mut self, pieces: u32, has_room: bool) {
+        let Self { ctx, cluster, store, replicator } = self;
+        let request =
+            CommitRequest { attempt_id: attempt(0), segment: output(0, pieces), second_copy: true, job: None };
+        replicator.commit(ctx, cluster.peers_mut(), store, request);
+        replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Commit(attempt(0)), has_room);
+    }
+
+    /// Returns the target and the id of each push that has been sent.
+    fn pushes(&mut self) -> Vec<(NodeId, RequestId)> {
+        self.replicator.check_invariants(&self.store);
+        let push = |(to, message)| if let NodeToNode::Push { id, .. } = message { Some((to, id)) } else { None };
+        sent_to_nodes(&mut self.ctx).into_iter().filter_map(push).collect()
+    }
+
+    fn answer(&mut self, id: RequestId, result: PushResult) {
+        self.replicator.on_pushed(&mut self.ctx, self.cluster.peers_mut(), &self.store, id, result);
+    }
+
+    /// Answers the only push that has been sent, and returns its target.
+    fn answer_only_push(&mut self, result: PushResult) -> NodeId {
+        let pushes = self.pushes();
+        assert_eq!(pushes.len(), 1);
+        self.answer(pushes[0].1, result);
+        pushes[0].0
+    }
+
+    /// Returns the holders of the first stripe, if the commit has ended.
+    fn outcome(&mut self) -> Option<Result<Set<NodeId>, NoRoom>> {
+        let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()?;
+        Some(result.map(|locations| locations.holders(0).into_iter().collect()))
+    }
+
+    fn review_pushes(&mut self) {
+        self.replicator.review_pushes(&mut self.ctx, self.cluster.peers_mut(), &self.store);
+    }
+}
+
+fn held_by<const N: usize>(nodes: [NodeId; N]) -> Option<Result<Set<NodeId>, NoRoom>> {
+    Some(Ok(Set::from_iter(nodes)))
+}
+
+#[test]
+fn a_commit_ends_only_when_every_stripe_has_been_acknowledged() {
+    let mut fixture = Fixture::with_other_nodes(3);
+    fixture.commit(8, true);
+    let pushes = fixture.pushes();
+    assert_eq!(pushes.len(), 4);
+    for (_, id) in pushes {
+        assert_eq!(fixture.outcome(), None);
+        fixture.answer(id, PushResult::Stored);
+    }
+    assert!(matches!(fixture.outcome(), Some(Ok(holders)) if holders.len() == 2));
+}
+
+#[test]
+fn a_full_target_is_passed_over_and_the_commit_fails_if_all_targets_are_full() {
+    for last_answer in [PushResult::Stored, PushResult::NoRoom] {
+        let mut fixture = Fixture::with_other_nodes(2);
+        fixture.commit(1, true);
+        let (first, second) = (fixture.answer_only_push(PushResult::NoRoom), fixture.answer_only_push(last_answer));
+        assert_ne!(first, second);
+        let expected = if last_answer == PushResult::Stored { held_by([node(0), second]) } else { Some(Err(NoRoom)) };
+        assert_eq!(fixture.outcome(), expected);
+    }
+}
+
+#[test]
+fn a_result_for_which_this_node_has_no_room_goes_to_two_other_nodes() {
+    let mut fixture = Fixture::with_other_nodes(2);
+    fixture.commit(1, false);
+    (0..2).for_each(|_| _ = fixture.answer_only_push(PushResult::Stored));
+    assert_eq!(fixture.outcome(), held_by([node(1), node(2)]));
+}
+
+#[test]
+fn a_commit_waits_for_a_suspect_node_and_accepts_one_replica_once_that_node_is_dead() {
+    let mut fixture = Fixture::with_other_nodes(1);
+    fixture.commit(1, true);
+    fixture.cluster.on_connection_refused(&fixture.ctx, node(1));
+    fixture.review_pushes();
+    assert_eq!(fixture.outcome(), None);
+    fixture.cluster.publish_death(&mut fixture.ctx, node(1));
+    fixture.review_pushes();
+    assert_eq!(fixture.outcome(), held_by([node(0)]));
+}
+
+#[test]
+fn a_stripe_is_pushed_again_when_its_other_holder_dies() {
+    let mut fixture = Fixture::with_other_nodes(2);
+    fixture.commit(1, true);
+    let holder = fixture.answer_only_push(PushResult::Stored);
+    let Fixture { ctx, cluster, store, replicator } = &mut fixture;
+    cluster.publish_death(ctx, holder);
+    replicator.tick(ctx, cluster.peers_mut());
+    assert!(replicator.has_repairs_to_start() && replicator.shortfall().under_replicated > 0);
+    replicator.start_repairs(ctx, cluster.peers_mut(), store);
+    assert_ne!(fixture.answer_only_push(PushResult::Stored), holder);
+}
+
+#[test]
+fn the_other_holder_is_told_of_a_corrupt_replica() {
+    let mut fixture = Fixture::with_other_nodes(1);
+    fixture.commit(1, true);
+    fixture.answer_only_push(PushResult::Stored);
+    fixture.replicator.on_pieces_lost(&mut fixture.ctx, attempt(0), 0..1);
+    assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::ReplicaLost { .. })]));
+    assert_eq!(fixture.replicator.siblings().count(), 0);
+}
+
+#[test]
+fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
+    for is_damaged in [false, true] {
+        let Fixture { mut ctx, mut cluster, mut store, mut replicator } = Fixture::with_other_nodes(1);
+        let mut data = output(0, 1).data.to_vec();
+        data[40] ^= u8::from(is_damaged);
+        let replica = Replica { stripe: stripe(), segment: Segment::single(data.into()) };
+        let origin = RepairOrigin { holders: [node(1)].into_iter().collect(), second_copy: true, was_intact: true };
+        let (push, origin) = ((node(1), RequestId(1)), PushOrigin::Repair(origin.into()));
+        replicator.on_push(&mut ctx, cluster.peers_mut(), &mut store, push, replica, origin);
+        assert_eq!(store.parts().count(), usize::from(!is_damaged));
+    }
+}
+
+#[test]
+fn a_replica_is_declined_if_the_node_began_to_drain_while_the_store_made_room() {
+    let Fixture { mut ctx, mut cluster, mut store, mut replicator } = Fixture::with_other_nodes(1);
+    let (replica, id) = (Replica { stripe: stripe(), segment: output(0, 1) }, RequestId(1));
+    replicator.on_push(&mut ctx, cluster.peers_mut(), &mut store, (node(1), id), replica, PushOrigin::Commit);
+    cluster.publish_own_status(&ctx, MemberStatus::Draining);
+    replicator.on_admission_decided(&mut ctx, cluster.peers_mut(), &store, ReplyTo::Push(node(1), id), true);
+    assert!(matches!(sent_to_nodes(&mut ctx)[..], [(_, NodeToNode::Pushed { push_result: PushResult::Declined, .. })]));
+}

@@ -1,0 +1,156 @@
+//! Judges this node's disk by the progress of its jobs. The shell reports each step of a long job, so a large job needs
+//! no more time than a small one, and a disk that is slow but moving is never called stalled.
+//!
+//! Reads and writes are judged separately, because a disk can block one kind and not the other. The monitor only
+//! answers questions. The `io_scheduler` fails the loads that have stalled, and the `spill_manager` refuses new parts.
+
+use std::time::Duration;
+
+use crate::node::event::IoJobId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(super) struct DiskMonitor {
+    /// The reads that are running, each with the time of its start or its latest progress.
+    reads: Map<IoJobId, Time>,
+    read_started_at: Time,
+    /// When the disk last returned any bytes. Probes keep this time recent while the disk is healthy.
+    read_progress_at: Time,
+    /// A read has failed with a transient error, and none has made progress since.
+    are_reads_failing: bool,
+    writes: Set<IoJobId>,
+    /// When a write last made progress, or was started while no other write was running.
+    write_progress_at: Time,
+    write_failed_at: Option<Time>,
+}
+
+impl DiskMonitor {
+    pub fn read_started(&mut self, now: Time, id: IoJobId) {
+        self.reads.insert(id, now);
+        self.read_started_at = now;
+    }
+
+    pub fn write_started(&mut self, now: Time, id: IoJobId) {
+        if self.writes.is_empty() {
+            self.write_progress_at = now;
+        }
+        self.writes.insert(id);
+    }
+
+    /// Jobs that do not touch the disk are ignored, here and in `ended`.
+    pub fn progressed(&mut self, now: Time, id: IoJobId) {
+        if let Some(progress_at) = self.reads.get_mut(&id) {
+            *progress_at = now;
+            self.note_readable(now);
+        } else if self.writes.contains(&id) {
+            self.write_progress_at = now;
+        }
+    }
+
+    pub fn ended(&mut self, now: Time, id: IoJobId, has_failed: bool) {
+        if self.reads.remove(&id).is_some() {
+            if has_failed { self.are_reads_failing = true } else { self.note_readable(now) }
+        } else if self.writes.remove(&id) {
+            self.write_progress_at = now;
+            self.write_failed_at = if has_failed { Some(now) } else { self.write_failed_at };
+        }
+    }
+
+    /// Call this also while nothing is on disk, because there is nothing to probe then.
+    pub fn note_readable(&mut self, now: Time) {
+        (self.read_progress_at, self.are_reads_failing) = (now, false);
+    }
+
+    pub fn reads_running(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// Lists the reads that have made no progress for too long. Other reads may be going well, for example from the
+    /// kernel's page cache.
+    pub fn stalled_reads(&self, now: Time) -> impl Iterator<Item = IoJobId> {
+        self.reads.iter().filter(move |(_, at)| now - **at >= DISK_SUSPECT_AFTER).map(|(id, _)| *id)
+    }
+
+    /// Returns whether a read has stalled and no other read has made progress since, so that starting one more read is
+    /// futile.
+    pub fn are_reads_stalled(&self, now: Time) -> bool {
+        self.stalled_reads(now).any(|id| self.reads[&id] >= self.read_progress_at)
+    }
+
+    /// Returns how long ago the disk was last known to be readable, or zero if there is no sign of trouble.
+    pub fn unreadable_for(&self, now: Time) -> Duration {
+        if self.are_reads_failing || self.are_reads_stalled(now) { now - self.read_progress_at } else { Duration::ZERO }
+    }
+
+    pub fn is_probe_due(&self, now: Time) -> bool {
+        now - self.read_started_at.max(self.read_progress_at) >= DISK_PROBE_EVERY
+    }
+
+    /// Returns false for a moment after a write has failed, so that a full disk is not tried in a loop.
+    pub fn may_write(&self, now: Time) -> bool {
+        self.write_failed_at.is_none_or(|at| now - at >= RETRY_SPILL_AFTER)
+    }
+
+    /// Returns whether it is futile to wait for spills to make room in memory.
+    pub fn is_unwritable(&self, now: Time) -> bool {
+        if self.writes.is_empty() { !self.may_write(now) } else { now - self.write_progress_at >= DISK_UNUSABLE_AFTER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: IoJobId = IoJobId(1);
+    const SECOND: IoJobId = IoJobId(2);
+
+    fn at(seconds: u64) -> Time {
+        Time(0) + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_job_of_any_length_is_healthy_while_it_makes_progress_and_stalled_soon_after_it_stops() {
+        let mut disk = DiskMonitor::default();
+        disk.read_started(at(0), FIRST);
+        disk.write_started(at(0), SECOND);
+        for second in 1..=100 {
+            assert!(!disk.are_reads_stalled(at(second)) && !disk.is_unwritable(at(second)));
+            [FIRST, SECOND].into_iter().for_each(|id| disk.progressed(at(second), id));
+        }
+        assert_eq!(disk.unreadable_for(at(100) + DISK_SUSPECT_AFTER), DISK_SUSPECT_AFTER);
+        assert!(disk.is_unwritable(at(100) + DISK_UNUSABLE_AFTER));
+    }
+
+    #[test]
+    fn one_hung_read_is_stalled_alone_while_others_go_well() {
+        let mut disk = DiskMonitor::default();
+        disk.read_started(at(0), FIRST);
+        disk.read_started(at(1), SECOND);
+        disk.ended(at(1), SECOND, false);
+        assert!(disk.stalled_reads(at(10)).eq([FIRST]));
+        assert_eq!(disk.unreadable_for(at(10)), Duration::ZERO);
+    }
+
+    #[test]
+    fn errors_are_not_progress_and_count_from_the_last_good_read() {
+        let mut disk = DiskMonitor::default();
+        disk.note_readable(at(1));
+        for second in 2..=9 {
+            disk.read_started(at(second), FIRST);
+            disk.ended(at(second), FIRST, true);
+        }
+        assert_eq!(disk.unreadable_for(at(9)), Duration::from_secs(8));
+        assert!(!disk.are_reads_stalled(at(9)), "a disk that answers with errors is still worth trying");
+    }
+
+    #[test]
+    fn reads_that_go_well_do_not_hide_stalled_writes() {
+        let mut disk = DiskMonitor::default();
+        disk.write_started(at(0), FIRST);
+        disk.read_started(at(9), SECOND);
+        disk.ended(at(9), SECOND, false);
+        assert!(disk.is_unwritable(at(9)));
+    }
+}

@@ -1,0 +1,150 @@
+//! Hands I/O jobs to the shell, and matches each result with the purpose for which its job was started.
+//!
+//! A job that reads from the disk into memory is a load. A load waits for byte credit and for one of a few threads. It
+//! always ends in bounded time: if it stalls, or if the whole disk has stalled, it fails with a transient error.
+
+use super::disk_monitor::DiskMonitor;
+use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::credit::{ByteCredit, Consumer, Grant};
+use crate::node::event::{Effect, Extent, IoError, IoJob, IoJobId, IoResult};
+use crate::protocol::time::Time;
+
+/// The most loads, spills and compactions that run at once. Each kind is counted separately.
+pub(super) const IO_JOBS_AT_ONCE: usize = 16;
+
+#[derive(Debug)]
+pub(super) struct IoScheduler<P> {
+    /// The jobs that the shell has been given, except for loads that have stalled and have been failed already.
+    running: Map<IoJobId, Running<P>>,
+    /// The loads that wait for credit.
+    credit: ByteCredit<(IoJob, P)>,
+    disk: DiskMonitor,
+}
+
+#[derive(Debug)]
+struct Running<P> {
+    purpose: P,
+    result_count: usize,
+    grant: Option<Grant>,
+}
+
+impl<P> Default for IoScheduler<P> {
+    fn default() -> Self {
+        Self { running: Map::default(), credit: ByteCredit::default(), disk: DiskMonitor::default() }
+    }
+}
+
+impl<P> IoScheduler<P> {
+    pub fn disk(&self) -> &DiskMonitor {
+        &self.disk
+    }
+
+    /// Lists the purposes of all jobs that have not ended.
+    pub fn purposes(&self) -> impl Iterator<Item = &P> {
+        self.running.values().map(|running| &running.purpose).chain(self.credit.waiting().map(|(_, purpose)| purpose))
+    }
+
+    pub fn start(&mut self, ctx: &mut Context, consumer: Consumer, job: IoJob, purpose: P) {
+        match loaded_bytes(&job) {
+            0 => self.run(ctx, job, purpose, None),
+            bytes => self.credit.request(consumer, bytes, (job, purpose)),
+        }
+    }
+
+    pub fn start_without_credit(&mut self, ctx: &mut Context, job: IoJob, purpose: P) {
+        self.run(ctx, job, purpose, None);
+    }
+
+    /// Starts the loads that can be granted credit. If the disk has stalled, it fails the waiting loads and returns
+    /// them.
+    pub fn start_granted_loads(&mut self, ctx: &mut Context) -> Vec<(P, Vec<IoResult>)> {
+        if self.disk.are_reads_stalled(ctx.now()) {
+            let waiting = self.credit.take_waiting().into_iter();
+            return waiting.map(|(job, purpose)| (purpose, transient_errors(result_count(&job)))).collect();
+        }
+        while self.disk.reads_running() < IO_JOBS_AT_ONCE
+            && let Some((grant, (job, purpose))) = self.credit.grant_next()
+        {
+            self.run(ctx, job, purpose, Some(grant));
+        }
+        Vec::new()
+    }
+
+    fn run(&mut self, ctx: &mut Context, job: IoJob, purpose: P, grant: Option<Grant>) {
+        let id = IoJobId(ctx.new_id());
+        if matches!(job, IoJob::Spill { .. }) {
+            self.disk.write_started(ctx.now(), id);
+        } else if loaded_bytes(&job) > 0 {
+            self.disk.read_started(ctx.now(), id);
+        }
+        self.running.insert(id, Running { purpose, result_count: result_count(&job), grant });
+        ctx.emit(Effect::Io { id, job });
+    }
+
+    pub fn on_progress(&mut self, now: Time, id: IoJobId) {
+        self.disk.progressed(now, id);
+    }
+
+    /// Returns `None` for the late result of a load that stalled, because that load has been failed already.
+    pub fn on_done(&mut self, now: Time, id: IoJobId, results: Vec<IoResult>) -> Option<(P, Vec<IoResult>)> {
+        self.disk.ended(now, id, results.iter().all(|result| *result == Err(IoError::Transient)));
+        let Running { purpose, grant, .. } = self.running.remove(&id)?;
+        grant.into_iter().for_each(|grant| self.credit.release_on_delivery(grant));
+        Some((purpose, results))
+    }
+
+    /// Fails and returns the loads that have stalled. Their credit is released, but each keeps its thread, so the limit
+    /// on threads bounds the memory that they hold.
+    pub fn fail_stalled_loads(&mut self, now: Time) -> Vec<(P, Vec<IoResult>)> {
+        let mut stalled: Vec<IoJobId> = self.disk.stalled_reads(now).collect();
+        stalled.sort_unstable();
+        let fail = |id| {
+            let Running { purpose, result_count, grant } = self.running.remove(&id)?;
+            grant.into_iter().for_each(|grant| self.credit.release(grant));
+            Some((purpose, transient_errors(result_count)))
+        };
+        stalled.into_iter().filter_map(fail).collect()
+    }
+
+    /// A disk that holds nothing cannot be probed, and so counts as readable.
+    pub fn note_nothing_on_disk(&mut self, now: Time) {
+        self.disk.note_readable(now);
+    }
+
+    pub fn is_probe_due(&self, now: Time) -> bool {
+        self.disk.is_probe_due(now) && self.disk.reads_running() < IO_JOBS_AT_ONCE
+    }
+
+    pub fn has_credit_to_settle(&self) -> bool {
+        self.credit.has_grants_to_settle()
+    }
+
+    pub fn settle_credit(&mut self, ctx: &mut Context) {
+        self.credit.settle(&mut ctx.transport);
+    }
+
+    pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
+        self.credit.review_readers(ctx, peers);
+    }
+
+    pub fn check_invariants(&self) {
+        self.credit.check_invariants(self.running.values().filter_map(|running| running.grant.as_ref()));
+        assert!(self.disk.reads_running() <= IO_JOBS_AT_ONCE, "too many loads are running");
+    }
+}
+
+/// Returns how many bytes a job reads from the disk into memory.
+fn loaded_bytes(job: &IoJob) -> u64 {
+    let (IoJob::Load(extents) | IoJob::Pack(extents)) = job else { return 0 };
+    extents.iter().filter(|extent| matches!(extent, Extent::Disk { .. })).map(Extent::bytes).sum()
+}
+
+fn result_count(job: &IoJob) -> usize {
+    if let IoJob::Load(extents) = job { extents.len() } else { 1 }
+}
+
+fn transient_errors(count: usize) -> Vec<IoResult> {
+    vec![Err(IoError::Transient); count]
+}

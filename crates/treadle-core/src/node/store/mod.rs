@@ -1,0 +1,371 @@
+//! Holds this node's replicas, in memory and on disk.
+//!
+//! The store guarantees three things:
+//!
+//! - It keeps a replica that it has admitted until the replica's owner deletes it, its job ends, or it proves corrupt.
+//! - It admits a replica only while the replicas in memory fit in the store's size.
+//! - It answers every load in bounded time. A load that stalls fails with a transient error, so that its reader can try
+//!   another replica.
+//!
+//! It knows nothing of other nodes' replicas, which it leaves to the replicator, and it serves no reads, which it
+//! leaves to the reader.
+//!
+//! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
+//! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
+//! - `compactor` rewrites a part when many of its pieces have been freed.
+//! - `io_scheduler` runs the jobs that touch the disk, and `disk_monitor` judges the disk by their progress.
+//! - `replica_reports` tells owners what is stored here, so that orphans are collected and a stalled disk is noticed.
+
+mod compactor;
+mod disk_monitor;
+mod io_scheduler;
+mod parts;
+mod replica_reports;
+mod spill_manager;
+#[cfg(test)]
+mod tests;
+mod worker_jobs;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+pub(super) use self::compactor::LivePieces;
+use self::compactor::{Compaction, Compactor};
+use self::io_scheduler::IoScheduler;
+pub(super) use self::parts::{Part, PartId, PartTable, Place, Role, StripeId};
+use self::replica_reports::ReplicaReporter;
+pub(super) use self::spill_manager::ReplyTo;
+use self::spill_manager::{Spill, SpillManager};
+use self::worker_jobs::WorkerJobs;
+use crate::Set;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::credit::Consumer;
+use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
+use crate::node::incident::Incident;
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
+use crate::protocol::message::{NodeToOwner, RequestId};
+use crate::protocol::piece;
+use crate::protocol::segment::Segment;
+
+#[derive(Debug, Default)]
+pub(crate) struct Store {
+    parts: PartTable,
+    worker_jobs: WorkerJobs,
+    spill_manager: SpillManager,
+    compactor: Compactor,
+    io: IoScheduler<IoPurpose>,
+    reporter: ReplicaReporter,
+    /// Something has happened since the last `make_room` that may give it more to do.
+    is_dirty: bool,
+    events: VecDeque<StoreEvent>,
+}
+
+#[derive(Debug)]
+pub(crate) enum StoreEvent {
+    /// The store has admitted a part that was given to [`Store::insert`], or has refused it for lack of room.
+    AdmissionDecided { reply_to: ReplyTo, is_admitted: bool },
+    /// A job that was given to [`Store::load`] has ended, with these results.
+    Loaded(LoadFor, Vec<IoResult>),
+    /// These pieces were corrupt and have been removed. This event comes before the `Changed` for the same removal.
+    FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
+    /// A part of this attempt's output has been removed, spilled or compacted.
+    Changed(AttemptId),
+}
+
+/// Says which component waits for a load. The store only hands this value back with the results.
+#[derive(Clone, Debug)]
+pub(crate) enum LoadFor {
+    Read(ReadLoad),
+    Repair(StripeId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReadLoad {
+    /// A batch of pieces is being loaded for readers on this node.
+    Pull(RequestId),
+    /// The ranges of a large piece are being joined into one buffer.
+    Reassembly(u64),
+    /// Pieces are being loaded to answer this node's fetch.
+    Reply(NodeId, RequestId),
+}
+
+#[derive(Debug)]
+enum IoPurpose {
+    Spill(Spill),
+    Compaction(Box<Compaction>),
+    /// One byte of this attempt's spill file is being read, to see whether the disk works.
+    DiskProbe(AttemptId, FileId),
+    Load(LoadFor),
+}
+
+/// What is stored.
+impl Store {
+    pub fn next_event(&mut self) -> Option<StoreEvent> {
+        self.events.pop_front().or_else(|| {
+            let changed = self.parts.pop_changed()?;
+            self.is_dirty = true;
+            Some(StoreEvent::Changed(changed))
+        })
+    }
+
+    pub fn parts(&self) -> &PartTable {
+        &self.parts
+    }
+
+    pub fn admitted_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {
+        let admitted = self.parts.iter().filter(|(_, part)| !self.spill_manager.is_awaiting_room(part.id));
+        admitted.flat_map(|(id, part)| part.contents.iter().map(move |(index, range)| (id, index, part.extent(range))))
+    }
+
+    /// Adds a part, which can be read at once. [`StoreEvent::AdmissionDecided`] later says whether the store keeps it.
+    pub fn insert(&mut self, ctx: &mut Context, stripe: StripeId, segment: Segment, role: Role, reply_to: ReplyTo) {
+        let StripeId { attempt_id, indices } = stripe;
+        ctx.request_death_notice(self.responsible_for(ctx, attempt_id));
+        let part = self.parts.insert(ctx.now(), attempt_id, indices, segment, role);
+        self.spill_manager.await_room(attempt_id, part, reply_to);
+        self.is_dirty = true;
+    }
+
+    pub fn remove(&mut self, attempt_id: AttemptId) {
+        self.parts.remove(attempt_id);
+    }
+
+    /// Acts on an owner's answer to a replica report. A part that was stored after `reported_up_to` was not in that
+    /// report, so it is kept.
+    pub fn remove_orphans(&mut self, reported_up_to: PartId, attempt_ids: &[AttemptId]) {
+        attempt_ids.iter().for_each(|&attempt_id| self.parts.remove_up_to(attempt_id, reported_up_to));
+    }
+
+    pub fn compact(&mut self, attempt_id: AttemptId, live: LivePieces) {
+        self.compactor.request(attempt_id, live);
+        self.is_dirty = true;
+    }
+
+    /// Has the parts of these drivers' jobs spilled before any others.
+    pub fn set_silent_drivers(&mut self, silent: &Set<OwnerId>) {
+        self.parts.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(|job| silent.contains(&job.driver)));
+    }
+
+    pub fn needs_to_make_room(&self) -> bool {
+        self.is_dirty
+    }
+
+    /// Starts spills and compactions, decides on the parts that wait for room, and deletes unused files.
+    pub fn make_room(&mut self, ctx: &mut Context, peers: &Peers) {
+        self.is_dirty = false;
+        while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
+            self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
+        }
+        for (job, compaction) in self.compactor.start(ctx, &mut self.parts) {
+            self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Compaction(compaction.into()));
+        }
+        while let Some((reply_to, is_admitted)) =
+            self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk())
+        {
+            self.events.push_back(StoreEvent::AdmissionDecided { reply_to, is_admitted });
+        }
+        self.parts.take_unused_files().into_iter().for_each(|file| ctx.emit(Effect::Delete(file)));
+    }
+
+    pub fn tick(&mut self, ctx: &mut Context, peers: &Peers) {
+        self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
+        self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
+        if self.parts.spilled_bytes() == 0 {
+            self.io.note_nothing_on_disk(ctx.now());
+        } else if self.io.is_probe_due(ctx.now()) {
+            self.probe_disk(ctx);
+        }
+        let unreadable_for = self.disk_unreadable_for(ctx);
+        self.reporter.report_disk_state(ctx, &self.parts, &self.worker_jobs, unreadable_for);
+    }
+
+    /// The file is chosen at random, so that one file that always fails does not make the whole disk look unreadable.
+    fn probe_disk(&mut self, ctx: &mut Context) {
+        let nth = ctx.rng.usize(..self.parts.spilled().count());
+        let (attempt_id, part) = self.parts.spilled().nth(nth).expect("the index is below the count");
+        let purpose = IoPurpose::DiskProbe(attempt_id, part.file().expect("a spilled part has a file"));
+        self.io.start_without_credit(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
+    }
+
+    pub fn check_invariants(&self) {
+        self.parts.check_invariants();
+        self.io.check_invariants();
+        let spills =
+            self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
+        self.spill_manager.check_invariants(spills);
+        self.compactor.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Compaction(_))).count());
+    }
+}
+
+/// Which process is responsible for a replica.
+impl Store {
+    /// Call this before a replica of this attempt's output is stored or pushed.
+    pub fn note_job_of(&mut self, ctx: &mut Context, attempt_id: AttemptId, job: Option<JobId>) {
+        if let Some(job) = job.filter(|job| !ctx.is_dead(job.driver)) {
+            self.worker_jobs.insert(attempt_id.record.owner, job);
+            // The job may end while the worker is unreachable, and only the nodes that know the driver are told so.
+            ctx.request_death_notice(job.driver);
+        }
+    }
+
+    pub fn job_of(&self, attempt_id: AttemptId) -> Option<JobId> {
+        self.worker_jobs.job_of(attempt_id.record.owner)
+    }
+
+    /// Returns the process that decides whether a replica is still wanted, and that is told when the replica is copied
+    /// or lost. That is the record's creator, or the job's driver once the creator has died.
+    pub fn responsible_for(&self, ctx: &Context, attempt_id: AttemptId) -> OwnerId {
+        self.worker_jobs.responsible_for(ctx, attempt_id)
+    }
+
+    /// Returns whether no process is left that could want a replica, so that it should be neither accepted nor pushed.
+    pub fn is_abandoned(&self, ctx: &Context, attempt_id: AttemptId) -> bool {
+        ctx.is_dead(self.responsible_for(ctx, attempt_id))
+    }
+
+    /// A dead worker's replicas are kept for its job's driver, which may inherit them. They are reported to the driver
+    /// soon, and the driver deletes those that it has not inherited.
+    pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
+        if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
+            self.parts.reset_ages_of(ctx.now(), creator);
+        } else {
+            self.parts.remove_owner(creator);
+        }
+    }
+
+    /// Deletes the replicas of every worker of a job that has ended, including workers that are only silent.
+    pub fn end_job(&mut self, job: JobId) {
+        self.worker_jobs.remove_job(job).into_iter().for_each(|worker| self.parts.remove_owner(worker));
+    }
+
+    /// Tells an owner that is searching for replicas which of them are here. Nothing is sent if none is.
+    pub fn report_replicas_of(&self, ctx: &mut Context, owner: OwnerId, attempt_ids: &[AttemptId]) {
+        let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
+        let replicas: Vec<_> = attempt_ids.iter().flat_map(replicas_of).collect();
+        if !replicas.is_empty() {
+            ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: self.parts.last_id().0, replicas });
+        }
+    }
+
+    /// Tells the responsible process that this node now holds a stripe.
+    pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
+        let report =
+            NodeToOwner::ReplicaReport { stamp: self.parts.last_id().0, replicas: vec![(attempt_id, indices)] };
+        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), report);
+    }
+
+    /// Tells the responsible process that this node has no good replica of these pieces.
+    pub fn report_lost(&self, ctx: &mut Context, attempt_id: AttemptId, indices: Range<u32>) {
+        ctx.send_to_owner(self.responsible_for(ctx, attempt_id), NodeToOwner::CopyLost { attempt_id, indices });
+    }
+}
+
+/// Reading from the disk.
+impl Store {
+    /// Starts a job that produces bytes in memory. [`StoreEvent::Loaded`] later gives the results.
+    pub fn load(&mut self, ctx: &mut Context, consumer: Consumer, job: IoJob, load_for: LoadFor) {
+        self.io.start(ctx, consumer, job, IoPurpose::Load(load_for));
+    }
+
+    /// Starts the loads that have been granted credit, or fails all waiting loads if the disk has stalled.
+    pub fn start_loads(&mut self, ctx: &mut Context) {
+        self.io.start_granted_loads(ctx).into_iter().for_each(|failed| self.on_io_ended(ctx, failed));
+    }
+
+    pub fn has_credit_to_settle(&self) -> bool {
+        self.io.has_credit_to_settle()
+    }
+
+    pub fn settle_credit(&mut self, ctx: &mut Context) {
+        self.io.settle_credit(ctx);
+    }
+
+    pub fn review_credit(&mut self, ctx: &Context, peers: &mut Peers) {
+        self.io.review_credit(ctx, peers);
+    }
+
+    /// Returns how long ago the disk was last known to be readable, or zero if there is no sign of trouble.
+    pub fn disk_unreadable_for(&self, ctx: &Context) -> Duration {
+        self.io.disk().unreadable_for(ctx.now())
+    }
+
+    /// Lists the loads that higher components are waiting for.
+    pub fn loads(&self) -> impl Iterator<Item = &LoadFor> {
+        self.io.purposes().filter_map(|it| if let IoPurpose::Load(load_for) = it { Some(load_for) } else { None })
+    }
+
+    pub fn on_io_progress(&mut self, ctx: &Context, id: IoJobId) {
+        self.io.on_progress(ctx.now(), id);
+    }
+
+    pub fn on_io_done(&mut self, ctx: &mut Context, id: IoJobId, results: Vec<IoResult>) {
+        self.io.on_done(ctx.now(), id, results).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
+    }
+
+    fn on_io_ended(&mut self, ctx: &mut Context, (purpose, mut results): (IoPurpose, Vec<IoResult>)) {
+        let mut only_result = || results.pop().expect("this kind of job gives one result");
+        match purpose {
+            IoPurpose::Spill(spill) => {
+                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, only_result().is_ok())
+            }
+            IoPurpose::Compaction(compaction) => {
+                let result = only_result();
+                let is_corrupt = result == Err(IoError::Damaged)
+                    && self.remove_corrupt_part(ctx, compaction.attempt_id(), |part| compaction.reads_from(part));
+                self.compactor.on_ended(ctx, &mut self.parts, *compaction, (!is_corrupt).then_some(result));
+            }
+            IoPurpose::DiskProbe(attempt_id, file) => {
+                if only_result() == Err(IoError::Damaged) {
+                    self.remove_corrupt_part(ctx, attempt_id, |part| part.file() == Some(file));
+                }
+            }
+            IoPurpose::Load(load_for) => self.events.push_back(StoreEvent::Loaded(load_for, results)),
+        }
+    }
+
+    /// Judges a piece that was read from `file`, or from memory if `file` is `None`, and checks its checksum if
+    /// `verify`.
+    ///
+    /// `Damaged` means that the piece's part was corrupt and has been removed. If the part was moved or removed during
+    /// the read, the part is not to blame, and the error is `Transient`.
+    pub fn check_piece(
+        &mut self,
+        ctx: &mut Context,
+        (attempt_id, index): (AttemptId, u32),
+        file: Option<FileId>,
+        verify: bool,
+        result: IoResult,
+    ) -> IoResult {
+        let was_read = |part: &Part| part.file() == file && part.contents.find(index).is_some();
+        match result {
+            Ok(bytes) if !verify || piece::open(&bytes, attempt_id.record.object(index)).is_some() => Ok(bytes),
+            Ok(_) | Err(IoError::Damaged) if self.remove_corrupt_part(ctx, attempt_id, was_read) => {
+                Err(IoError::Damaged)
+            }
+            _ => Err(IoError::Transient),
+        }
+    }
+
+    /// Removes the part that has proved corrupt, and returns whether that part was still stored. Only a failed checksum
+    /// or [`IoError::Damaged`] is proof. `is_corrupt` should compare the file that was read, because compaction may
+    /// have replaced and deleted that file during the read.
+    pub fn remove_corrupt_part(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        is_corrupt: impl Fn(&Part) -> bool,
+    ) -> bool {
+        let Some(part) = self.parts.of(attempt_id).iter().find(|part| is_corrupt(part)) else { return false };
+        let (id, indices) = (part.id, part.indices.clone());
+        ctx.counters.corrupt_copies += 1;
+        ctx.record_incident(Incident::CorruptReplica);
+        // The owner is told here and not through the event, so that it hears of the loss before it hears of the failed
+        // read.
+        self.report_lost(ctx, attempt_id, indices.clone());
+        self.events.push_back(StoreEvent::FoundCorrupt { attempt_id, indices });
+        self.parts.remove_part(attempt_id, id);
+        true
+    }
+}

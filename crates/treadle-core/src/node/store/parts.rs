@@ -1,0 +1,337 @@
+//! The table of the parts that this node stores. A part is a whole result or one stripe of a result, and is either in
+//! memory or in a spill file of its own.
+//!
+//! The table only does the bookkeeping. It never decides to add, move or remove a part.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::ops::{Bound, Range};
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use crate::Map;
+use crate::node::event::{Extent, FileId};
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::segment;
+use crate::protocol::segment::{Contents, Segment};
+use crate::protocol::time::Time;
+
+/// Names one part for good. A part that is removed and stored again gets a new and larger id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PartId(pub u64);
+
+/// Names one stripe of an attempt's output. Every holder cuts the output into the same stripes, so a stripe has the
+/// same id on all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct StripeId {
+    pub attempt_id: AttemptId,
+    pub indices: Range<u32>,
+}
+
+/// How likely a part is to be read soon, from least to most likely.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// The driver of the part's job is silent.
+    #[default]
+    Dormant,
+    Backup,
+    Normal,
+}
+
+/// Says whether readers are expected to use this replica.
+#[derive(Clone, Debug)]
+pub(crate) enum Role {
+    Primary,
+    /// Readers are placed near the other replica. So this replica is read only if that one is lost, except for the
+    /// pieces `read_here`.
+    Backup {
+        read_here: Range<u32>,
+    },
+}
+
+impl Role {
+    fn priority(&self) -> Priority {
+        if matches!(self, Self::Backup { .. }) { Priority::Backup } else { Priority::Normal }
+    }
+}
+
+/// The order in which parts are spilled, which is by priority and then oldest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SpillRank {
+    priority: Priority,
+    id: PartId,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PartTable {
+    parts: Map<AttemptId, SmallVec<[Part; 1]>>,
+    /// The number of parts of each owner that has any.
+    parts_by_owner: Map<OwnerId, usize>,
+    /// The parts that are in memory, in the order in which they should be spilled.
+    in_memory: BTreeMap<SpillRank, AttemptId>,
+    last_id: PartId,
+    /// The spill files of removed or rewritten parts, which have not been deleted yet.
+    unused_files: Vec<FileId>,
+    /// The attempts of which a part has been removed or rewritten, and which `pop_changed` has not returned yet.
+    changed: VecDeque<AttemptId>,
+    memory_bytes: u64,
+    spilled_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Part {
+    pub id: PartId,
+    /// The time from which orphan collection counts the part's age.
+    pub stored_at: Time,
+    pub role: Role,
+    /// The indices that the part had when it was stored. After a compaction, `contents` has fewer.
+    pub indices: Range<u32>,
+    pub contents: Contents,
+    pub place: Place,
+}
+
+#[derive(Debug)]
+pub(crate) enum Place {
+    Memory(Bytes),
+    Disk(FileId),
+}
+
+impl Part {
+    /// Returns the part's spill file, if the part is on disk.
+    pub fn file(&self) -> Option<FileId> {
+        if let Place::Disk(file) = self.place { Some(file) } else { None }
+    }
+
+    pub fn extent(&self, range: Range<u64>) -> Extent {
+        match &self.place {
+            Place::Memory(data) => Extent::Memory(segment::slice(data, range)),
+            Place::Disk(file) => Extent::Disk { file: *file, range },
+        }
+    }
+}
+
+impl PartTable {
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    pub fn count(&self) -> usize {
+        self.parts_by_owner.values().sum()
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.spilled_bytes
+    }
+
+    pub fn last_id(&self) -> PartId {
+        self.last_id
+    }
+
+    pub(super) fn insert(
+        &mut self,
+        now: Time,
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+        segment: Segment,
+        role: Role,
+    ) -> PartId {
+        self.last_id.0 += 1;
+        let Segment { contents, data } = segment;
+        let part = Part { id: self.last_id, stored_at: now, role, indices, contents, place: Place::Memory(data.0) };
+        self.put(attempt_id, part);
+        self.last_id
+    }
+
+    pub fn of(&self, attempt_id: AttemptId) -> &[Part] {
+        self.parts.get(&attempt_id).map_or(&[], |parts| parts)
+    }
+
+    pub fn get(&self, attempt_id: AttemptId, id: PartId) -> Option<&Part> {
+        self.of(attempt_id).iter().find(|part| part.id == id)
+    }
+
+    pub fn find(&self, attempt_id: AttemptId, index: u32) -> Option<Extent> {
+        self.of(attempt_id).iter().find_map(|part| Some(part.extent(part.contents.find(index)?)))
+    }
+
+    /// Returns the part that holds some piece of this stripe.
+    pub fn with_stripe(&self, stripe: &StripeId) -> Option<&Part> {
+        self.of(stripe.attempt_id).iter().find(|part| part.contents.bytes_within(stripe.indices.clone()) > 0)
+    }
+
+    /// Returns how many bytes of this stripe are stored.
+    pub fn bytes_of(&self, stripe: &StripeId) -> u64 {
+        self.with_stripe(stripe).map_or(0, |part| part.contents.bytes_within(stripe.indices.clone()))
+    }
+
+    /// Lists the parts that have at least one byte on disk.
+    pub fn spilled(&self) -> impl Iterator<Item = (AttemptId, &Part)> {
+        self.iter().filter(|(_, part)| part.file().is_some() && part.contents.bytes() > 0)
+    }
+
+    /// Returns the first part in memory that is ranked after `after`.
+    pub(super) fn next_to_spill(&self, after: SpillRank) -> Option<(SpillRank, AttemptId, &Part)> {
+        let (&rank, &attempt_id) = self.in_memory.range((Bound::Excluded(after), Bound::Unbounded)).next()?;
+        Some((rank, attempt_id, self.get(attempt_id, rank.id)?))
+    }
+
+    /// Puts the parts of the owners that `is_picked` selects ahead of all other parts in the order of spilling.
+    pub(super) fn spill_first(&mut self, is_picked: impl Fn(OwnerId) -> bool) {
+        let rerank = |(&rank, &attempt_id): (&SpillRank, &AttemptId)| {
+            let part = self.get(attempt_id, rank.id).expect("only parts that exist are ranked");
+            let priority = if is_picked(attempt_id.record.owner) { Priority::Dormant } else { part.role.priority() };
+            (SpillRank { priority, ..rank }, attempt_id)
+        };
+        self.in_memory = self.in_memory.iter().map(rerank).collect();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (AttemptId, &Part)> {
+        self.parts.iter().flat_map(|(attempt_id, parts)| parts.iter().map(|part| (*attempt_id, part)))
+    }
+
+    /// Gives a part a new place, and new contents if it has been compacted.
+    pub(super) fn replace(&mut self, attempt_id: AttemptId, id: PartId, contents: Contents, place: Place) {
+        let old = self.take(attempt_id, id).expect("the caller has seen the part");
+        self.put(attempt_id, Part { contents, place, ..old });
+    }
+
+    pub(super) fn remove(&mut self, attempt_id: AttemptId) {
+        self.remove_where(attempt_id, |_| true);
+    }
+
+    pub(super) fn remove_part(&mut self, attempt_id: AttemptId, id: PartId) {
+        self.take(attempt_id, id);
+    }
+
+    /// Removes the attempt's parts that were stored no later than the part `last`.
+    pub(super) fn remove_up_to(&mut self, attempt_id: AttemptId, last: PartId) {
+        self.remove_where(attempt_id, |part| part.id <= last);
+    }
+
+    fn remove_where(&mut self, attempt_id: AttemptId, unwanted: impl Fn(&Part) -> bool) {
+        while let Some(part) = self.of(attempt_id).iter().find(|part| unwanted(part)) {
+            self.take(attempt_id, part.id);
+        }
+    }
+
+    pub(super) fn remove_owner(&mut self, owner: OwnerId) {
+        if self.parts_by_owner.contains_key(&owner) {
+            let owned: Vec<_> =
+                self.parts.keys().copied().filter(|attempt_id| attempt_id.record.owner == owner).collect();
+            owned.into_iter().for_each(|attempt_id| self.remove(attempt_id));
+        }
+    }
+
+    /// Makes this owner's parts count as new, so that orphan collection reports them soon.
+    pub(super) fn reset_ages_of(&mut self, now: Time, owner: OwnerId) {
+        if self.parts_by_owner.contains_key(&owner) {
+            let owned = self.parts.iter_mut().filter(|(attempt_id, _)| attempt_id.record.owner == owner);
+            owned.flat_map(|(_, parts)| parts).for_each(|part| part.stored_at = now);
+        }
+    }
+
+    pub(super) fn take_unused_files(&mut self) -> Vec<FileId> {
+        mem::take(&mut self.unused_files)
+    }
+
+    pub(super) fn pop_changed(&mut self) -> Option<AttemptId> {
+        self.changed.pop_front()
+    }
+
+    pub fn check_invariants(&self) {
+        let (mut memory_bytes, mut spilled_bytes, mut in_memory) = (0, 0, 0);
+        let mut parts_by_owner = Map::<OwnerId, usize>::default();
+        for (attempt_id, part) in self.iter() {
+            *parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
+            if let Place::Memory(data) = &part.place {
+                assert_eq!(data.len() as u64, part.contents.bytes(), "a part's size does not match its contents");
+                (memory_bytes, in_memory) = (memory_bytes + part.contents.bytes(), in_memory + 1);
+            } else {
+                spilled_bytes += part.contents.bytes();
+            }
+        }
+        assert_eq!(
+            (self.memory_bytes, self.spilled_bytes),
+            (memory_bytes, spilled_bytes),
+            "the store has miscounted its bytes"
+        );
+        assert_eq!(self.parts_by_owner, parts_by_owner, "the store has miscounted its parts");
+        assert_eq!(self.in_memory.len(), in_memory, "the spill order does not list each part in memory once");
+    }
+
+    fn put(&mut self, attempt_id: AttemptId, part: Part) {
+        match part.place {
+            Place::Memory(_) => {
+                self.memory_bytes += part.contents.bytes();
+                self.in_memory.insert(SpillRank { priority: part.role.priority(), id: part.id }, attempt_id);
+            }
+            Place::Disk(_) => self.spilled_bytes += part.contents.bytes(),
+        }
+        *self.parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
+        self.parts.entry(attempt_id).or_default().push(part);
+    }
+
+    fn take(&mut self, attempt_id: AttemptId, id: PartId) -> Option<Part> {
+        let parts = self.parts.get_mut(&attempt_id)?;
+        let part = parts.swap_remove(parts.iter().position(|part| part.id == id)?);
+        if parts.is_empty() {
+            self.parts.remove(&attempt_id);
+        }
+        if self.parts.is_empty() {
+            self.parts.shrink_to(1024);
+        }
+        self.changed.push_back(attempt_id);
+        match part.place {
+            Place::Memory(_) => {
+                self.memory_bytes -= part.contents.bytes();
+                for priority in [part.role.priority(), Priority::Dormant] {
+                    self.in_memory.remove(&SpillRank { priority, id });
+                }
+            }
+            Place::Disk(file) => {
+                self.spilled_bytes -= part.contents.bytes();
+                self.unused_files.push(file);
+            }
+        }
+        crate::count_down(&mut self.parts_by_owner, attempt_id.record.owner);
+        Some(part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+    use crate::protocol::ids::{Attempt, NodeId, RecordId};
+
+    fn driver(nth: u32) -> OwnerId {
+        OwnerId::driver(NodeId::from_bits(1), nth)
+    }
+
+    fn spill_order(parts: &PartTable) -> Vec<u64> {
+        let first = parts.next_to_spill(SpillRank::default());
+        iter::successors(first, |(rank, ..)| parts.next_to_spill(*rank)).map(|(_, it, _)| it.record.serial).collect()
+    }
+
+    #[test]
+    fn backups_spill_before_older_replicas_and_a_dormant_job_spills_before_both() {
+        let (mut parts, backup) = (PartTable::default(), Role::Backup { read_here: 0..0 });
+        let roles = [(0, Role::Primary), (0, backup.clone()), (1, Role::Primary), (0, backup)];
+        for (serial, (job, role)) in (0..).zip(roles) {
+            let attempt_id =
+                AttemptId { record: RecordId { owner: driver(job), serial, item: 0 }, attempt: Attempt(0) };
+            parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), role);
+        }
+        assert_eq!(spill_order(&parts), [1, 3, 0, 2]);
+        parts.spill_first(|owner| owner == driver(1));
+        assert_eq!(spill_order(&parts), [2, 1, 3, 0]);
+        parts.spill_first(|_| false);
+        assert_eq!(spill_order(&parts), [1, 3, 0, 2]);
+    }
+}

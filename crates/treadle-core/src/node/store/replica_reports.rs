@@ -1,0 +1,93 @@
+//! Tells owners about their replicas on this node, without being asked.
+//!
+//! Every replica is reported now and then, for orphan collection. The owner deletes the replicas that a crash has left
+//! behind and that it does not want, and adds this node to its list of holders if the node was missing.
+//!
+//! Owners are also told when their replicas are on a disk that cannot be read, and when that disk recovers. A waiter
+//! whose turn to read has not come can learn of a stalled disk in no other way.
+
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::parts::{Part, PartTable};
+use super::worker_jobs::WorkerJobs;
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::{LIST_LIMIT, NodeToOwner};
+use crate::protocol::timing::{DISK_UNUSABLE_AFTER, TICK};
+use crate::{Map, Set};
+
+/// A replica is first reported when it is this many ticks old, and then less and less often.
+const TICKS_PER_ROUND: u64 = 32;
+
+type ReplicasByOwner = Map<OwnerId, Vec<(AttemptId, Range<u32>)>>;
+
+#[derive(Debug, Default)]
+pub(super) struct ReplicaReporter {
+    ticks: u64,
+    /// The owners that have been told that the disk is unreadable, and have not been told that it has recovered.
+    told_of_stall: Set<OwnerId>,
+}
+
+impl ReplicaReporter {
+    /// Call this at each tick. A node that is leaving reports every replica in every round, because each orphan would
+    /// otherwise have to be copied to another node.
+    pub fn report_for_orphan_collection(
+        &mut self,
+        ctx: &mut Context,
+        parts: &PartTable,
+        jobs: &WorkerJobs,
+        is_leaving: bool,
+    ) {
+        self.ticks += 1;
+        if !self.ticks.is_multiple_of(TICKS_PER_ROUND) {
+            return;
+        }
+        let (round, round_length) = (self.ticks / TICKS_PER_ROUND, TICK * TICKS_PER_ROUND as u32);
+        let is_due = |(_, part): &(AttemptId, &Part)| {
+            let age = (ctx.now() - part.stored_at).as_secs() / round_length.as_secs();
+            age > 0 && (is_leaving || round.is_multiple_of(age.div_ceil(4).next_power_of_two()))
+        };
+        let mut due = group_by_owner(ctx, jobs, parts.iter().filter(is_due));
+        due.retain(|&owner, _| ctx.transport.has_credit(owner.into()));
+        for (owner, replicas) in due {
+            for replicas in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
+                ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: parts.last_id().0, replicas });
+            }
+        }
+    }
+
+    pub fn report_disk_state(
+        &mut self,
+        ctx: &mut Context,
+        parts: &PartTable,
+        jobs: &WorkerJobs,
+        stalled_for: Duration,
+    ) {
+        if stalled_for < DISK_UNUSABLE_AFTER {
+            for owner in mem::take(&mut self.told_of_stall) {
+                ctx.send_to_owner(owner, NodeToOwner::DiskRecovered);
+            }
+        } else if self.told_of_stall.is_empty() {
+            for (owner, replicas) in group_by_owner(ctx, jobs, parts.spilled()) {
+                self.told_of_stall.insert(owner);
+                for copies in replicas.chunks(LIST_LIMIT).map(<[_]>::to_vec) {
+                    ctx.send_to_owner(owner, NodeToOwner::DiskStalled { copies, stalled_for });
+                }
+            }
+        }
+    }
+}
+
+fn group_by_owner<'p>(
+    ctx: &Context,
+    jobs: &WorkerJobs,
+    parts: impl Iterator<Item = (AttemptId, &'p Part)>,
+) -> ReplicasByOwner {
+    let mut by_owner = ReplicasByOwner::default();
+    for (attempt_id, part) in parts {
+        by_owner.entry(jobs.responsible_for(ctx, attempt_id)).or_default().push((attempt_id, part.indices.clone()));
+    }
+    by_owner
+}

@@ -1,0 +1,179 @@
+use std::iter;
+
+use bytes::Bytes;
+
+use super::*;
+use crate::node::cluster::Cluster;
+use crate::node::event::Caching;
+use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
+use crate::protocol::ids::RecordId;
+use crate::protocol::timing::DISK_SUSPECT_AFTER;
+
+const BACKUP: Role = Role::Backup { read_here: 1..2 };
+
+/// A store of 100 MiB in a cluster of two nodes.
+struct Fixture {
+    ctx: Context,
+    cluster: Cluster,
+    store: Store,
+}
+
+impl Fixture {
+    /// Stores this many parts of two pieces, each of 1 MiB.
+    fn with_parts(count: u64, role: Role, peer: NodeId) -> Self {
+        let (ctx, cluster) = cluster_with([peer]);
+        let mut fixture = Self { ctx, cluster, store: Store::default() };
+        (0..count).for_each(|serial| fixture.insert(attempt(serial), role.clone()));
+        fixture
+    }
+
+    fn insert(&mut self, attempt_id: AttemptId, role: Role) {
+        let (stripe, segment) =
+            (StripeId { attempt_id, indices: 0..2 }, Segment::new([MIB, 2 * MIB], vec![0; 2 << 20].into()));
+        self.store.insert(&mut self.ctx, stripe, segment, role, ReplyTo::Commit(attempt_id));
+    }
+
+    /// Returns the I/O jobs that the store starts.
+    fn make_room(&mut self) -> Vec<(IoJobId, IoJob)> {
+        self.store.make_room(&mut self.ctx, self.cluster.peers());
+        self.store.start_loads(&mut self.ctx);
+        self.store.check_invariants();
+        let job = |effect| if let Effect::Io { id, job } = effect { Some((id, job)) } else { None };
+        effects(&mut self.ctx).into_iter().filter_map(job).collect()
+    }
+
+    fn finish(&mut self, jobs: Vec<(IoJobId, IoJob)>, result: IoResult) {
+        jobs.into_iter().for_each(|(id, _)| self.store.on_io_done(&mut self.ctx, id, vec![result.clone()]));
+    }
+
+    fn events(&mut self) -> Vec<StoreEvent> {
+        iter::from_fn(|| self.store.next_event()).collect()
+    }
+
+    /// Returns how many parts have been admitted and how many refused since the last call.
+    fn decisions(&mut self) -> (usize, usize) {
+        let events = self.events();
+        let count = |wanted| {
+            events
+                .iter()
+                .filter(|it| matches!(it, StoreEvent::AdmissionDecided { is_admitted, .. } if *is_admitted == wanted))
+                .count()
+        };
+        (count(true), count(false))
+    }
+
+    /// Returns a store in which the first part is on disk, and the job that is loading a byte of that part.
+    fn loading_from_disk() -> (Self, IoJobId) {
+        let mut fixture = Self::with_parts(41, Role::Primary, node(1));
+        let spills = fixture.make_room();
+        fixture.finish(spills, Ok(Bytes::new()));
+        fixture.events();
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(0))[0].extent(0..1)]);
+        fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
+        let id = fixture.make_room()[0].0;
+        (fixture, id)
+    }
+}
+
+fn spills(parts: u64, role: Role, peer: NodeId) -> Vec<Caching> {
+    let caching = |(_, job)| if let IoJob::Spill { caching, .. } = job { Some(caching) } else { None };
+    Fixture::with_parts(parts, role, peer).make_room().into_iter().filter_map(caching).collect()
+}
+
+#[test]
+fn a_half_full_store_spills_a_few_backups_and_caches_only_what_is_read_here() {
+    assert_eq!(spills(25, BACKUP, node(1)), []);
+    assert_eq!(spills(40, BACKUP, node(1)), vec![Caching::Only(MIB..2 * MIB); 3]);
+}
+
+#[test]
+fn other_replicas_and_shared_disks_wait_until_room_is_short() {
+    for (role, peer) in [(Role::Primary, node(1)), (BACKUP, NodeId::new(0, 1))] {
+        assert_eq!(spills(40, role.clone(), peer), []);
+        assert_eq!(spills(41, role, peer), [Caching::All]);
+    }
+}
+
+#[test]
+fn parts_that_overfill_the_store_wait_for_spills_and_the_newest_are_refused_if_those_fail() {
+    for (result, decisions) in [(Ok(Bytes::new()), (52, 0)), (Err(IoError::Transient), (50, 2))] {
+        let mut fixture = Fixture::with_parts(52, Role::Primary, node(1));
+        let spills = fixture.make_room();
+        assert_eq!((fixture.decisions(), fixture.store.admitted_pieces().count()), ((0, 0), 0));
+        fixture.finish(spills, result);
+        fixture.make_room();
+        assert_eq!(fixture.decisions(), decisions);
+        assert_eq!(fixture.store.parts().of(attempt(51)).is_empty(), decisions.1 > 0);
+    }
+}
+
+#[test]
+fn the_file_of_a_part_that_was_removed_during_its_spill_is_deleted() {
+    let mut fixture = Fixture::with_parts(41, Role::Primary, node(1));
+    let spills = fixture.make_room();
+    fixture.store.remove(attempt(0));
+    fixture.finish(spills, Ok(Bytes::new()));
+    assert!(matches!(effects(&mut fixture.ctx)[..], [Effect::Delete(_)]));
+    assert_eq!(fixture.store.parts().spilled_bytes(), 0);
+}
+
+#[test]
+fn a_stalled_load_fails_once_and_its_late_result_is_dropped() {
+    let (mut fixture, id) = Fixture::loading_from_disk();
+    wait(&mut fixture.ctx, DISK_SUSPECT_AFTER);
+    fixture.store.tick(&mut fixture.ctx, fixture.cluster.peers());
+    assert!(matches!(&fixture.events()[..], [StoreEvent::Loaded(_, results)] if *results == [Err(IoError::Transient)]));
+    fixture.store.on_io_done(&mut fixture.ctx, id, vec![Ok(Bytes::new())]);
+    assert!(fixture.events().is_empty());
+    fixture.store.check_invariants();
+}
+
+#[test]
+fn only_a_damaged_read_of_the_current_file_removes_a_part() {
+    let (mut fixture, _) = Fixture::loading_from_disk();
+    let Fixture { ctx, store, .. } = &mut fixture;
+    let file = store.parts().of(attempt(0))[0].file();
+    let mut check = |file, error| store.check_piece(ctx, (attempt(0), 0), file, false, Err(error));
+    assert_eq!(check(file, IoError::Transient), Err(IoError::Transient));
+    assert_eq!(check(Some(FileId(u64::MAX)), IoError::Damaged), Err(IoError::Transient));
+    assert_eq!(check(file, IoError::Damaged), Err(IoError::Damaged));
+    assert!(matches!(fixture.events()[..], [StoreEvent::FoundCorrupt { .. }, StoreEvent::Changed(_)]));
+    assert!(matches!(sent_to_owners(&mut fixture.ctx)[..], [(_, NodeToOwner::CopyLost { .. })]));
+}
+
+#[test]
+fn compaction_keeps_only_the_live_pieces() {
+    let mut fixture = Fixture::with_parts(1, Role::Primary, node(1));
+    fixture.store.compact(attempt(0), LivePieces { indices: iter::once(1..2).collect(), must_delete: false });
+    let jobs = fixture.make_room();
+    fixture.finish(jobs, Ok(vec![0; 1 << 20].into()));
+    let parts = fixture.store.parts();
+    assert_eq!(
+        ([0, 1].map(|index| parts.find(attempt(0), index).is_some()), parts.memory_bytes()),
+        ([false, true], MIB)
+    );
+}
+
+#[test]
+fn a_dead_workers_replicas_pass_to_its_driver_and_last_until_its_job_ends() {
+    let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
+    let (worker, job) = (OwnerId::worker(node(1), 1), JobId { driver: driver() });
+    let attempt_id = AttemptId { record: RecordId { owner: worker, ..attempt(0).record }, ..attempt(0) };
+    fixture.store.note_job_of(&mut fixture.ctx, attempt_id, Some(job));
+    fixture.insert(attempt_id, Role::Primary);
+    let Fixture { ctx, cluster, store } = &mut fixture;
+    cluster.mark_dead(ctx, worker.into());
+    store.on_process_died(ctx, worker);
+    assert_eq!((store.parts().count(), store.responsible_for(ctx, attempt_id)), (1, driver()));
+    store.end_job(job);
+    assert!(store.parts().is_empty());
+}
+
+#[test]
+fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report() {
+    let mut fixture = Fixture::with_parts(1, Role::Primary, node(1));
+    let reported_up_to = fixture.store.parts().last_id();
+    fixture.insert(attempt(1), Role::Primary);
+    fixture.store.remove_orphans(reported_up_to, &[attempt(0), attempt(1)]);
+    assert_eq!([0, 1].map(|serial| fixture.store.parts().of(attempt(serial)).len()), [0, 1]);
+}
