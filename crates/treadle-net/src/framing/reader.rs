@@ -18,10 +18,14 @@ use crate::memory::{self, Buffer, PeerArena};
 
 /// An attachment's pages are requested from the kernel in steps of this size, as its bytes arrive.
 const PREPARE_BYTES: usize = 1 << 20;
+/// Copying this much into fresh pages can take several milliseconds, which is far longer than waking another thread.
+const DEFER_COPY_FROM_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct FrameReader {
     stores: bool,
+    /// The reader pauses at a large block, and its caller copies the block (see [`Self::take_block_to_copy`]).
+    defers_copies: bool,
     arena: Option<PeerArena>,
     expecting: Expecting,
     /// The first bytes of a prefix, head or attachment header whose remaining bytes have not arrived.
@@ -45,6 +49,11 @@ enum Expecting {
         filled: usize,
         prepared: usize,
     },
+    /// The caller's copy of a block. The block is here until the caller takes it. `unread` came after the block's header.
+    Copy {
+        block: Option<Bytes>,
+        unread: Vec<u8>,
+    },
 }
 
 impl FrameReader {
@@ -52,6 +61,23 @@ impl FrameReader {
     /// process a descriptor, and attachments that come through an arena are copied out of the arena.
     pub fn for_a_store() -> Self {
         Self { stores: true, ..Self::default() }
+    }
+
+    pub(crate) fn with_deferred_copies(self, defers_copies: bool) -> Self {
+        Self { defers_copies, ..self }
+    }
+
+    /// The block at which the reader has paused. No frame is completed until its copy is given to [`Self::resume`].
+    pub(crate) fn take_block_to_copy(&mut self) -> Option<Bytes> {
+        if let Expecting::Copy { block, .. } = &mut self.expecting { block.take() } else { None }
+    }
+
+    pub(crate) fn resume<T: DeserializeOwned>(&mut self, copy: Bytes, frames: &mut Vec<T>) -> Result<()> {
+        let Expecting::Copy { unread, .. } = mem::take(&mut self.expecting) else {
+            panic!("the reader has not paused")
+        };
+        self.attached(copy, frames)?;
+        self.feed(&unread, frames)
     }
 
     pub fn is_mid_frame(&self) -> bool {
@@ -94,6 +120,10 @@ impl FrameReader {
                     self.filled(count, frames)?;
                     continue;
                 }
+                Expecting::Copy { ref mut unread, .. } => {
+                    unread.extend_from_slice(bytes);
+                    break;
+                }
             };
             let portion;
             (portion, bytes) = bytes.split_at(bytes.len().min(wanted - self.partial.len()));
@@ -128,7 +158,7 @@ impl FrameReader {
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
             Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::AttachmentHeader),
             Expecting::AttachmentHeader => return self.begin_attachment(AttachmentHeader::parse(bytes)?, frames),
-            Expecting::Body { .. } => unreachable!("bodies go straight to their destination"),
+            Expecting::Body { .. } | Expecting::Copy { .. } => unreachable!("bodies go straight to their destination"),
         }
         Ok(())
     }
@@ -155,6 +185,10 @@ impl FrameReader {
             Kind::Block { offset } => {
                 let block = self.arena.as_ref().and_then(|arena| arena.receive(offset as usize, header.len));
                 let block = block.ok_or(Error::BadFrame("a block is in no arena"))?;
+                if self.defers_copies && block.len() >= DEFER_COPY_FROM_BYTES {
+                    self.expecting = Expecting::Copy { block: Some(block), unread: Vec::new() };
+                    return Ok(());
+                }
                 return self.attached(if self.stores { Buffer::copy_of(&block)? } else { block }, frames);
             }
             Kind::Repeat { index } => {
@@ -178,5 +212,34 @@ impl FrameReader {
             frames.push(wire::decode(&mem::take(&mut self.head), mem::take(&mut self.attachments))?);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+    use std::os::unix::net::UnixStream;
+
+    use treadle_core::protocol::wire::Blob;
+
+    use super::super::{FrameWriter, Received};
+    use super::*;
+
+    #[test]
+    fn the_frames_behind_a_deferred_copy_wait_for_it_and_keep_their_order() {
+        let sent = [1, DEFER_COPY_FROM_BYTES, DEFER_COPY_FROM_BYTES + 1, 100_000].map(|len| Blob::from(vec![7; len]));
+        let (near, far) = UnixStream::pair().unwrap();
+        let mut writer = FrameWriter::open_on(near.as_fd());
+        sent.iter().for_each(|blob| writer.queue(blob));
+        writer.send_on(near.as_fd()).unwrap();
+
+        let (mut reader, mut frames) = (FrameReader::for_a_store().with_deferred_copies(true), Vec::<Blob>::new());
+        while reader.receive_on(far.as_fd(), &mut frames).unwrap() != Received::Nothing {}
+        for completed in [1, 2] {
+            assert_eq!(frames, sent[..completed]);
+            let block = reader.take_block_to_copy().unwrap();
+            reader.resume(Buffer::copy_of(&block).unwrap(), &mut frames).unwrap();
+        }
+        assert_eq!(frames, sent);
     }
 }

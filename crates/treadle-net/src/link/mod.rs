@@ -6,12 +6,16 @@ mod progress;
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 pub(crate) use connector::dial_tls;
 pub use connector::{AuthenticatedCaller, Connector};
@@ -20,12 +24,15 @@ pub use progress::ProgressMeter;
 use self::encrypted::Encrypted;
 use crate::error::Result;
 use crate::framing::{FrameReader, FrameWriter, Received};
+use crate::memory::Buffer;
 
 #[derive(Debug)]
 pub struct Link {
     socket_kind: LinkSocket,
     reader: FrameReader,
     writer: FrameWriter,
+    /// The copy that the reader waits for, which another thread is making. The socket is not read meanwhile.
+    copying: Option<JoinHandle<io::Result<Bytes>>>,
 }
 
 #[derive(Debug)]
@@ -40,7 +47,10 @@ impl Link {
             LinkSocket::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
             LinkSocket::Tls(_) => FrameWriter::default(),
         };
-        Self { socket_kind, reader: FrameReader::for_a_store(), writer }
+        // A runtime with one thread would keep every other link's small messages waiting while it copied a large result.
+        let has_one_thread = Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread;
+        let reader = FrameReader::for_a_store().with_deferred_copies(has_one_thread);
+        Self { socket_kind, reader, writer, copying: None }
     }
 
     /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
@@ -88,6 +98,14 @@ impl Link {
     /// Reads once, which may complete any number of frames. Frames that were appended are valid even if an error is
     /// returned.
     pub fn poll_receive<T: DeserializeOwned>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<T>) -> Poll<Result<()>> {
+        if let Some(block) = self.reader.take_block_to_copy() {
+            self.copying = Some(spawn_blocking(move || Buffer::copy_of(&block)));
+        }
+        if let Some(copying) = &mut self.copying {
+            let copy = ready!(Pin::new(copying).poll(cx));
+            self.copying = None;
+            return Poll::Ready(self.reader.resume(copy.map_err(io::Error::from)??, frames));
+        }
         loop {
             let received = match &mut self.socket_kind {
                 LinkSocket::Unix(socket) => {
