@@ -97,6 +97,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
+| [saturated-machines](saturated-machines.md) | A slow machine keeps its readers and makes fewer results. Short tasks stay with warm workers. | A job on ten one-core machines fell from 20.9 to 16 s. |
 | [pending-task-size](pending-task-size.md) | Pending tasks share or defer their input lists. | 371 bytes for a task, and 451 against 627 with arguments. |
 | [tombstones](tombstones.md) | A dead process costs one bit, and dead drivers are never forgotten. | About 2,000 names fit in 66 slots. |
 | [thread-stacks](thread-stacks.md) | Threads that come in bursts get stacks of 16 MiB. | 12 stacks remain after a burst, against 26 and 29. |

@@ -1,6 +1,7 @@
 """However many jobs share a node, it runs only a few more tasks than it has CPUs, and short functions get past."""
 
 import contextlib
+import os
 
 import pytest
 
@@ -70,3 +71,15 @@ def test_a_job_that_holds_an_extra_slot_does_not_also_take_every_regular_one(clu
         assert stays_pending(wide)
         own_gate.open()
         assert treadle.get([narrow, wide]) == [None, "wide"]
+
+
+def test_a_worker_lowers_its_priority_once_when_it_has_returned_a_large_result(cluster):
+    cluster.add_node(num_cpus=1)
+    cluster.connect()
+
+    @treadle.remote
+    def niceness_before_returning(size):
+        return os.nice(0), bytes(size)
+
+    usual, *later = (treadle.get(niceness_before_returning.remote(size))[0] for size in [0, 1 << 20, 1 << 20, 0])
+    assert later == [usual, min(usual + 5, 19), min(usual + 5, 19)]

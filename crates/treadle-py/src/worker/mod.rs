@@ -9,3 +9,4 @@ pub mod serve;
 pub mod task;
 
 mod functions;
+mod priority;

@@ -22,6 +22,7 @@ use crate::sync::lock;
 use crate::values::encode::{Encoded, EncodingCache};
 use crate::values::pack;
 use crate::worker::output::drain_output;
+use crate::worker::priority;
 use crate::{clock, hooks, threads};
 
 /// The pickled exception, whether the task should be retried, and the non-final loss that caused it, if one did.
@@ -157,6 +158,10 @@ fn split_returns(template: &Template, value: &Bound<'_, PyAny>, count: usize) ->
 
 fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded]) -> PyResult<Output> {
     let segment = pack::segment(py, record, values, task.session.arena.as_ref())?;
+    // An actor's other calls may be urgent, and they would run on the same thread.
+    if task.template.kind == Kind::Function {
+        priority::lower_if_result_is_large(segment.data.len());
+    }
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
     Ok(Output { segment, nested: nested.filter(|(_, spans)| !spans.is_empty()).collect() })
 }
