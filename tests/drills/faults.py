@@ -112,6 +112,21 @@ def cut(way: Literal["both", "in", "out"]) -> Callable[[FaultContext], Script]:
     return in_one_step(lambda context: context.fleet.cut_off(context.victim, way=way))
 
 
+def partition(shape: Literal["pair", "driver's pair", "node", "halves"], context: FaultContext) -> Script:
+    """Partitions the victim from some other nodes. At least one node still reaches both sides."""
+    [home] = set(context.fleet.members) - {context.victim, *context.bystanders}
+    bridge, *rest = context.bystanders
+    near, far = {
+        "pair": ([], rest[:1]),
+        "driver's pair": ([], [home]),
+        "node": ([], [bridge, *rest]),
+        "halves": (rest[::2], [home, *rest[1::2]]),
+    }[shape]
+    yield
+    context.fleet.network.cut(*([node.host for node in side if node.host] for side in ([context.victim, *near], far)))
+    yield
+
+
 def pause(whom: Literal["victim", "nodes", "everyone"], context: FaultContext) -> Script:
     nodes = [context.victim] if whom == "victim" else context.fleet.members
     yield
@@ -211,6 +226,10 @@ FAULTS = {
     "cut-in": Fault(cut("in"), six_seconds_later, networked=True),
     "cut-out": Fault(cut("out"), six_seconds_later, networked=True),
     "cut-remote-drivers-node": Fault(cut("both"), six_seconds_later, "driver's", networked=True, remote_driver=True),
+    "partition-a-pair": Fault(partial(partition, "pair"), six_seconds_later, networked=True),
+    "partition-from-the-driver": Fault(partial(partition, "driver's pair"), six_seconds_later, networked=True),
+    "partition-from-all-but-the-driver": Fault(partial(partition, "node"), networked=True),
+    "partition-into-bridged-halves": Fault(partial(partition, "halves"), networked=True),
     "pause-one": Fault(partial(pause, "victim")),
     "pause-all-nodes": Fault(partial(pause, "nodes")),
     "pause-all-and-driver": Fault(partial(pause, "everyone")),

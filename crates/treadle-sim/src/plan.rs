@@ -20,6 +20,8 @@ const OPERATIONAL_FAULTS_FROM: u64 = 3_000_000_000;
 const LONG_SILENCES_FROM: u64 = 4_000_000_000;
 /// Seeds in this range have slow machines or slow links, alone or among other faults.
 const SLOW_MACHINES_FROM: u64 = 7_000_000_000;
+/// From here on, every seed has one partial partition that some node can bridge. Such a fault excuses no error.
+const BRIDGED_PARTITIONS_FROM: u64 = 9_000_000_000;
 
 /// How many faults a seed has, and how close together they come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -41,6 +43,8 @@ impl FaultProfile {
         use FaultProfile::*;
         if (DYING_BORROWERS_FROM..RELAYS_FROM).contains(&seed) {
             return Overlapping;
+        } else if seed >= BRIDGED_PARTITIONS_FROM {
+            return OneFailure;
         } else if seed >= SLOW_MACHINES_FROM {
             return [Harmless, Harmless, OneFailure, SpacedFailures][(seed % 4) as usize];
         } else if seed >= LONG_SILENCES_FROM {
@@ -113,6 +117,14 @@ pub enum Fault {
     SlowEveryNode,
     /// Frames between one node and the other nodes take about half a second longer. No frame is lost.
     SlowLink,
+    /// Two nodes are partitioned from each other, and every other node reaches both.
+    BridgedPair,
+    /// The same, but only TCP packets are dropped, so the two nodes still answer each other's heartbeats.
+    BridgedPairForTcp,
+    /// One node is partitioned from all other nodes but one.
+    BridgedNode,
+    /// The nodes form two groups that are partitioned from each other, and only one node reaches both groups.
+    BridgedHalves,
 }
 
 impl Fault {
@@ -208,8 +220,16 @@ impl Plan {
             RELAYS_FROM..OPERATIONAL_FAULTS_FROM => plan.with_relays(rng),
             OPERATIONAL_FAULTS_FROM..LONG_SILENCES_FROM => plan.with_operational_faults(rng),
             LONG_SILENCES_FROM..SLOW_MACHINES_FROM => plan.with_a_long_silence(rng),
-            SLOW_MACHINES_FROM.. => plan.with_slow_nodes(rng),
+            SLOW_MACHINES_FROM..BRIDGED_PARTITIONS_FROM => plan.with_slow_nodes(rng),
+            BRIDGED_PARTITIONS_FROM.. => plan.with_a_bridged_partition(rng),
         }
+    }
+
+    fn with_a_bridged_partition(self, rng: &mut Rng) -> Self {
+        use Fault::*;
+        let faults = vec![rng.of([BridgedPair, BridgedPair, BridgedPairForTcp, BridgedNode, BridgedHalves])];
+        let (nodes, one_row_up_to) = (rng.of([3, 4, 5, 6, 9, 16]), rng.of([3, ONE_ROW_UP_TO]));
+        Self { nodes, machines: nodes, one_row_up_to, loopback: false, steps: rng.of([16, 32]), faults, ..self }
     }
 
     fn with_slow_nodes(mut self, rng: &mut Rng) -> Self {

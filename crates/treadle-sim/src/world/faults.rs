@@ -96,6 +96,9 @@ impl World {
                 let other = self.rng.pick(&others).expect("such a plan has several nodes");
                 return self.partition(site.into(), other.into());
             }
+            Fault::BridgedPair | Fault::BridgedPairForTcp | Fault::BridgedNode | Fault::BridgedHalves => {
+                return self.partition_with_a_bridge(fault, site);
+            }
             Fault::KillForwardingBorrowers => self.kill_forwarding_borrowers(),
             Fault::FlipByte | Fault::FillDisk | Fault::StallDisk | Fault::IoErrors => {
                 return self.damage_disk(fault, node);

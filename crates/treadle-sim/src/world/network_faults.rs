@@ -7,6 +7,7 @@ use treadle_core::protocol::ids::{NodeId, OwnerId};
 use super::topology::Drops;
 use super::{Site, Sites, World};
 use crate::oracle::Outage;
+use crate::plan::Fault;
 
 impl World {
     pub(super) fn reset_links(&mut self, node: NodeId) {
@@ -26,11 +27,34 @@ impl World {
 
     pub(super) fn partition_for(&mut self, lasts: Duration, one: Sites, other: Sites) -> Duration {
         self.oracle.outage(Outage::Partition(one, other), lasts);
+        self.drop_between(Drops::Everything, lasts, one, other)
+    }
+
+    /// Partitions `site` from some other nodes, and leaves one node that reaches both sides. Routing must hide such a
+    /// partition from programs, so the oracle is not told of it.
+    pub(super) fn partition_with_a_bridge(&mut self, fault: Fault, site: Site) -> Duration {
+        let mut others: Vec<Site> = self.daemons.values().map(|daemon| daemon.site).filter(|&it| it != site).collect();
+        let mut take_one = || others.swap_remove(self.rng.within(0..others.len() as u32) as usize);
+        let (_bridge, opposite) = (take_one(), take_one());
+        let (mut near, mut far) = (vec![site], vec![opposite]);
+        for other in others {
+            match fault {
+                Fault::BridgedHalves if self.rng.one_in(2) => near.push(other),
+                Fault::BridgedHalves | Fault::BridgedNode => far.push(other),
+                _ => {}
+            }
+        }
+        let drops = if fault == Fault::BridgedPairForTcp { Drops::Tcp } else { Drops::Everything };
+        let lasts = self.rng.millis(5_000..120_000);
+        self.drop_between(drops, lasts, near.into_iter().collect(), far.into_iter().collect())
+    }
+
+    fn drop_between(&mut self, drops: Drops, lasts: Duration, one: Sites, other: Sites) -> Duration {
         let (outward, inward) = self.rng.of([(true, true), (true, true), (true, false), (false, true)]);
         self.note(format_args!("partition for {lasts:?}: {one:?} from {other:?}, outward {outward}, inward {inward}"));
         for (wanted, from, to) in [(outward, one, other), (inward, other, one)] {
             if wanted {
-                self.topology.add_drop_rule(Drops::Everything, from, to, self.now() + lasts);
+                self.topology.add_drop_rule(drops, from, to, self.now() + lasts);
             }
         }
         lasts
