@@ -171,7 +171,7 @@ class Failure:
     def object_id(self) -> str: ...
     @property
     def payload(self) -> bytes | None:
-        """The pickled exception, as `encode_error` returned it."""
+        """The encoded exception, as `encode_error` returned it."""
 
     @property
     def reason(self) -> str | None: ...

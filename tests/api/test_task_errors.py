@@ -200,3 +200,9 @@ def test_errors_have_the_ancestry_that_programs_catch_them_by():
         "ActorAlreadyExistsError": ValueError,
     }
     assert [name for name, parent in parents.items() if not issubclass(getattr(exceptions, name), parent)] == []
+
+
+def test_a_message_may_hold_any_character():
+    with pytest.raises(Boom, match="zero") as caught:
+        treadle.get(fail.remote("a \0 zero, é"))
+    assert caught.value.cause.args == ("a \0 zero, é",)

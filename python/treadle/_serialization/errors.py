@@ -47,12 +47,15 @@ _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
 
 
 def encode(task_name: str, error: BaseException) -> bytes:
-    """Pickles a task's error. The cause is pickled separately, so the traceback arrives even if the cause cannot."""
+    """Encodes a task's error as text, which the Rust side can show, followed by a zero byte and a pickle.
+
+    The cause is pickled separately, so the traceback arrives even if the cause cannot.
+    """
     cause = error.cause if isinstance(error, RayTaskError) else error
     host = _native.identity()["address"].rpartition(":")[0]
-    return pickle.dumps(
-        (task_name, _format(error), _pickle_cause(cause), os.getpid(), host, interruption_behind(error))
-    )
+    text = f"{repr(task_name)[1:-1]}() failed (pid={os.getpid()}, ip={host})\n{_format(error)}".replace("\0", "\\0")
+    fields = (task_name, _pickle_cause(cause), os.getpid(), host, interruption_behind(error))
+    return text.encode(errors="surrogatepass") + b"\0" + pickle.dumps(fields)
 
 
 def interruption_behind(error: BaseException) -> bytes | None:
@@ -135,7 +138,9 @@ def _rebuild(
 
 
 def _decode(payload: bytes) -> RayTaskError:
-    task_name, remote_traceback, pickles, pid, host, interruption = pickle.loads(payload)
+    text, _, fields = payload.partition(b"\0")
+    remote_traceback = text.decode(errors="surrogatepass").partition("\n")[2]
+    task_name, pickles, pid, host, interruption = pickle.loads(fields)
     for pickled in pickles:
         try:
             cause = pickle.loads(pickled)

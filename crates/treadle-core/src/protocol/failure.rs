@@ -1,5 +1,6 @@
 //! The reasons why an object has no value: its task failed, or the object was lost.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::protocol::wire::Blob;
 /// The error that `get` raises in place of an object's value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
-    /// The task raised this exception, as Python encoded it.
+    /// The task raised this exception. Python encodes it as UTF-8 text for people, a zero byte, and then a pickle.
     Raised(Blob),
     /// The worker's process ended while it was running the task, and the task had no retry left.
     WorkerCrashed { reason: String },
@@ -37,6 +38,13 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Returns the text of the exception that a task raised: a line that names the task and its process, and then the
+    /// traceback, which ends with the exception's message.
+    pub fn exception_text(&self) -> Option<Cow<'_, str>> {
+        let Self::Raised(error) = self else { return None };
+        error.split(|&byte| byte == 0).next().map(String::from_utf8_lossy)
+    }
+
     /// Whether this is a loss. Any other failure is a task's recorded outcome, and `wait` counts it as ready.
     pub fn is_loss(&self) -> bool {
         matches!(self, Self::Lost { .. })
