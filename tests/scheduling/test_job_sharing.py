@@ -10,7 +10,7 @@ from support.processes import Driver, driver
 
 pytestmark = pytest.mark.treadle_only("Ray spreads every job over every node")
 
-NODES, JOBS, JOBS_PER_NODE = 16, 8, 2
+NODES, JOBS = 16, 8
 # The job keeps a backlog of tasks for ever. Each time that it is resumed, it says where its next tasks ran.
 BUSY_JOB = """
     import collections, select, sys, time
@@ -46,7 +46,7 @@ def tell_all(jobs: list[Driver]) -> None:
 def have_equal_sets(jobs: list[Driver]) -> bool:
     tell_all(jobs)
     sets = [job.hear().split() for job in jobs]
-    size = min(NODES, JOBS_PER_NODE * NODES // len(jobs))
+    size = NODES // len(jobs)
     return all(len(nodes) == size for nodes in sets) and len(set().union(*sets)) == NODES
 
 

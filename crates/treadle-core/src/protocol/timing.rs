@@ -304,8 +304,6 @@ const _: () = assert!(fit_within(&[RENEW_DEMAND_EVERY, TICK, RENEW_DEMAND_EVERY,
 pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
 /// Jobs are taken to have stopped arriving when none has for this long.
 pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
-/// Jobs count as starting together if their demands begin within this of each other.
-pub const TOGETHER_WITHIN: Duration = Duration::from_millis(1500);
 /// The longest that a new job waits for other jobs to stop arriving.
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
 

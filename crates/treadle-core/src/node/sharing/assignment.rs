@@ -2,16 +2,13 @@
 //! whatever their order, so all nodes that have the same lists compute the same division.
 //!
 //! Shares are max-min fair: no job is given more than it asks for, and the rest is divided equally. The shares are laid
-//! end to end around the ring of nodes. Each job's set begins at its share and is twice as long. Every node therefore
-//! serves two jobs, and can work for one of them while the other waits for a slower node.
+//! end to end around the ring of nodes, and each job's set is its share.
 
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
-use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
-const JOBS_PER_NODE: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Capacity {
@@ -60,10 +57,8 @@ pub(super) fn assign(mut nodes: Vec<Capacity>, mut requests: Vec<Request>) -> Ve
     jobs.sort_unstable_by_key(|&job| requests[job].job);
     let mut start = 0;
     let share = |job: usize| {
-        // A set is not widened beyond one row, within which a stripe goes straight to its reader.
-        let size = (quotas[job] * JOBS_PER_NODE).min(ONE_ROW_UP_TO).max(quotas[job]);
         let mut ring = ids[start..].iter().chain(&ids[..start]).copied();
-        let mut set: Vec<NodeId> = ring.by_ref().take(size).collect();
+        let mut set: Vec<NodeId> = ring.by_ref().take(quotas[job]).collect();
         if set.iter().all(|node| node.machine() == set[0].machine()) {
             set.extend(ring.find(|node| node.machine() != set[0].machine()));
         }
@@ -147,21 +142,21 @@ mod tests {
     fn equal_jobs_divide_the_cluster_whatever_the_order_of_the_lists() {
         let (nodes, requests) = (cluster(400, 1), jobs(&[2000; 40]));
         let divided = sets(nodes.clone(), requests.clone());
-        assert!(divided.iter().all(|set| set.len() == 20));
-        assert!(nodes.iter().all(|it| divided.iter().filter(|set| set.contains(&it.node)).count() == 2));
+        assert!(divided.iter().all(|set| set.len() == 10));
+        assert!(nodes.iter().all(|it| divided.iter().filter(|set| set.contains(&it.node)).count() == 1));
         assert_eq!(divided, sets(nodes.into_iter().rev().collect(), requests.into_iter().rev().collect()));
     }
 
     #[test]
     fn what_a_small_job_does_not_need_goes_to_the_large_ones() {
-        assert_eq!(sizes(cluster(100, 1), jobs(&[10, 2000, 2000, 2000])), [20, 60, 60, 60]);
+        assert_eq!(sizes(cluster(100, 1), jobs(&[10, 2000, 2000, 2000])), [10, 30, 30, 30]);
     }
 
     #[test]
     fn more_jobs_than_nodes_each_get_two_machines_and_load_the_nodes_evenly() {
         let divided = sets(cluster(8, 1), jobs(&[100; 40]));
         let load = |node: &Capacity| divided.iter().filter(|set| set.contains(&node.node)).count();
-        assert!(cluster(8, 1).iter().all(|node| load(node) == 20));
+        assert!(cluster(8, 1).iter().all(|node| load(node) == 10));
         for set in sets(cluster(2, 4), jobs(&[100; 40])) {
             assert_eq!(set.iter().map(|node| node.machine()).collect::<Set<_>>().len(), 2);
         }
@@ -171,8 +166,8 @@ mod tests {
     fn a_set_grows_when_its_stores_are_full_unless_all_stores_are() {
         let mut requests = jobs(&[2000; 10]);
         requests[0].stored_bytes = 30 * STORE;
-        assert_eq!(sizes(cluster(100, 1), requests.clone())[..2], [60, 20]);
+        assert_eq!(sizes(cluster(100, 1), requests.clone())[..2], [30, 10]);
         requests.iter_mut().for_each(|request| request.stored_bytes = 30 * STORE);
-        assert_eq!(sizes(cluster(100, 1), requests), [20; 10]);
+        assert_eq!(sizes(cluster(100, 1), requests), [10; 10]);
     }
 }

@@ -1,9 +1,7 @@
 //! Keeps this node's owners informed of their node sets.
 //!
-//! A set pays only if it stays much the same while the job runs, or if so many jobs compete that a node could not serve
-//! them all well. So a job is confined to its set only if it started together with several other jobs, as nightly jobs
-//! do, or if it has very many competitors. A few jobs that come and go are faster if each uses every node
-//! (journal/node-sets.md).
+//! A set pays only if it stays much the same while the job runs. A few jobs that come and go are faster if each uses every
+//! node (journal/node-sets.md). So a job is confined only once its share is expected to be stable (`is_share_stable`).
 //!
 //! Jobs that start together would at first scatter their results over nodes that they are about to lose. So a job that
 //! has only just declared its demand, and that wants more than its share, is told to wait while other jobs are still
@@ -14,29 +12,45 @@ use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::message::{Demand, NodeSet};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY, TOGETHER_WITHIN};
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY};
 
-/// Jobs are confined if this many start together.
-const CONFINE_FROM_STARTING_TOGETHER: usize = 8;
-/// Jobs are confined if this many compete, whenever they started.
-const CONFINE_FROM_COMPETING: usize = 16;
+/// A share counts as stable if it is expected to change by no more than one part in this many.
+const STABLE_TO_ONE_PART_IN: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeSetNotifier {
     /// The local owners that have a demand.
     owners: Map<OwnerId, LocalOwner>,
-    /// The jobs that have lately declared a demand after having none, and when each did so.
-    arrivals: Map<JobId, Time>,
+    /// Every job that has a demand, and some whose demands have lately ended.
+    arrivals: Map<JobId, Arrival>,
     due_at: Option<Time>,
     reassigned_at: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Arrival {
+    /// When this node heard that one of the job's owners had declared a demand after having none.
+    at: Time,
+    /// When this node last heard any news of the job's demand.
+    renewed_at: Time,
+}
+
+/// Whether the shares of the jobs that arrived at these times can be expected to last.
+///
+/// Jobs that start together form a batch, and batches come and go independently. So the number of jobs varies by about the
+/// square root of the number of batches. Four jobs that start together have stable shares, as do sixteen that start apart.
+fn is_share_stable(mut arrivals: Vec<Time>) -> bool {
+    arrivals.sort_unstable();
+    let batches = arrivals.chunk_by(|&earlier, &later| later - earlier <= ARRIVALS_SETTLE_IN).count();
+    batches > 0 && arrivals.len().pow(2) >= STABLE_TO_ONE_PART_IN.pow(2) * batches
 }
 
 #[derive(Debug)]
 struct LocalOwner {
     job: JobId,
     since: Time,
-    /// Once this is true it stays true until the owner withdraws its demand, so that the owner's set grows gradually as
-    /// other jobs end.
+    /// Once this is true it stays true until another job arrives, so that the owner's set grows gradually as other jobs
+    /// end. Every job decides afresh at an arrival, because a confined job would starve beside jobs that are not.
     is_confined: bool,
     /// The set that the owner was last sent. It is `None` while the owner waits for its first answer.
     told: Option<NodeSet>,
@@ -69,8 +83,11 @@ impl NodeSetNotifier {
     /// change.
     pub fn on_demand_changed(&mut self, now: Time, demand: &Demand, had_demand: bool) {
         if demand.cpu > 0 && !had_demand {
-            self.arrivals.retain(|_, at| now - *at < 2 * TOGETHER_WITHIN);
-            self.arrivals.insert(demand.job, now);
+            self.arrivals.retain(|_, arrival| now - arrival.renewed_at <= DEMAND_LASTS);
+            self.arrivals.insert(demand.job, Arrival { at: now, renewed_at: now });
+            self.owners.values_mut().for_each(|local| local.is_confined = false);
+        } else if demand.cpu > 0 {
+            self.arrivals.entry(demand.job).or_insert(Arrival { at: now, renewed_at: now }).renewed_at = now;
         }
         self.mark_dirty();
     }
@@ -102,14 +119,13 @@ impl NodeSetNotifier {
     ) -> Vec<(OwnerId, NodeSet)> {
         (self.due_at, self.reassigned_at) = (None, now);
         let shares = assign(nodes, requests);
+        let is_stable = is_share_stable(shares.iter().filter_map(|it| Some(self.arrivals.get(&it.job)?.at)).collect());
         let (mut changed, mut waits) = (Vec::new(), Vec::new());
         for (&owner, local) in &mut self.owners {
-            let last_arrival = self.arrivals.iter().filter(|(job, _)| **job != local.job).map(|(_, at)| *at).max();
+            let last_arrival = self.arrivals.iter().filter(|(job, _)| **job != local.job).map(|(_, it)| it.at).max();
             let settled_at =
                 last_arrival.map(|at| (at + ARRIVALS_SETTLE_IN).min(local.since + LONGEST_WAIT_FOR_ARRIVALS));
-            let is_together = |&&at: &&Time| at.max(local.since) - at.min(local.since) <= TOGETHER_WITHIN;
-            local.is_confined |= shares.len() >= CONFINE_FROM_COMPETING
-                || self.arrivals.values().filter(is_together).count() >= CONFINE_FROM_STARTING_TOGETHER;
+            local.is_confined |= is_stable;
             let set = match shares.iter().find(|share| share.job == local.job) {
                 None => NodeSet::All,
                 Some(share) if share.is_capped && settled_at > Some(now) => {
@@ -177,15 +193,35 @@ mod tests {
         let (mut notifier, now) = after_arrivals(8, Duration::from_millis(10));
         assert_eq!(reassign(&mut notifier, now, 8), NodeSet::Undecided);
         let settled = notifier.next_due().expect("the wait must end by itself");
-        assert!(has_nodes(reassign(&mut notifier, settled, 8), 24));
-        assert!(has_nodes(reassign(&mut notifier, settled, 4), 48));
+        assert!(has_nodes(reassign(&mut notifier, settled, 8), 12));
+        assert!(has_nodes(reassign(&mut notifier, settled, 4), 24));
         assert_eq!(reassign(&mut notifier, settled, 1), NodeSet::All);
     }
 
     #[test]
+    fn a_newcomer_that_is_not_confined_frees_the_jobs_that_were() {
+        let (mut notifier, now) = after_arrivals(4, Duration::from_millis(10));
+        let later = now + LONGEST_WAIT_FOR_ARRIVALS;
+        assert!(has_nodes(reassign(&mut notifier, later, 4), 24));
+        notifier.on_demand_changed(later, &demand(4), false);
+        assert_eq!(reassign(&mut notifier, later, 5), NodeSet::All);
+    }
+
+    #[test]
     fn jobs_that_arrive_one_by_one_are_confined_only_when_they_are_very_many() {
-        let (mut notifier, now) = after_arrivals(15, LONGEST_WAIT_FOR_ARRIVALS);
+        let (mut notifier, now) = after_arrivals(15, LONGEST_WAIT_FOR_ARRIVALS / 2);
         assert_eq!(reassign(&mut notifier, now, 15), NodeSet::All);
-        assert!(has_nodes(reassign(&mut notifier, now, 16), 12));
+        let (mut notifier, now) = after_arrivals(16, LONGEST_WAIT_FOR_ARRIVALS / 2);
+        assert!(has_nodes(reassign(&mut notifier, now, 16), 6));
+    }
+
+    #[test]
+    fn the_more_batches_the_jobs_came_in_the_more_jobs_it_takes_to_make_shares_stable() {
+        let is_stable = |batches: &[usize]| {
+            let times = (0..).zip(batches).flat_map(|(nth, &jobs)| vec![Time(0) + 2 * ARRIVALS_SETTLE_IN * nth; jobs]);
+            is_share_stable(times.collect())
+        };
+        assert!(is_stable(&[4]) && is_stable(&[5, 1]) && is_stable(&[2; 4]) && is_stable(&[1; 16]));
+        assert!(!is_stable(&[]) && !is_stable(&[3]) && !is_stable(&[1, 2, 1, 1, 3, 1, 1, 1]));
     }
 }

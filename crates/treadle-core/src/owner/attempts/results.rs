@@ -124,7 +124,10 @@ impl Owner {
             self.take_nested(attempt_id, *nested);
         }
         match output.body {
-            OutputBody::Stored(locations) => State::Stored(locations),
+            OutputBody::Stored(locations) => {
+                self.sharing.note_stored_result();
+                State::Stored(locations)
+            }
             OutputBody::Inline(segment) if segment.contents.count() == 1 => State::Value(segment.data.0),
             OutputBody::Inline(segment) => {
                 State::Pieces((0..segment.contents.count() as u32).filter_map(|index| segment.piece(index)).collect())

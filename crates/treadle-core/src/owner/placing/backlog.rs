@@ -10,7 +10,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use super::columns::Column;
+use super::columns::{Affinity, Column};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId};
 use crate::protocol::resources::Resources;
@@ -53,6 +53,8 @@ pub(crate) struct Shape {
     /// Something has changed that may let a task be placed.
     pub stirred: bool,
     pub used_at: Time,
+    /// A leaky bucket of the short tasks that were lately queued. It will be empty at this time (see `locality`).
+    pub trickle_drains_at: Time,
     pub stuck_since: Option<Time>,
     pub warned: bool,
 }
@@ -76,6 +78,10 @@ pub(crate) struct Seat {
     pub latest: Option<FunctionId>,
     /// Whose readers it has been given, since the shape last had nothing to do.
     pub column: Option<Column>,
+    /// Why the tasks that were last queued for it are better off there, if it has no column.
+    pub affinity: Option<Affinity>,
+    /// The most that its tasks have lately been delayed on their way there and back. It is `None` until one has ended.
+    pub delay: Option<Duration>,
     /// Until then its tasks are not recalled, and only its own column may steal them.
     pub keeps_until: Option<Time>,
     /// Until then its tasks go only to its own column.
@@ -135,6 +141,11 @@ impl Shapes {
 impl Shape {
     pub fn queued(&self) -> usize {
         self.anywhere.len() + self.nearby
+    }
+
+    /// The tasks that are queued here, or have been sent and have not ended.
+    pub fn ready_tasks(&self) -> usize {
+        self.queued() + self.seats.values().map(|seat| seat.placed as usize).sum::<usize>()
     }
 
     pub fn is_busy(&self) -> bool {

@@ -37,6 +37,25 @@ impl Estimates {
         let Estimate { usual, undisturbed } =
             self.0.entry(function).or_insert(Estimate { usual: took, undisturbed: took });
         *usual = if took < *usual { (*usual + took) / 2 } else { (*usual * 7 + took) / 8 };
-        *undisturbed = took.min(*undisturbed * 5 / 4);
+        // On a saturated core most runs of a short task wait for a few turns of other threads, so those count for little.
+        let step = (*undisturbed / 4).min(took.saturating_sub(*undisturbed) / 64);
+        *undisturbed = took.min(*undisturbed + step);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_function_stays_short_while_its_runs_are_disturbed_but_not_once_they_are_long() {
+        let is_short_after = |runs: usize, millis: u64| {
+            let (mut estimates, function) = (Estimates::default(), FunctionId([0; 16]));
+            estimates.note(function, Duration::from_millis(1));
+            (0..runs).for_each(|_| estimates.note(function, Duration::from_millis(millis)));
+            estimates.if_short(function).is_some()
+        };
+        assert!(is_short_after(30, 8));
+        assert!(!is_short_after(8, 1000));
     }
 }

@@ -2,7 +2,8 @@
 //! replicas to the node set that its node works out for it.
 //!
 //! The set is where tasks that could run anywhere are sent. The row is where results are striped: it is the set, unless
-//! that is too large for one row. A task that reads results from before a change of the row has to fetch those pieces.
+//! that is too large for one row. Results that were striped over another row than most of their siblings cross the network
+//! twice. So when the set changes in the middle of a stage, the row is kept until the stage ends.
 //!
 //! Only tasks that need nothing but CPUs, and have no placement of their own, are confined. An owner with few tasks
 //! declares nothing, and is never confined.
@@ -25,6 +26,8 @@ const DECLARE_FROM_TASKS: u64 = 16;
 const DIVIDE_FROM_NODES: usize = 4;
 /// A demand that is rising is overstated by this factor, so that it takes few rumours to reach any size.
 const HEADROOM: u64 = 4;
+/// The row follows the set at once if this many tasks remain for each result that has been striped over the old row.
+const EARLY_IN_STAGE: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Sharing {
@@ -38,6 +41,10 @@ pub(crate) struct Sharing {
     set: NodeSet,
     /// Empty if results are striped over the cluster's own grid.
     row: StripeRow,
+    /// How many results have been stored since the row last changed, or the demand began.
+    results_on_row: usize,
+    /// While the row differs from the set, how many more tasks are sent before the row follows the set.
+    keeps_row_for: Option<usize>,
     /// The nodes that know the present row.
     knows_row: Set<NodeId>,
     has_ever_had_a_row: bool,
@@ -53,16 +60,26 @@ impl Sharing {
     }
 
     pub fn includes(&self, node: NodeId) -> bool {
-        if let NodeSet::Only(nodes) = &self.set { nodes.binary_search(&node).is_ok() } else { true }
+        let NodeSet::Only(nodes) = &self.set else { return true };
+        nodes.binary_search(&node).is_ok() || self.row.binary_search(&node).is_ok()
     }
 
     /// Whether a task may be sent to this node for the sake of the stripes that are gathered there.
     pub fn may_read_on(&self, node: NodeId) -> bool {
-        self.row.is_empty() || self.includes(node) || self.row.contains(&node)
+        self.row.is_empty() || self.includes(node)
+    }
+
+    pub fn is_present_row(&self, row: &StripeRow) -> bool {
+        self.row == *row
+    }
+
+    pub fn note_stored_result(&mut self) {
+        self.results_on_row += 1;
     }
 
     pub fn note_launch(&mut self) {
         self.launches[0] += 1;
+        self.keeps_row_for = self.keeps_row_for.map(|tasks| tasks.saturating_sub(1));
     }
 
     fn is_feeding_many(&self) -> bool {
@@ -81,17 +98,42 @@ impl Sharing {
         (self.has_ever_had_a_row && self.knows_row.insert(node)).then(|| self.row.clone())
     }
 
-    fn adopt(&mut self, set: NodeSet) {
-        let row = match &set {
+    fn adopt(&mut self, set: NodeSet, ready_tasks: usize, cluster_size: usize) {
+        let size = if let NodeSet::Only(nodes) = &set { nodes.len() } else { cluster_size };
+        self.set = set;
+        // The remaining tasks gain from a new row in proportion to its size. Results on the grid are fetched in any case.
+        let is_worth_changing = ready_tasks * size >= EARLY_IN_STAGE * self.results_on_row * self.row.len();
+        if is_worth_changing || self.row_of_set() == self.row {
+            self.follow_set();
+        } else {
+            self.keeps_row_for.get_or_insert(ready_tasks);
+        }
+    }
+
+    fn row_of_set(&self) -> StripeRow {
+        match &self.set {
             NodeSet::Undecided => self.row.clone(),
             NodeSet::Only(nodes) if nodes.len() <= ONE_ROW_UP_TO => nodes.clone(),
             NodeSet::Only(_) | NodeSet::All => StripeRow::default(),
-        };
+        }
+    }
+
+    fn follow_set(&mut self) {
+        let row = self.row_of_set();
+        self.keeps_row_for = None;
         if row != self.row {
-            (self.row, self.has_ever_had_a_row) = (row, true);
+            (self.row, self.results_on_row, self.has_ever_had_a_row) = (row, 0, true);
             self.knows_row.clear();
         }
-        self.set = set;
+    }
+
+    /// Returns whether the row has changed.
+    fn follow_set_if_stage_has_ended(&mut self) -> bool {
+        let has_ended = self.keeps_row_for == Some(0);
+        if has_ended {
+            self.follow_set();
+        }
+        has_ended
     }
 }
 
@@ -106,7 +148,7 @@ impl Owner {
     fn cpu_demand(&self) -> u64 {
         let (mut tasks, mut cpu) = (0, 0);
         for (key, shape) in self.shapes.all.iter().filter(|(key, _)| key.is_confined()) {
-            let ready = shape.queued() as u64 + shape.seats.values().map(|seat| u64::from(seat.placed)).sum::<u64>();
+            let ready = shape.ready_tasks() as u64;
             tasks += ready;
             cpu += key.demand.cpu * ready.min(self.slots_worth_using(shape).map_or(u64::MAX, u64::from));
         }
@@ -132,7 +174,8 @@ impl Owner {
 
     pub(crate) fn tend_demand(&mut self) {
         let Some((declared, at)) = self.sharing.declared else { return };
-        if self.sharing.age_launches() && self.view.member_states.len() > ONE_ROW_UP_TO {
+        let may_spare_another = self.sharing.age_launches() && self.view.member_states.len() > ONE_ROW_UP_TO;
+        if self.sharing.follow_set_if_stage_has_ended() || may_spare_another {
             self.reseat();
         }
         let now = self.cpu_demand();
@@ -162,7 +205,7 @@ impl Owner {
         match (mem::replace(&mut self.sharing.declared, (cpu > 0).then_some((demand, self.now))), cpu) {
             (None, _) => {
                 (self.sharing.set, self.sharing.cpu_at_last_tick) = (NodeSet::Undecided, cpu);
-                self.sharing.launches = [0, ONE_ROW_UP_TO, 0];
+                (self.sharing.launches, self.sharing.results_on_row) = ([0, ONE_ROW_UP_TO, 0], 0);
             }
             (Some(_), 0) => {
                 self.sharing.set = NodeSet::All;
@@ -174,7 +217,9 @@ impl Owner {
 
     pub(crate) fn on_node_set(&mut self, set: NodeSet) {
         if self.sharing.declared.is_some() {
-            self.sharing.adopt(set);
+            let confined = self.shapes.all.iter().filter(|(key, _)| key.is_confined());
+            let ready_tasks = confined.map(|(_, shape)| shape.ready_tasks()).sum();
+            self.sharing.adopt(set, ready_tasks, self.view.member_states.len());
             self.reseat();
         }
     }
@@ -199,7 +244,7 @@ mod tests {
     fn each_node_is_told_once_of_each_change_of_the_row() {
         let (mut sharing, node) = (Sharing::default(), NodeId::from_bits(0));
         let mut told_after = |set: NodeSet| {
-            sharing.adopt(set);
+            sharing.adopt(set, 100, 100);
             sharing.row_to_tell(node)
         };
         assert_eq!(told_after(NodeSet::Only(nodes(0..80))), None);
@@ -207,5 +252,32 @@ mod tests {
         assert_eq!(told_after(NodeSet::Undecided), None);
         assert_eq!(told_after(NodeSet::Only(nodes(2..13))), Some(nodes(2..13)));
         assert_eq!(told_after(NodeSet::All), Some(nodes(0..0)));
+    }
+
+    /// A job on ten of 100 nodes has made `made` of 2,000 results when its set becomes `set`.
+    fn after_change(made: usize, set: NodeSet) -> Sharing {
+        let mut sharing = Sharing::default();
+        sharing.adopt(NodeSet::Only(nodes(0..10)), 2000, 100);
+        (0..made).for_each(|_| sharing.note_stored_result());
+        sharing.adopt(set, 2000 - made, 100);
+        sharing
+    }
+
+    #[test]
+    fn a_row_follows_its_set_early_in_a_stage_or_if_the_set_has_grown_greatly() {
+        assert_eq!(after_change(100, NodeSet::Only(nodes(5..15))).row, nodes(5..15));
+        assert_eq!(after_change(1000, NodeSet::Only(nodes(0..50))).row, nodes(0..50));
+        assert_eq!(after_change(1800, NodeSet::All).row, nodes(0..10));
+    }
+
+    #[test]
+    fn a_row_is_otherwise_kept_until_the_tasks_that_were_ready_have_been_sent() {
+        let (mut sharing, old) = (after_change(1000, NodeSet::Only(nodes(5..15))), NodeId::from_bits(0));
+        for _ in 0..1000 {
+            assert!(!sharing.follow_set_if_stage_has_ended() && sharing.includes(old));
+            sharing.note_launch();
+        }
+        assert!(sharing.follow_set_if_stage_has_ended() && !sharing.includes(old));
+        assert_eq!(sharing.row, nodes(5..15));
     }
 }

@@ -75,11 +75,13 @@ impl Owner {
         let function = task.template.function;
         let may_choose = key.strategy == Strategy::Default;
         let index = self.shapes.all.get_index_of(&key).unwrap_or_else(|| self.add_shape(key));
-        let preference = if may_choose { self.preference(id, &self.shapes.all[index]) } else { None };
+        let by_inputs = if may_choose { self.preference(id, &self.shapes.all[index]) } else { None };
+        let short_run_time = self.estimates.if_short(function).filter(|_| may_choose && !again);
         self.shapes.stir(index);
         let shape = &mut self.shapes.all[index];
         shape.used_at = self.now;
         shape.note_function(function);
+        let preference = by_inputs.or_else(|| shape.warm_seat_for_trickle(self.now, function, short_run_time?));
         let queue = match preference.and_then(|preference| shape.reserve(self.now, preference)) {
             Some(seat) => &mut seat.nearby,
             None => &mut shape.anywhere,
