@@ -67,7 +67,9 @@ impl Owner {
         }
         for span in spans {
             self.tell_of_any_loss(span.record, from);
-            if let loss @ Some(_) = self.blocked.add_borrower(span.record, from) {
+            if self.block_concerns_borrowers(span.record)
+                && let loss @ Some(_) = self.blocked.add_borrower(span.record, from)
+            {
                 self.tell_owner(from, OwnerToOwner::RecordBlocked { record: span.record, loss });
             }
         }

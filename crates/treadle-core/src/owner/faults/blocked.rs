@@ -93,7 +93,10 @@ impl Owner {
     /// Says what blocks a record now, if anything does, and tells its waiters if that has changed.
     pub(crate) fn set_blocked_by(&mut self, id: RecordId, loss: Option<Arc<Failure>>) {
         let news = match &loss {
-            Some(loss) => self.blocked.block(self.now, id, loss, self.borrowers.of(id)),
+            Some(loss) => {
+                let concerns_borrowers = self.block_concerns_borrowers(id);
+                self.blocked.block(self.now, id, loss, self.borrowers.of(id).filter(|_| concerns_borrowers))
+            }
             None => self.blocked.unblock(id),
         };
         let Some(borrowers) = news else { return };
@@ -107,6 +110,12 @@ impl Owner {
                 self.set_blocked_by(item, loss.clone());
             }
         }
+    }
+
+    /// A task that is run again can be blocked while its record is saved. A borrower that has not yet asked for that record
+    /// would fail its reads, although a replica may be within reach. It hears of a saved record's loss separately.
+    pub(crate) fn block_concerns_borrowers(&self, id: RecordId) -> bool {
+        self.records.get(&id).is_none_or(|record| record.is_pending())
     }
 
     /// The owner of a borrowed record says that it is blocked, or that it no longer is.
