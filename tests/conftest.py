@@ -37,7 +37,10 @@ def pytest_configure(config: pytest.Config) -> None:
     for inherited in ("TREADLE_ADDRESS", "TREADLE_KEY_FILE", "RAY_ADDRESS"):
         os.environ.pop(inherited, None)
 
-    paths = [str(TESTS / "on_ray")] * (config.getoption("runtime") == "ray") + [str(TESTS)]
+    paths = [str(TESTS)]
+    if config.getoption("runtime") == "ray":
+        # Ray's workers do not get their driver's module path, and must still import the tests' modules.
+        paths = [str(TESTS / "on_ray"), *paths, *sorted({str(test.parent) for test in TESTS.glob("*/test_*.py")})]
     sys.path[:0] = paths
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*paths, os.environ.get("PYTHONPATH")]))
     config.pluginmanager.import_plugin("support.fixtures")

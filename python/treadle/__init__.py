@@ -16,7 +16,8 @@ tests/project/test_python_layers.py holds the package to that.
 | `_objects` | `get`, `put` and `wait`, and refs as futures, awaitables and generators. |
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
 | `_options`, `_runtime_env`, `_serialization`, `_daemon` | Option checks, job set-up, pickling, node processes. |
-| `job_config` | A job's settings as one object. |
+| `job_config`, `runtime_env` | A job's settings as objects. |
+| `types`, `cloudpickle`, `_ids` | Small modules and classes that Ray programs import. |
 | `_native`, `exceptions`, `_terminal` | The Rust extension, the error classes, and escaping for terminals. |
 """
 
@@ -24,9 +25,10 @@ import importlib
 from typing import TYPE_CHECKING
 
 from treadle import _native, actor, exceptions, job_config, util
+from treadle._ids import ActorID, JobID, NodeID, TaskID, WorkerID
 from treadle._native import ObjectRef
 from treadle._objects.as_completed import AsCompleted, as_completed
-from treadle._objects.generator import ObjectRefGenerator
+from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
 from treadle._objects.operations import cancel, get, put, wait
 from treadle._remote import remote
 from treadle._session.cluster_info import available_resources, cluster_resources, nodes
@@ -35,6 +37,9 @@ from treadle.actor import get_actor, kill, method
 from treadle.runtime_context import get_gpu_ids, get_runtime_context
 
 if TYPE_CHECKING:
+    from treadle import cloudpickle as cloudpickle
+    from treadle import runtime_env as runtime_env
+    from treadle import types as types
     from treadle._executor import Executor
     from treadle._observability.progress import progress
     from treadle._observability.timeline import timeline
@@ -49,6 +54,8 @@ else:
     }
 
     def __getattr__(name):
+        if name in ("cloudpickle", "runtime_env", "types"):
+            return importlib.import_module(f"treadle.{name}")
         if name not in _MODULES_OF_LAZY_NAMES:
             raise AttributeError(f"module 'treadle' has no attribute {name!r}")
         return getattr(importlib.import_module(_MODULES_OF_LAZY_NAMES[name]), name)
@@ -58,13 +65,20 @@ else:
 
 
 __version__ = _native.VERSION
+ObjectID = ObjectRef  # This is the class's old name in Ray.
 
 __all__ = [
+    "ActorID",
     "AsCompleted",
     "Context",
+    "DynamicObjectRefGenerator",
     "Executor",
+    "JobID",
+    "NodeID",
     "ObjectRef",
     "ObjectRefGenerator",
+    "TaskID",
+    "WorkerID",
     "actor",
     "as_completed",
     "available_resources",

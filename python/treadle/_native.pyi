@@ -216,7 +216,7 @@ def put(value: _T, second_copy: bool = True) -> ObjectRef[_T]:
 def get(refs: ObjectRef[_T], timeout: float | None = None) -> _T:
     """Returns the value of a ref or of each ref in a list, and raises as soon as any of them fails.
 
-    Any other argument is a `ValueError`.
+    Any other argument is a `ValueError`, and any other item in the list is a `TypeError`.
     """
 
 @overload

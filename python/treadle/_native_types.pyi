@@ -8,6 +8,7 @@ class Identity(TypedDict):
     node_id: str
     address: str  # The address of this process's node.
     is_worker: bool
+    cluster_id: str  # The fingerprint of the cluster's key.
 
 class MemberState(TypedDict):
     node_id: str

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import inspect
 from collections.abc import Callable
-from typing import Any, Literal, NoReturn, TypeVar, Unpack
+from typing import Any, Literal, NoReturn, TypeVar, Unpack, overload
 
 from treadle import _native, _options
 from treadle._options import ActorOptions, MethodOptions, Options
@@ -13,18 +14,31 @@ from treadle._session import current, lifecycle
 from treadle._submission import templates
 from treadle._submission.actor_handle import ActorHandle, ActorMethod
 from treadle._submission.actor_interface import OPTIONS_ATTRIBUTE, Interface, Method
-from treadle._submission.signature import Signature
+from treadle._submission.signature import Signature, yields
 from treadle._submission.submitter import Out_co, Submitter, Target_co
 from treadle._submission.templates import ActorDetails, Definition
 from treadle.exceptions import ActorAlreadyExistsError
 
-__all__ = ["ActorClass", "ActorHandle", "ActorMethod", "exit_actor", "get_actor", "kill", "method"]
+__all__ = [
+    "ActorClass",
+    "ActorClassInheritanceException",
+    "ActorHandle",
+    "ActorMethod",
+    "exit_actor",
+    "get_actor",
+    "kill",
+    "method",
+]
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 _DEFAULT_ASYNC_CONCURRENCY = 1000
 _OUT_OF_ORDER = "allow_out_of_order_execution"
 _ANY_ARGUMENTS = Signature("__init__", lambda *_args, **_kwargs: None)
+
+
+class ActorClassInheritanceException(TypeError):
+    """A class was derived from an actor class."""
 
 
 class ActorClass(Submitter[Target_co, Out_co]):
@@ -91,23 +105,30 @@ class ActorClass(Submitter[Target_co, Out_co]):
         return getattr(self._definition.target, name)
 
     def __mro_entries__(self, _bases: object) -> NoReturn:
-        raise TypeError(f"Cannot inherit from the actor class {self._name}. Inherit from a plain class instead.")
+        raise ActorClassInheritanceException(
+            f"Cannot inherit from the actor class {self._name}. Inherit from a plain class instead."
+        )
 
     def __repr__(self) -> str:
         return f"ActorClass({self._name})"
 
 
+@overload
+def method(function: F, /) -> F: ...
+@overload
 def method(
-    *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
-) -> Callable[[F], F]:
+    *, num_returns: int | Literal["streaming", "dynamic"] | None = None, **options: Unpack[MethodOptions]
+) -> Callable[[F], F]: ...
+def method(function: Any = None, /, *, num_returns: Any = None, **options: Any) -> Any:
     """Sets the options of one method of an actor class."""
     given = _options.merged({}, _options.checked("method", {"num_returns": num_returns, **options}))
 
     def annotate(function: F) -> F:
+        templates.check_returns(function.__name__, given, yields(inspect.unwrap(function)))
         setattr(getattr(function, "__func__", function), OPTIONS_ATTRIBUTE, given)
         return function
 
-    return annotate
+    return annotate if function is None else annotate(function)
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
@@ -144,5 +165,6 @@ def exit_actor() -> NoReturn:
     """
     if current.actor is None:
         raise TypeError("exit_actor() was called outside an actor.")
+    current.actor_is_exiting = True
     _native.exit_actor()
     raise current.ActorExit

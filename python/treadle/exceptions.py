@@ -149,6 +149,10 @@ class ActorUnschedulableError(RayError):
     """The actor is tied to a node that is gone, or that can never run it."""
 
 
+class PendingCallsLimitExceeded(RayError):
+    """This process already has `max_pending_calls` unfinished calls to the actor. The refused call will never run."""
+
+
 class ActorAlreadyExistsError(RayError, ValueError):
     """A living actor has that name."""
 
@@ -254,3 +258,42 @@ class AuthenticationError(RayError, ConnectionError):
 
 class UnsupportedError(RayError, NotImplementedError, ValueError):
     """The program used a feature of Ray that Treadle does not have."""
+
+
+# ---- Ray's errors that have no cause in Treadle. They exist so that `except` clauses which name them still work.
+
+
+class OutOfMemoryError(RayError):
+    """Never raised. A worker that the kernel kills for its memory gives `WorkerCrashedError`."""
+
+
+class LocalRayletDiedError(RayError):
+    """Never raised. A driver whose node dies moves to another node."""
+
+
+class ReferenceCountingAssertionError(ObjectLostError, AssertionError):
+    """Never raised. See `ObjectFreedError`."""
+
+
+class ActorHandleNotFoundError(RayError, ValueError):
+    """Never raised. See `StaleReferenceError`."""
+
+
+class UnserializableException(RayError):
+    """Never raised. A task's exception that cannot be pickled arrives as a `RayTaskError` with its traceback."""
+
+
+class UserCodeException(RayError):
+    """Never raised. See `RayTaskError`."""
+
+
+class AsyncioActorExit(RayError):
+    """Never raised. `exit_actor` raises an exception that `except Exception` does not catch."""
+
+
+class RpcError(RayError):
+    """Never raised. Treadle sends a message again until it arrives, or until its receiver is known to be dead."""
+
+
+class CrossLanguageError(RayError):
+    """Never raised, because every worker runs Python."""

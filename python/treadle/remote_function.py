@@ -7,7 +7,7 @@ from typing import Any, Literal, Unpack, overload
 
 from treadle import _native, _options
 from treadle._native import ObjectRef
-from treadle._objects.generator import ObjectRefGenerator
+from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
 from treadle._options import Options, TaskOptions
 from treadle._session import lifecycle
 from treadle._submission import templates
@@ -28,8 +28,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         self.__doc__ = function.__doc__
         if is_async(function):
             raise ValueError(f"'async def' is for actors' methods. In a task, call asyncio.run({self._name}(...)).")
-        if options.get("num_returns") == "streaming" and not yields(function):
-            raise ValueError(f"num_returns='streaming' needs a generator function, and {self._name} is not one.")
+        templates.check_returns(self._name, options, yields(function))
         self._definition = definition
         self._options = options
         self._signature = signature or Signature(self._name, function)
@@ -45,6 +44,10 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
     def options(
         self, *, num_returns: Literal[1], **options: Unpack[TaskOptions]
     ) -> RemoteFunction[Target_co, ObjectRef[Any]]: ...
+    @overload
+    def options(
+        self, *, num_returns: Literal["dynamic"], **options: Unpack[TaskOptions]
+    ) -> RemoteFunction[Target_co, ObjectRef[DynamicObjectRefGenerator]]: ...
     @overload
     def options(self, *, num_returns: int, **options: Unpack[TaskOptions]) -> RemoteFunction[Target_co, Any]: ...
     def options(self, **options: Any) -> RemoteFunction[Any, Any]:
@@ -63,19 +66,19 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
     def _prepare(self) -> Callable[..., Any]:
         options, function = self._options, self._definition.target
         function_id, pickled = self._definition.pickled()
+        retries = options.get("max_retries", _DEFAULT_RETRIES)
         template = _native.Template(
             "function",
             function_id,
             options.get("name") or self._name,
             function=pickled,
-            retries=options.get("max_retries", _DEFAULT_RETRIES),
             # A GPU task's worker is not reused by default, since libraries rarely free GPU memory before they exit.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             timeout=options.get("timeout"),
             check=self._signature.check,
             preload=self._definition.preload(options),
             **templates.placement_keywords(options, default_cpus=1),
-            **templates.call_keywords(options, yields(function)),
+            **templates.call_keywords(options, yields(function), retries),
         )
         lifecycle.reset_at_shutdown(self)
         return templates.submitter(template, templates.streams(options, yields(function)))

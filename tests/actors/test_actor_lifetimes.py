@@ -349,3 +349,30 @@ def test_a_handle_that_a_function_captured_goes_with_the_function():
 
     pid = pid_through_a_task(Keeper.remote())
     eventually(lambda: is_gone(pid))
+
+
+@pytest.mark.parametrize("end", [treadle.kill, lambda _: treadle.shutdown()], ids=["kill", "end of the job"])
+def test_a_process_that_an_actor_started_ends_with_the_actor(end):
+    keeper = Keeper.remote()
+    child = treadle.get(keeper.call.remote(lambda _: os.posix_spawnp("sleep", ["sleep", "600"], os.environ)))
+    end(keeper)
+    eventually(lambda: is_gone(child))
+
+
+@pytest.mark.differs_from_ray("Ray starts a few more calls")
+def test_no_queued_call_of_an_async_actor_starts_after_exit_actor(gate, log):
+    @treadle.remote
+    class Leaver:
+        async def leave(self):
+            gate.hold()
+            treadle.actor.exit_actor()
+
+        def note(self):
+            log.add()
+
+    leaver = Leaver.remote()
+    refs = [leaver.leave.remote(), *(leaver.note.remote() for _ in range(50))]
+    gate.wait_for()
+    gate.open()
+    treadle.wait(refs, num_returns=len(refs))
+    assert log.lines() == []

@@ -60,10 +60,9 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
         (lambda: echo.options(runtime_env={"pip": ["requests"]}).remote(1), "pip"),
         (lambda: echo.options(placement_group=object()).remote(1), "placement.group"),
         (lambda: treadle.util.placement_group([{"CPU": 1}]), "placement.group"),
-        (lambda: exec("from treadle.util import ActorPool"), "ActorPool"),
-        (lambda: exec("from treadle.util.queue import Queue"), "queue"),
+        (lambda: exec("from treadle.util.metrics import Counter"), "metrics"),
     ],
-    ids=["detached", "pip", "placement group option", "placement group", "actor pool", "queue"],
+    ids=["detached", "pip", "placement group option", "placement group", "metrics"],
 )
 def test_what_is_not_supported_is_refused_by_name(use, name):
     with pytest.raises(NotImplementedError, match=f"(?i){name}"):
@@ -84,7 +83,7 @@ def test_what_is_not_supported_is_refused_by_name(use, name):
         ("Keeper.remote().missing", AttributeError),
         ("treadle.get(1)", ValueError),
         ("treadle.get((ref,))", ValueError),
-        ("treadle.get([1])", (TypeError, ValueError)),
+        ("treadle.get([1])", TypeError),
         pytest.param("treadle.get(ref, timeout=-1)", ValueError, marks=pytest.mark.differs_from_ray("Ray allows it")),
         ("treadle.put(ref)", TypeError),
         ("treadle.wait(ref)", TypeError),

@@ -226,3 +226,26 @@ def test_sys_exit_loses_no_item_that_was_yielded(count, size):
         assert treadle.get(items[-1]) == bytes(size)
         with pytest.raises(WorkerCrashedError):
             treadle.get(end)
+
+
+def test_get_returns_a_generator_as_it_is():
+    generator = treadle.remote(lambda: (yield 1)).remote()
+    assert treadle.get(generator) is generator
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_dynamic_returns_are_a_value_that_lists_the_items_and_then_the_last_attempts_error(log):
+    @treadle.remote(num_returns="dynamic", max_retries=1, retry_exceptions=True)
+    def count_and_fail():
+        log.add()
+        yield from range(2)
+        raise KeyError
+
+    outer = count_and_fail.remote()
+    assert treadle.get(treadle.remote(lambda items: len(items)).remote(outer)) == 3
+    *items, failed = treadle.get(outer)
+    assert treadle.get(items) == [0, 1] and len(log.lines()) == 2
+    with pytest.raises(KeyError):
+        treadle.get(failed)
+    with pytest.raises(ValueError, match="generator"):
+        treadle.remote(num_returns="dynamic")(lambda: [1])

@@ -3,5 +3,20 @@
 import importlib
 import sys
 
-for name in ("", ".actor", ".cluster_utils", ".exceptions", ".job_config", ".util", ".util.scheduling_strategies"):
+MODULES = (
+    "",
+    ".actor",
+    ".cloudpickle",
+    ".cluster_utils",
+    ".exceptions",
+    ".job_config",
+    ".runtime_env",
+    ".types",
+    ".util",
+    ".util.annotations",
+    ".util.multiprocessing",
+    ".util.queue",
+    ".util.scheduling_strategies",
+)
+for name in MODULES:
     sys.modules[f"treadle{name}"] = importlib.import_module(f"ray{name}")

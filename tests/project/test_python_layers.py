@@ -8,20 +8,20 @@ import pytest
 PACKAGE = Path(__file__).parents[2] / "python" / "treadle"
 # The lowest layer comes first. Parts that share a layer may not import each other. "treadle" is the public API.
 LAYERS = [
-    {"_native", "_native_types", "_terminal"},
-    {"exceptions"},
+    {"_ids", "_native", "_native_types", "_terminal", "runtime_env", "util.annotations", "util.debug"},
+    {"exceptions", "types"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
-    {"_session"},
+    {"_session", "cloudpickle", "util.check_serialize", "util.serialization"},
     {"_objects"},
-    {"_submission"},
+    {"_submission", "util.helpers"},
     {"actor", "remote_function", "runtime_context"},
-    {"_remote"},
+    {"_remote", "util.actor_pool"},
     {"_executor", "_observability", "_worker"},
     {"_hooks", "util"},
     {"treadle"},
     {"_dask", "cluster_utils"},
-    {"util.actor_pool", "util.dask", "util.joblib", "util.queue"},
+    {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
 # The `ray` module is an alias of the whole public API, so the module that builds it has to import that API.

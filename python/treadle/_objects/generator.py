@@ -1,12 +1,14 @@
-"""`ObjectRefGenerator`, which is what `.remote()` returns for a generator function or method."""
+"""The two forms in which a caller gets the items of a generator function or method."""
 
 from __future__ import annotations
 
+from collections import deque
+from collections.abc import Iterable
 from typing import Any, Generic, NoReturn, TypeVar
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle.exceptions import ObjectLostError
+from treadle.exceptions import ObjectLostError, UnsupportedError
 
 T_co = TypeVar("T_co", covariant=True)
 
@@ -50,6 +52,12 @@ class ObjectRefGenerator(Generic[T_co]):
         """Whether the task has ended and every item has been taken."""
         return self._wait(timeout=0) and self._at_end()
 
+    def _refuse_generator_method(self, *_arguments: object) -> NoReturn:
+        raise UnsupportedError("Nothing can be sent or thrown into a remote generator. To stop it, use cancel().")
+
+    # With these methods, the class counts as a `collections.abc.Generator` and as an `AsyncGenerator`, as Ray's does.
+    send = throw = close = asend = athrow = aclose = _refuse_generator_method
+
     def __reduce__(self) -> NoReturn:
         raise TypeError("an ObjectRefGenerator cannot leave its process (pass on the refs that it gives instead)")
 
@@ -77,3 +85,24 @@ class ObjectRefGenerator(Generic[T_co]):
             raise end
         ref, self._upcoming = self._ref_to_wait_on(), None
         return ref
+
+
+class DynamicObjectRefGenerator:
+    """The value of a task with `num_returns="dynamic"`. It gives a ref for each item, and keeps none that it gave.
+
+    If the task raised an exception, the last ref raises that exception.
+    """
+
+    def __init__(self, refs: Iterable[ObjectRef[Any]]) -> None:
+        self._refs = deque(refs)
+
+    def __iter__(self) -> DynamicObjectRefGenerator:
+        return self
+
+    def __next__(self) -> ObjectRef[Any]:
+        if not self._refs:
+            raise StopIteration
+        return self._refs.popleft()
+
+    def __len__(self) -> int:
+        return len(self._refs)

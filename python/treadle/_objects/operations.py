@@ -26,12 +26,17 @@ def put(value: T, *, copies: Literal[1, 2] = 2) -> ObjectRef[T]:
 def get(object_refs: ObjectRef[T], *, timeout: float | None = None) -> T: ...
 @overload
 def get(object_refs: list[ObjectRef[T]], *, timeout: float | None = None) -> list[T]: ...
+@overload
+def get(object_refs: ObjectRefGenerator[T], *, timeout: float | None = None) -> ObjectRefGenerator[T]: ...
 def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     """Returns the value of a ref, or the values of a list of refs. NumPy and Arrow data is read in place, read-only.
 
     Raises as soon as any of the refs fails, with the task's own exception or one from `treadle.exceptions`. After an
-    `ObjectLostError` whose `is_final` is false, the work goes on, and a later `get` of the same ref can succeed.
+    `ObjectLostError` whose `is_final` is false, the work goes on, and a later `get` of the same ref can succeed. As in
+    Ray, an `ObjectRefGenerator` is returned as it is.
     """
+    if type(object_refs) is ObjectRefGenerator:
+        return object_refs
     return _native.get(object_refs, timeout)
 
 

@@ -69,12 +69,10 @@ def seconds(name: str, value: Any) -> None:
 
 def returns(name: str, value: Any) -> None:
     _expect(name, value, int, str)
-    if value == "dynamic":
-        raise UnsupportedError("Treadle does not support num_returns='dynamic'. Use num_returns='streaming'.")
     if isinstance(value, int):
         count(0)(name, value)
-    elif value != "streaming":
-        raise ValueError(f"The option '{name}' must be a number or 'streaming', not {value!r}.")
+    elif value not in ("streaming", "dynamic"):
+        raise ValueError(f"The option '{name}' must be a number, 'streaming' or 'dynamic', not {value!r}.")
 
 
 def retry_exceptions(name: str, value: Any) -> None:

@@ -137,7 +137,7 @@ def _rebuild(
     return error
 
 
-def _decode(payload: bytes) -> RayTaskError:
+def decode(payload: bytes) -> RayTaskError:
     text, _, fields = payload.partition(b"\0")
     remote_traceback = text.decode(errors="surrogatepass").partition("\n")[2]
     task_name, pickles, pid, host, interruption = pickle.loads(fields)
@@ -156,7 +156,7 @@ def failure_error(failure: Failure) -> RayError:
     match failure.kind:
         case "raised":
             assert failure.payload is not None
-            return _decode(failure.payload)
+            return decode(failure.payload)
         case "worker_crashed":
             return exceptions.WorkerCrashedError(
                 f"The worker died while running the task for object {failure.object_id}: {failure.reason}. "
@@ -198,7 +198,7 @@ def failure_error(failure: Failure) -> RayError:
 
 
 def _actor_died(failure: Failure) -> RayError:
-    cause = None if failure.payload is None else _decode(failure.payload)
+    cause = None if failure.payload is None else decode(failure.payload)
     detail = "" if cause is None else f"\n{cause}"
     error = exceptions.ActorDiedError(f"Actor {failure.actor_id} died: {failure.reason}.{detail}", failure.actor_id)
     error.cause = cause

@@ -17,6 +17,8 @@ class Actor(NamedTuple):
     interface: bytes
     resources: dict[str, float]
     restarted: bool
+    class_name: str  # The name begins with the class's module.
+    is_async: bool
 
 
 class ActorExit(BaseException):
@@ -24,6 +26,8 @@ class ActorExit(BaseException):
 
 
 actor: Actor | None = None
+# Whether the actor has asked to end, after which none of its calls may start.
+actor_is_exiting = False
 gpu_ids: list[int | str] = []
 task_of_coroutine: ContextVar[Task | None] = ContextVar("treadle_task", default=None)
 

@@ -235,10 +235,11 @@ def is_initialized() -> bool:
     return _native.is_connected()
 
 
-def shutdown() -> None:
+def shutdown(*, wait_for_processes: bool = False) -> None:
     """Ends this job, with its tasks, actors and objects, and stops the node that `init` started, if there is one.
 
-    `init` may be called again afterwards. Inside a task or an actor, this does nothing.
+    `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
+    node that it stops, whatever `wait_for_processes` says.
     """
     with _driver.lock:
         if _native.is_connected() and _native.identity()["is_worker"]:

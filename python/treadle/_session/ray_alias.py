@@ -71,7 +71,7 @@ def _stub_modules() -> dict[str, dict[str, object]]:
             "__getattr__": partial(getattr, treadle),
             "__version__": _RAY_VERSION,
             "init": _init,
-            "ObjectID": treadle.ObjectRef,
+            "SCRIPT_MODE": _DRIVER_MODE,
             "WORKER_MODE": _WORKER_MODE,
         },
         "ray._private": {},

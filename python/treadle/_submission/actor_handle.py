@@ -8,6 +8,7 @@ from typing import Any, Generic, Literal, TypeVar, Unpack
 from treadle import _options
 from treadle._native import ObjectRef
 from treadle._options import MethodOptions, Options
+from treadle._submission import templates
 from treadle._submission.actor_interface import Interface
 from treadle._submission.submitter import Submitter
 
@@ -24,10 +25,12 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
         self._options = options
 
     def options(
-        self, *, num_returns: int | Literal["streaming"] | None = None, **options: Unpack[MethodOptions]
+        self, *, num_returns: int | Literal["streaming", "dynamic"] | None = None, **options: Unpack[MethodOptions]
     ) -> ActorMethod:
         """Returns the same method, with these options in place of its own."""
         given = _options.checked("method", options if num_returns is None else {"num_returns": num_returns, **options})
+        if num_returns is not None:
+            templates.check_returns(self._name, given, Interface.decode(self._interface).methods[self._name].yields)
         return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
 
     def _prepare(self) -> Callable[..., Any]:

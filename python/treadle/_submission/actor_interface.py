@@ -93,13 +93,13 @@ class Interface:
     def _template(self, name: str, overrides: Options) -> tuple[_native.Template, bool]:
         method = self.methods[name]
         options = _options.merged(self._defaults | method.options, overrides)
+        templates.check_returns(name, options, method.yields)
         template = _native.Template(
             "method",
             self._class_id[:12] + method.number.to_bytes(4),
             options.get("name") or f"{self.class_name}.{name}",
-            retries=options.get("max_task_retries", 0),
             may_be_passed=options["allow_out_of_order_execution"],
             check=method.signature.check,
-            **templates.call_keywords(options, method.yields, name),
+            **templates.call_keywords(options, method.yields, options.get("max_task_retries", 0), name),
         )
         return template, templates.streams(options, method.yields)

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
-from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar, overload
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, TypeVar, cast, overload
 
 from treadle._native import ObjectRef
 
@@ -75,6 +75,12 @@ class Submitter(Generic[Target_co, Out_co]):
         # no Python code here.
         submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepare())
         return submit(*args, **kwargs)
+
+    def _remote(
+        self, args: Iterable[Any] | None = None, kwargs: Mapping[str, Any] | None = None, **options: Any
+    ) -> Any:
+        """Submits a call with options. This is Ray's older form of `.options(...).remote(...)`."""
+        return cast(Any, self).options(**options).remote(*(args or ()), **(kwargs or {}))
 
     def _prepare(self) -> Callable[..., Any]:
         raise NotImplementedError

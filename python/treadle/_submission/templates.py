@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import pickle
 from collections.abc import Callable, Hashable, Mapping
@@ -63,11 +64,19 @@ class Definition:
         self.id, self._pickled, self._ancestor_id = os.urandom(16), None, None
 
 
+class DynamicReturns(NamedTuple):
+    """The options that the worker of a task with `num_returns="dynamic"` needs, since it stores the items itself."""
+
+    retries: int
+    second_copy: bool
+
+
 class CallDetails(NamedTuple):
     """What only the worker needs to know about a call of a function or a method."""
 
     method: str = ""
     retried: tuple[type[BaseException], ...] = ()
+    dynamic: DynamicReturns | None = None
 
 
 class ActorDetails(NamedTuple):
@@ -80,7 +89,12 @@ class ActorDetails(NamedTuple):
 
 
 def details_of(task: _native.Task) -> Any:
-    return pickle.loads(task.details) if task.details else CallDetails()
+    return _decode_details(task.details)
+
+
+@functools.lru_cache(maxsize=1024)
+def _decode_details(encoded: bytes) -> Any:
+    return pickle.loads(encoded) if encoded else CallDetails()
 
 
 def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
@@ -93,15 +107,26 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
     return keywords
 
 
-def call_keywords(options: Options, yields: bool, method: str = "") -> dict[str, Any]:
+def call_keywords(options: Options, yields: bool, retries: int, method: str = "") -> dict[str, Any]:
     """Returns the keywords of a `Template` that functions and methods have in common."""
     retried = options.get("retry_exceptions", False)
-    details = CallDetails(method, (Exception,) if retried is True else tuple(retried or ()))
+    returns, second_copy = options.get("num_returns", 1), options.get("copies") != 1
+    details = CallDetails(
+        method,
+        (Exception,) if retried is True else tuple(retried or ()),
+        DynamicReturns(retries, second_copy) if returns == "dynamic" else None,
+    )
     return {
-        "num_returns": None if streams(options, yields) else options.get("num_returns", 1),
-        "second_copy": options.get("copies") != 1,
+        "num_returns": None if streams(options, yields) else 1 if details.dynamic else returns,
+        "retries": retries,
+        "second_copy": second_copy,
         "details": b"" if details == CallDetails() else dumps(details),
     }
+
+
+def check_returns(name: str, options: Options, yields: bool) -> None:
+    if isinstance(returns := options.get("num_returns"), str) and not yields:
+        raise ValueError(f"num_returns='{returns}' can only be used with generator functions, and {name} is not one.")
 
 
 def streams(options: Options, yields: bool) -> bool:

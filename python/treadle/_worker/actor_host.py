@@ -13,7 +13,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle._submission.actor_interface import BUILT_IN, is_method
-from treadle._submission.templates import details_of
+from treadle._submission.templates import CallDetails, details_of
+from treadle._worker import generators
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -26,7 +27,6 @@ class ActorHost:
         self._class = _private_subclass(cls)
         self._instance: object = None
         self._methods: dict[str, Callable[..., Any]] = {}
-        self._names: dict[bytes, str] = {}
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
         self._set_instance(self._class(*args, **kwargs))
@@ -56,10 +56,10 @@ class ActorHost:
         method()
 
     def _method(self, task: Task) -> Callable[..., Any]:
-        name = self._names.get(task.function_id) or self._names.setdefault(task.function_id, details_of(task).method)
-        if name not in self._methods:
-            raise AttributeError(f"The class {self._class.__name__} on this node has no method '{name}'.")
-        return self._methods[name]
+        details: CallDetails = details_of(task)
+        if details.method not in self._methods:
+            raise AttributeError(f"The class {self._class.__name__} on this node has no method '{details.method}'.")
+        return generators.adapted(self._methods[details.method], details)
 
 
 def _private_subclass(cls: Any) -> type[Any]:

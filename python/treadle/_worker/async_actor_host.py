@@ -97,6 +97,8 @@ class AsyncHost(ActorHost):
     async def _call(self, task: Task) -> object:
         if task.cancelled:
             raise asyncio.CancelledError
+        if current.actor_is_exiting:  # The call was already waiting for the loop when the actor asked to end.
+            raise current.ActorExit
         method = self._method(task)
         args, kwargs = task.arguments()
         result = method(*args, **kwargs)

@@ -16,6 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
+from treadle._worker import generators
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 
 if TYPE_CHECKING:
@@ -69,9 +70,17 @@ class _Worker:
         self._resource_variables.set_for(task)
         target: Callable[..., object] = task.function()
         if task.kind == "function":
-            return target
+            return generators.adapted(target, details_of(task))
         details: ActorDetails = details_of(task)
-        current.actor = current.Actor(task.id, details.name, details.interface, task.resources, task.restarted)
+        current.actor = current.Actor(
+            task.id,
+            details.name,
+            details.interface,
+            task.resources,
+            task.restarted,
+            f"{target.__module__}.{target.__name__}",
+            details.is_async,
+        )
         self._host = _host_for(details, target)
         _native.set_concurrency(details.max_concurrency)
         return self._host.construct
@@ -107,14 +116,21 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
 
     Returns `None` to end the actor for good.
     """
-    if isinstance(error, current.ActorExit):
-        return None
-    if isinstance(error, BaseExceptionGroup) and error.subgroup(current.ActorExit):
+    if _ends_actor(task, error):
+        current.actor_is_exiting = True
         return None
     if isinstance(error, SystemExit):
-        return None if task.kind != "function" and error.code == 0 else _crash(error)
+        _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
     return errors.encode(task.name, error), retry, errors.interruption_behind(error)
+
+
+def _ends_actor(task: Task, error: BaseException) -> bool:
+    if isinstance(error, BaseExceptionGroup):
+        return error.subgroup(current.ActorExit) is not None
+    if isinstance(error, SystemExit):
+        return task.kind != "function" and error.code == 0
+    return isinstance(error, current.ActorExit)
 
 
 def _crash(request: SystemExit) -> NoReturn:

@@ -7,6 +7,7 @@ several zygotes, which differ in the libraries that they have imported (see `_ru
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import importlib
 import os
@@ -55,6 +56,7 @@ class Zygote:
                 os.kill(pid, signal.SIGKILL)
             for pid in self._children:
                 os.waitpid(pid, 0)
+                _kill_descendants(pid)
             self._code_cache.evict_unused(keep_seconds=0)
 
     def _run_commands(self) -> None:
@@ -107,12 +109,14 @@ class Zygote:
                 os.write(_REPORTS, f"stopped {self._children[pid].number}\n".encode())
             else:
                 child = self._children.pop(pid)
+                _kill_descendants(pid)
                 _report(child.number, _describe(pid, status, child.pipes.unrelayed_output(pid)))
 
     def _become_worker(self, number: int, pipes: OutputPipes) -> NoReturn:
         """Runs a worker in the child. It never returns, since the zygote's clean-up would kill the other workers."""
         status = 1
         try:
+            os.setpgid(0, 0)  # The processes that tasks start will be in this group, and are killed with the worker.
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -127,6 +131,12 @@ class Zygote:
             traceback.print_exc()
         finally:
             os._exit(status)
+
+
+def _kill_descendants(worker_pid: int) -> None:
+    """Kills what is left of an ended worker's process group. Linux never reuses the id of a group with members."""
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(worker_pid, signal.SIGKILL)
 
 
 def _describe(pid: int, status: int, unrelayed_output: str) -> str:

@@ -9,8 +9,13 @@ from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
 
 __all__ = [
+    "ActorPool",
+    "as_completed",
     "deregister_serializer",
     "get_node_ip_address",
+    "inspect_serializability",
+    "log_once",
+    "map_unordered",
     "placement_group",
     "register_serializer",
     "scheduling_strategies",
@@ -24,10 +29,24 @@ def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
     )
 
 
-if not TYPE_CHECKING:
+if TYPE_CHECKING:
+    from treadle.util.actor_pool import ActorPool
+    from treadle.util.check_serialize import inspect_serializability
+    from treadle.util.debug import log_once
+    from treadle.util.helpers import as_completed, map_unordered
+else:
+    # Every worker imports this package, and few use these names, so they load on first use.
+    _MODULES_OF_LAZY_NAMES = {
+        "ActorPool": "actor_pool",
+        "as_completed": "helpers",
+        "inspect_serializability": "check_serialize",
+        "log_once": "debug",
+        "map_unordered": "helpers",
+    }
 
     def __getattr__(name):
-        """Imports the stub of an unsupported helper, which raises an error that says what to use instead."""
-        if module := {"ActorPool": "actor_pool", "queue": "queue"}.get(name):
-            importlib.import_module(f"{__name__}.{module}")
-        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        if name in ("actor_pool", "annotations", "multiprocessing", "queue"):
+            return importlib.import_module(f"{__name__}.{name}")
+        if name not in _MODULES_OF_LAZY_NAMES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module(f"{__name__}.{_MODULES_OF_LAZY_NAMES[name]}"), name)

@@ -1,5 +1,112 @@
-"""Treadle has no `ActorPool`. Importing this module raises an error that says what to use instead."""
+"""`ActorPool`, which gives each piece of work to whichever of several actors is idle."""
 
-from treadle.exceptions import UnsupportedError
+from __future__ import annotations
 
-raise UnsupportedError("Treadle does not support util.ActorPool. Keep the handles in a list, and use as_completed().")
+import itertools
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple, TypeVar
+
+from treadle._native import ObjectRef
+from treadle._objects.operations import get, wait
+from treadle._submission.actor_handle import ActorHandle
+
+__all__ = ["ActorPool"]
+
+V = TypeVar("V")
+
+
+class _Call(NamedTuple):
+    actor: ActorHandle[Any]
+    refs: Any  # One ref, or a list of refs if the method has several returns.
+
+
+class ActorPool:
+    """Runs one call at a time on each of `actors`, and queues the rest in this process.
+
+    An actor counts as busy until its result has been taken. The pool is for use from one thread.
+    """
+
+    def __init__(self, actors: Iterable[ActorHandle[Any]]) -> None:
+        self._idle = list(actors)
+        self._queued: deque[tuple[Callable[[Any, Any], Any], Any]] = deque()
+        # The calls whose results have not been taken, oldest first. The key is the call's first ref.
+        self._started: dict[ObjectRef[Any], _Call] = {}
+
+    def map(self, fn: Callable[[Any, V], Any], values: Iterable[V]) -> Iterator[Any]:
+        """Submits `fn(actor, value)` for each value, and returns an iterator over the results, in order.
+
+        The results of earlier submissions that have not been taken are discarded.
+        """
+        return self._map(fn, values, self.get_next)
+
+    def map_unordered(self, fn: Callable[[Any, V], Any], values: Iterable[V]) -> Iterator[Any]:
+        """Does the same as `map`, but gives each result as soon as it is ready."""
+        return self._map(fn, values, self.get_next_unordered)
+
+    def _map(self, fn: Callable[[Any, V], Any], values: Iterable[V], take: Callable[[], Any]) -> Iterator[Any]:
+        while self._started:
+            self._finish(next(iter(self._started)))
+        for value in values:
+            self.submit(fn, value)
+        return (take() for _ in iter(self.has_next, False))
+
+    def submit(self, fn: Callable[[Any, V], Any], value: V) -> None:
+        """Calls `fn(actor, value)` as soon as an actor is idle. `fn` must call the actor, and return the ref."""
+        self._queued.append((fn, value))
+        self._start_queued()
+
+    def has_next(self) -> bool:
+        """Whether any call has started whose result has not been taken."""
+        return bool(self._started)
+
+    def get_next(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
+        """Returns the result of the oldest call.
+
+        Raises `StopIteration` if there is no call, and `TimeoutError` after `timeout` seconds. With
+        `ignore_if_timedout`, a timeout also discards the call's result.
+        """
+        return self._take(list(itertools.islice(self._started, 1)), timeout, ignore_if_timedout)
+
+    def get_next_unordered(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
+        """Does the same as `get_next`, but returns the first result to be ready."""
+        return self._take(list(self._started), timeout, ignore_if_timedout)
+
+    def has_free(self) -> bool:
+        """Whether an actor is idle, so that the next submission would start at once."""
+        return bool(self._idle)
+
+    def pop_idle(self) -> ActorHandle[Any] | None:
+        """Removes an idle actor from the pool and returns it. Returns `None` if every actor is busy."""
+        return self._idle.pop() if self._idle else None
+
+    def push(self, actor: ActorHandle[Any]) -> None:
+        """Adds an actor to the pool. Raises `ValueError` if the pool has it already."""
+        if actor in self._idle or any(call.actor == actor for call in self._started.values()):
+            raise ValueError(f"{actor} already belongs to this pool.")
+        self._idle.append(actor)
+        self._start_queued()
+
+    def _take(self, candidates: list[ObjectRef[Any]], timeout: float | None, discard_on_timeout: bool) -> Any:
+        if not candidates:
+            raise StopIteration("No more results to get.")
+        ready, _ = wait(candidates, timeout=timeout)
+        if ready:
+            return get(self._finish(ready[0]))
+        if discard_on_timeout:
+            self._finish(candidates[0])
+            raise TimeoutError(f"Timed out waiting for result. The result {candidates[0]} has been discarded.")
+        raise TimeoutError("Timed out waiting for result.")
+
+    def _finish(self, first_ref: ObjectRef[Any]) -> Any:
+        """Makes the call's actor available again, and returns the call's refs."""
+        call = self._started.pop(first_ref)
+        self._idle.append(call.actor)
+        self._start_queued()
+        return call.refs
+
+    def _start_queued(self) -> None:
+        while self._idle and self._queued:
+            fn, value = self._queued.popleft()
+            refs = fn(self._idle[-1], value)
+            self._started[refs[0] if isinstance(refs, list) else refs] = _Call(self._idle.pop(), refs)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use treadle_core::owner::{Answer, LONG_GET_FAILED, Outage, Owner, Status, Step};
@@ -40,18 +40,19 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
         return pieces[0].decode(py, &session);
     }
     // Copying the list keeps its refs alive, whatever other threads do to the original meanwhile.
-    let refs = refs.cast::<PyList>().map_err(|_| not_refs(refs))?.get_slice(0, usize::MAX);
+    let refs = refs.cast::<PyList>().map_err(|_| PyValueError::new_err(not_refs(refs)))?.get_slice(0, usize::MAX);
     let mut spans = Vec::new();
     for item in &refs {
-        Span::push(&mut spans, item.cast_exact::<ObjectRef>().map_err(|_| not_refs(&item))?.get().id()?);
+        let reference = item.cast_exact::<ObjectRef>().map_err(|_| PyTypeError::new_err(not_refs(&item)))?;
+        Span::push(&mut spans, reference.get().id()?);
     }
     let Some(first) = refs.iter().next() else { return Ok(refs.into_any()) };
     let (_, session) = first.cast_exact::<ObjectRef>()?.get().locate()?;
     Ok(GetCall::new(py, &session, &spans, deadline)?.values(&spans)?.into_any())
 }
 
-fn not_refs(found: &Bound<'_, PyAny>) -> PyErr {
-    PyValueError::new_err(format!("get() takes an ObjectRef or a list of ObjectRefs, but found {}.", found.get_type()))
+fn not_refs(found: &Bound<'_, PyAny>) -> String {
+    format!("get() takes an ObjectRef or a list of ObjectRefs, but found {}.", found.get_type())
 }
 
 fn timed_out() -> PyErr {

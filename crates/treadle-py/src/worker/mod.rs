@@ -10,3 +10,4 @@ pub mod task;
 
 mod functions;
 mod priority;
+mod title;

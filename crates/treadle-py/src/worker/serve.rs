@@ -13,6 +13,7 @@ use treadle_core::protocol::task::{Kind, Template};
 
 use super::functions;
 use super::task::{Task, finish, running};
+use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
 use crate::clock::{self, NEVER};
 use crate::session::waiting::Poll;
@@ -64,9 +65,24 @@ pub fn serve<'py>(dispatch: &Bound<'py, PyAny>, on_cancel: &Bound<'py, PyAny>) -
     running::listen_for_interrupts(py)?;
     disable_malloc_fastbins();
     let mut dispatch_cache = DispatchCache::default();
+    // SAFETY: a process runs its main loop only once.
+    let mut title = unsafe { ProcessTitle::take_over() };
+    let mut idle_title = "IDLE".to_owned();
     loop {
-        match session.block_on(py, NEVER, |state, _| next(state))? {
+        let step = session.block_on(py, NEVER, |state, _| {
+            let step = next(state);
+            if matches!(step, Poll::Pending(_)) {
+                title.set(&idle_title);
+            }
+            step
+        })?;
+        match step {
             Some(Next::Run(assignment, cancellation)) => {
+                let Template { kind, name, .. } = &*assignment.template;
+                title.set(name);
+                if *kind == Kind::Actor {
+                    idle_title = name.trim_end_matches(".__init__").to_owned();
+                }
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
                 match dispatch_cache.find(&task, dispatch) {
                     Ok(Some(function)) => Task::run(&task, &function)?,

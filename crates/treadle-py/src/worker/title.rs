@@ -1,0 +1,48 @@
+//! Sets the worker's process title, so that `ps` and `top -c` show which task the worker is running.
+//!
+//! Linux reads a process's command line from the memory that first held its arguments, so the title is written there.
+//! That takes no system call, which matters because a worker may go idle after every task. Python has its own copy of
+//! the arguments. The environment, which follows them in memory, is left alone.
+
+use std::fs;
+
+const PREFIX: &str = "treadle::";
+/// The position of `arg_start` among the fields of `/proc/self/stat` that follow the command's name. `arg_end` is next.
+const ARG_START_FIELD: usize = 45;
+
+#[derive(Debug)]
+pub struct ProcessTitle {
+    /// The memory that held the arguments. It is empty if `/proc` does not say where that memory is.
+    memory: &'static mut [u8],
+}
+
+impl ProcessTitle {
+    /// Takes over the memory of the process's arguments.
+    ///
+    /// # Safety
+    ///
+    /// No other `ProcessTitle` may exist in this process.
+    pub unsafe fn take_over() -> Self {
+        let Some((start, end)) = argument_addresses() else { return Self { memory: &mut [] } };
+        // SAFETY: the kernel mapped this range, writable, for the whole life of the process, and the caller promises
+        // that nothing else writes to it.
+        let memory =
+            unsafe { std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(start), end - start) };
+        Self { memory }
+    }
+
+    /// Shows `activity`, or as much of it as fits.
+    pub fn set(&mut self, activity: &str) {
+        // The last byte stays zero. Otherwise Linux would take the title to continue into the environment.
+        let Some((_, room)) = self.memory.split_last_mut() else { return };
+        room.fill(0);
+        room.iter_mut().zip(PREFIX.bytes().chain(activity.bytes())).for_each(|(place, byte)| *place = byte);
+    }
+}
+
+fn argument_addresses() -> Option<(usize, usize)> {
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    let mut fields = stat.rsplit_once(')')?.1.split_whitespace().skip(ARG_START_FIELD).map(str::parse::<usize>);
+    let (start, end) = (fields.next()?.ok()?, fields.next()?.ok()?);
+    (0 < start && start < end).then_some((start, end))
+}

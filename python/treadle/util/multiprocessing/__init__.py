@@ -1,0 +1,13 @@
+"""A replacement for `multiprocessing.Pool` whose processes are spread over the cluster.
+
+| Module | What it is for |
+|---|---|
+| `pool` | `Pool` and the results that its methods return. |
+| `_processes` | The pool's actors, and the queue of chunks that wait for them. |
+"""
+
+from multiprocessing import JoinableQueue, TimeoutError
+
+from treadle.util.multiprocessing.pool import Pool
+
+__all__ = ["JoinableQueue", "Pool", "TimeoutError"]

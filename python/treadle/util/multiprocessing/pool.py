@@ -1,0 +1,305 @@
+"""`Pool`, and the results that its methods return. The parameters have the names that they have in Ray."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import math
+import os
+import queue
+import threading
+import time
+import traceback
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from functools import partial
+from multiprocessing import TimeoutError
+from typing import Any, Self
+
+import treadle
+from treadle.exceptions import ClusterUnreachableError
+from treadle.util.multiprocessing._processes import POOL_ACTOR, Chunk, PoolTaskError, Processes
+
+__all__ = ["AsyncResult", "IMapIterator", "Pool", "PoolTaskError", "TimeoutError"]
+
+Function = Callable[..., Any]
+Callback = Callable[[Any], object]
+
+_DEFAULT_CHUNKS_PER_PROCESS = 4
+
+
+class AsyncResult:
+    """The result of `apply_async`, `map_async` or `starmap_async`. It is ready once every call has ended."""
+
+    def __init__(self, chunks: int, is_single: bool, callback: Callback | None, error_callback: Callback | None):
+        self._chunks: list[list[Any]] = [[]] * chunks
+        self._chunks_missing = chunks
+        self._is_single = is_single
+        self._callbacks = callback, error_callback
+        self._lock = threading.Lock()
+        self._ready = threading.Event()
+        self._value: Any = None
+        self._error: BaseException | None = None
+        if not chunks:
+            self._complete()
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Returns when the result is ready, or after `timeout` seconds."""
+        self._ready.wait(timeout)
+
+    def get(self, timeout: float | None = None) -> Any:
+        """Returns the result, or raises the first call's exception. Raises `TimeoutError` after `timeout` seconds."""
+        if not self._ready.wait(timeout):
+            raise TimeoutError
+        if self._error is not None:
+            raise self._error
+        return self._value
+
+    def ready(self) -> bool:
+        return self._ready.is_set()
+
+    def successful(self) -> bool:
+        """Whether no call failed. Raises `ValueError` if the result is not ready."""
+        if not self.ready():
+            raise ValueError(f"{self!r} not ready")
+        return self._error is None
+
+    def _set_chunk(self, index: int, results: list[Any]) -> None:
+        with self._lock:
+            self._chunks[index] = results
+            self._chunks_missing -= 1
+            if self._chunks_missing:
+                return
+        self._complete()
+
+    def _complete(self) -> None:
+        results, self._chunks = list(itertools.chain.from_iterable(self._chunks)), []
+        if PoolTaskError in map(type, results):
+            self._error = next(each.underlying for each in results if type(each) is PoolTaskError)
+        self._value = results[0] if self._is_single else results
+        on_success, on_error = self._callbacks
+        callback, argument = (on_success, self._value) if self._error is None else (on_error, self._error)
+        try:
+            if callback is not None:
+                callback(argument)
+        except Exception:
+            traceback.print_exc()
+        self._ready.set()
+
+
+class IMapIterator:
+    """The results of `imap` or `imap_unordered`. As in Ray, a call that failed gives a `PoolTaskError` as its result.
+
+    The input is read only as results are asked for, so it may be endless.
+    """
+
+    def __init__(self, processes: Processes, function: Any, chunks: Iterator[list[Any]], ordered: bool) -> None:
+        self._processes = processes
+        self._function = function
+        self._unsubmitted = chunks
+        self._ordered = ordered
+        self._submitted = self._opened = 0
+        self._arrivals: queue.SimpleQueue[tuple[int, list[Any]]] = queue.SimpleQueue()
+        # The results of chunks that have arrived before their turn, by the position of that turn.
+        self._early: dict[int, list[Any]] = {}
+        self._results: deque[Any] = deque()
+        for _ in range(processes.size):
+            self._submit_chunk()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        return self.next()
+
+    def next(self, timeout: float | None = None) -> Any:
+        """Returns the next result. Raises `TimeoutError` if there is none within `timeout` seconds."""
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while not self._results:
+            if self._opened == self._submitted:
+                raise StopIteration
+            if self._opened in self._early:
+                self._results.extend(self._early.pop(self._opened))
+                self._opened += 1
+            else:
+                self._receive_chunk(None if deadline is None else max(0, deadline - time.monotonic()))
+        return self._results.popleft()
+
+    def _receive_chunk(self, timeout: float | None) -> None:
+        try:
+            index, results = self._arrivals.get(timeout=timeout)
+        except queue.Empty:
+            raise TimeoutError from None
+        self._early[index if self._ordered else self._opened] = results
+        self._submit_chunk()
+
+    def _submit_chunk(self) -> None:
+        if items := next(self._unsubmitted, None):
+            index, arrivals = self._submitted, self._arrivals
+            self._submitted += 1
+            self._processes.submit(Chunk(self._function, items, False, lambda results: arrivals.put((index, results))))
+
+
+class Pool:
+    """A pool of `processes` actors, with the methods of `multiprocessing.Pool`. The default is one for each CPU.
+
+    Each actor first calls `initializer(*initargs)`, and is replaced after `maxtasksperchild` chunks of work.
+    `ray_remote_args` are the actors' options. `context` is ignored, since the nodes start the processes.
+
+    If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
+    there is none, the pool starts a node with `processes` CPUs.
+    """
+
+    def __init__(
+        self,
+        processes: int | None = None,
+        initializer: Function | None = None,
+        initargs: Iterable[Any] | None = None,
+        maxtasksperchild: int | None = None,
+        context: object = None,
+        ray_address: str | None = None,
+        ray_remote_args: Mapping[str, Any] | None = None,
+    ) -> None:
+        if processes is not None and processes < 1:
+            raise ValueError(f"A pool needs at least one process, not {processes}.")
+        _connect(ray_address, processes)
+        cpus = int(treadle.cluster_resources().get("CPU", 0))
+        size = processes or max(cpus, 1)
+        if size > cpus:
+            raise ValueError(f"A pool of {size} processes needs as many CPUs, but the cluster has {cpus}.")
+        actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
+        start_actor = partial(actor_class.remote, initializer, tuple(initargs or ()))
+        self._processes = Processes(size, maxtasksperchild or None, start_actor)
+        self._iterators: weakref.WeakSet[IMapIterator] = weakref.WeakSet()
+        self._is_open = True
+
+    def __enter__(self) -> Self:
+        self._check_open()
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.terminate()
+
+    def apply(self, func: Function, args: Iterable[Any] | None = None, kwargs: Mapping[str, Any] | None = None) -> Any:
+        """Returns `func(*args, **kwargs)`, computed in one of the pool's processes."""
+        return self.apply_async(func, args, kwargs).get()
+
+    def apply_async(
+        self,
+        func: Function,
+        args: Iterable[Any] | None = None,
+        kwargs: Mapping[str, Any] | None = None,
+        callback: Callback | None = None,
+        error_callback: Callback | None = None,
+    ) -> AsyncResult:
+        """Starts `func(*args, **kwargs)`. Later, `callback` gets its result, or `error_callback` its exception."""
+        self._check_open()
+        result = AsyncResult(1, True, callback, error_callback)
+        function = partial(func, **(kwargs or {}))
+        self._processes.submit(Chunk(function, [tuple(args or ())], True, partial(result._set_chunk, 0)))
+        return result
+
+    def map(self, func: Function, iterable: Iterable[Any], chunksize: int | None = None) -> list[Any]:
+        """Returns `func(item)` for each item, in order. A process is sent `chunksize` items at a time."""
+        return list(self.map_async(func, iterable, chunksize).get())
+
+    def map_async(
+        self,
+        func: Function,
+        iterable: Iterable[Any],
+        chunksize: int | None = None,
+        callback: Callback | None = None,
+        error_callback: Callback | None = None,
+    ) -> AsyncResult:
+        """Starts a `map`. Later, `callback` gets the list of results, or `error_callback` the first exception."""
+        return self._map(func, iterable, False, chunksize, callback, error_callback)
+
+    def starmap(self, func: Function, iterable: Iterable[Iterable[Any]], chunksize: int | None = None) -> list[Any]:
+        """Returns `func(*item)` for each item, in order."""
+        return list(self.starmap_async(func, iterable, chunksize=chunksize).get())
+
+    def starmap_async(
+        self,
+        func: Function,
+        iterable: Iterable[Iterable[Any]],
+        callback: Callback | None = None,
+        error_callback: Callback | None = None,
+        *,
+        chunksize: int | None = None,
+    ) -> AsyncResult:
+        """Starts a `starmap`. The callbacks are those of `map_async`."""
+        return self._map(func, iterable, True, chunksize, callback, error_callback)
+
+    def imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> IMapIterator:
+        """Returns an iterator over `func(item)` for each item, in order. The items are read only as they are needed."""
+        return self._imap(func, iterable, chunksize, ordered=True)
+
+    def imap_unordered(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> IMapIterator:
+        """Does the same as `imap`, but gives the results in the order in which they become ready."""
+        return self._imap(func, iterable, chunksize, ordered=False)
+
+    def close(self) -> None:
+        """Refuses further work. The processes end when the work that was submitted is done."""
+        self._is_open = False
+        if not self._iterators:  # An iterator submits its work bit by bit, so it may still need the processes.
+            self._processes.stop_when_idle()
+
+    def terminate(self) -> None:
+        """Refuses further work, and kills the processes. Unfinished calls fail with `ActorDiedError`."""
+        self._is_open = False
+        self._processes.kill()
+
+    def join(self) -> None:
+        """Waits until the work that was submitted has ended. Call `close` or `terminate` first."""
+        if self._is_open:
+            raise ValueError("Pool is still running")
+        self._processes.wait_until_idle()
+
+    def _map(
+        self, func: Function, iterable: Iterable[Any], unpack: bool, chunksize: int | None, *callbacks: Callback | None
+    ) -> AsyncResult:
+        self._check_open()
+        items = list(iterable)
+        chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
+        function, result = treadle.put(func), AsyncResult(len(chunks), False, *callbacks)
+        for index, chunk in enumerate(chunks):
+            self._processes.submit(Chunk(function, chunk, unpack, partial(result._set_chunk, index)))
+        return result
+
+    def _imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None, ordered: bool) -> IMapIterator:
+        self._check_open()
+        chunks = _in_chunks(iter(iterable), self._chunk_size(iterable, chunksize))
+        iterator = IMapIterator(self._processes, treadle.put(func), chunks, ordered)
+        self._iterators.add(iterator)
+        return iterator
+
+    def _chunk_size(self, items: Iterable[Any], requested: int | None) -> int:
+        if requested is None:
+            count = len(items) if isinstance(items, Sized) else 0
+            return max(1, math.ceil(count / (self._processes.size * _DEFAULT_CHUNKS_PER_PROCESS)))
+        if requested < 1:
+            raise ValueError(f"chunksize must be at least 1, not {requested}.")
+        return requested
+
+    def _check_open(self) -> None:
+        if not self._is_open:
+            raise ValueError("Pool not running")
+
+
+def _in_chunks(items: Iterator[Any], size: int) -> Iterator[list[Any]]:
+    while chunk := list(itertools.islice(items, size)):
+        yield chunk
+
+
+def _connect(address: str | None, cpus: int | None) -> None:
+    if treadle.is_initialized():
+        return
+    address = address or os.environ.get("TREADLE_ADDRESS")
+    if not address:
+        with contextlib.suppress(ClusterUnreachableError):
+            treadle.init("auto")
+    elif address != "local":
+        treadle.init(address)
+    if not treadle.is_initialized():
+        treadle.init("local", num_cpus=cpus)

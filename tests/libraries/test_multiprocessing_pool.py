@@ -1,0 +1,122 @@
+"""`util.multiprocessing.Pool` has the methods of the standard library's pool, on actors."""
+
+import itertools
+import os
+import queue
+
+import pytest
+
+import treadle
+from treadle.exceptions import RayError
+from treadle.util.multiprocessing import Pool, TimeoutError
+
+
+@pytest.fixture
+def pool(job):
+    with Pool(2) as pool:
+        yield pool
+
+
+def refuse_three(number):
+    if number == 3:
+        raise KeyError(number)
+    return number
+
+
+def test_each_method_gives_its_results_in_order(pool):
+    assert pool.apply(int, ("11",), {"base": 2}) == 3
+    assert pool.map(abs, range(0, -50, -1)) == pool.map(abs, iter(range(50)), chunksize=7) == list(range(50))
+    assert pool.starmap(pow, [(2, 3), (3, 2)]) == pool.starmap_async(pow, [(2, 3), (3, 2)]).get() == [8, 9]
+    assert list(pool.imap(abs, range(20), chunksize=3)) == sorted(pool.imap_unordered(abs, range(20))) == [*range(20)]
+    assert pool.map(abs, []) == list(pool.imap(abs, [])) == []
+    assert len(set(pool.map(lambda _: os.getpid(), range(8)))) == 2
+
+
+def test_map_raises_an_exception_and_imap_gives_it_as_a_result(pool):
+    with pytest.raises(KeyError):
+        pool.map(refuse_three, range(9))
+    *before, failed, after = pool.imap(refuse_three, range(5))
+    assert (before, type(failed.underlying), after) == ([0, 1, 2], KeyError, 4)
+
+
+def test_exactly_one_callback_is_called(pool):
+    values, errors = queue.SimpleQueue(), queue.SimpleQueue()
+    good, bad = (pool.map_async(refuse_three, range(count), 1, values.put, errors.put) for count in (3, 9))
+    good.wait()
+    bad.wait()
+    assert good.successful() and not bad.successful()
+    assert values.get() == [0, 1, 2] and isinstance(errors.get(), Exception)
+    assert values.empty() and errors.empty()
+
+
+def test_a_result_that_is_not_ready_times_out_and_can_be_asked_for_again(pool, gate):
+    result, results = pool.apply_async(gate.hold), pool.imap(lambda _: gate.hold(), [0])
+    for get in (result.get, results.next):
+        with pytest.raises(TimeoutError):
+            get(timeout=0.01)
+    with pytest.raises(ValueError, match="not ready"):
+        result.successful()
+    gate.open()
+    assert result.get() is results.next() is None
+
+
+def test_imap_reads_an_endless_input_only_as_it_is_needed(pool):
+    numbers = itertools.count()
+    assert next(pool.imap(abs, numbers)) == 0
+    assert next(numbers) < 1000
+
+
+def test_each_process_is_initialized_and_is_replaced_after_its_last_chunk(job, log):
+    with Pool(2, initializer=log.add, initargs=["ready"], maxtasksperchild=1) as pool:
+        assert log.lines() == ["ready"] * 2
+        assert len(set(pool.map(lambda _: os.getpid(), range(6), chunksize=1))) == 6
+
+
+def test_close_lets_the_work_finish_and_terminate_fails_it(job, gate):
+    closed, terminated = Pool(1), Pool(1)
+    finished, failed = (pool.map_async(lambda _: gate.hold(), range(4)) for pool in (closed, terminated))
+    with pytest.raises(ValueError, match="still running"):
+        closed.join()
+    closed.close()
+    terminated.terminate()
+    terminated.join()
+    with pytest.raises(RayError):
+        failed.get()
+    with pytest.raises(ValueError, match="not running"):
+        closed.apply(abs, [1])
+    gate.open()
+    closed.join()
+    assert finished.get() == [None] * 4
+
+
+@pytest.mark.differs_from_ray("Ray's pool keeps sending work to a process that has died or ended")
+def test_a_dead_process_is_replaced_and_an_iterator_outlives_close(pool):
+    with pytest.raises(RayError):
+        pool.apply(os._exit, [1])
+    results = pool.imap(abs, range(20))
+    pool.close()
+    pool.join()
+    assert list(results) == list(range(20))
+
+
+@pytest.mark.differs_from_ray("Ray deals the chunks out in turn")
+def test_a_slow_chunk_holds_up_at_most_one_other(pool, gate):
+    slow = pool.apply_async(gate.hold)
+    done = queue.SimpleQueue()
+    for number in range(20):
+        pool.apply_async(abs, [number], callback=done.put)
+    assert len({done.get() for _ in range(19)}) == 19
+    gate.open()
+    slow.get()
+
+
+@pytest.mark.parametrize("processes", [0, -1, 7])
+def test_a_size_that_the_cluster_cannot_have_is_refused(job, processes):
+    with pytest.raises(ValueError):
+        Pool(processes)
+
+
+def test_a_pool_connects_by_itself(shared_cluster):
+    with Pool(1, ray_address=shared_cluster.address) as pool:
+        assert pool.apply(abs, [-1]) == 1
+        assert treadle.cluster_resources()["CPU"] == 6
