@@ -84,6 +84,7 @@ impl Node {
             StoreEvent::Loaded(LoadFor::Repair(stripe), results) => {
                 replicator.on_loaded(ctx, cluster.peers_mut(), store, stripe, results);
             }
+            StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
             StoreEvent::FoundCorrupt { attempt_id, indices } => replicator.on_pieces_lost(ctx, attempt_id, indices),
             StoreEvent::Changed(attempt_id) => {
                 reader.on_store_changed(attempt_id);
@@ -115,7 +116,10 @@ impl Node {
                 }
             }
             ClusterEvent::FoundSlow => executor.hand_back_queued_tasks(ctx),
-            ClusterEvent::NodeDied(node) => subscriptions.remove_workers_of(node),
+            ClusterEvent::NodeDied(node) => {
+                subscriptions.remove_workers_of(node);
+                replicator.on_node_died(node);
+            }
             ClusterEvent::ProcessDied(owner) => self.on_process_died(owner),
             ClusterEvent::DirectLinkNeeded(node) => router.keep_direct_link(ctx, node),
             ClusterEvent::SendOnDirectLink(node, frame) => {

@@ -1,8 +1,9 @@
 //! Takes the node out of the cluster without losing anything.
 //!
 //! A draining node publishes that status, and accepts no new tasks or replicas. It leaves when its work has finished or
-//! has run out of time, and every replica that it holds is also on nodes that are staying. The wait for replicas has no
-//! time limit. The node keeps its own replicas to the end, and goes on serving reads from them.
+//! has run out of time, and every replica that it holds is also on nodes that are staying. As the last step, those
+//! nodes verify their replicas against their checksums. The wait for replicas has no time limit. The node keeps its own
+//! replicas to the end, and goes on serving reads from them.
 //!
 //! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
 //! be awake. A new condition for leaving belongs in [`Drain::tick`].
@@ -48,6 +49,8 @@ struct Draining {
     /// The siblings that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
     /// that began to drain at the same moment could each leave because the other has a replica.
     siblings_told: Map<NodeId, bool>,
+    /// Since when the node has been waiting only for its siblings to verify their replicas.
+    ready_since: Option<Time>,
 }
 
 impl Drain {
@@ -64,7 +67,13 @@ impl Drain {
         match &mut self.phase {
             Phase::Staying => {
                 let siblings_told = Map::default();
-                self.phase = Phase::Draining(Draining { started_at, deadline, is_shutdown: false, siblings_told });
+                self.phase = Phase::Draining(Draining {
+                    started_at,
+                    deadline,
+                    is_shutdown: false,
+                    siblings_told,
+                    ready_since: None,
+                });
                 cluster.publish_own_status(ctx, MemberStatus::Draining);
                 executor.begin_drain(ctx);
                 replicator.assess(ctx, cluster.peers_mut());
@@ -89,7 +98,13 @@ impl Drain {
         }
     }
 
-    pub fn tick(&mut self, ctx: &mut Context, cluster: &mut Cluster, replicator: &Replicator, executor: &mut Executor) {
+    pub fn tick(
+        &mut self,
+        ctx: &mut Context,
+        cluster: &mut Cluster,
+        replicator: &mut Replicator,
+        executor: &mut Executor,
+    ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
         let siblings_know = draining.tell_siblings(ctx, cluster.peers(), replicator);
@@ -102,7 +117,11 @@ impl Drain {
         let is_safe = siblings_know && replicator.shortfall().to_move == 0;
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
-        if (is_safe && (is_idle || is_out_of_time)) || (draining.is_shutdown && has_no_target) {
+        let is_ready = is_safe && (is_idle || is_out_of_time);
+        draining.ready_since = is_ready.then(|| draining.ready_since.unwrap_or(ctx.now()));
+        let is_verified =
+            draining.ready_since.is_some_and(|since| replicator.have_siblings_verified(ctx, cluster.peers(), since));
+        if is_verified || (draining.is_shutdown && has_no_target) {
             self.leave(ctx, cluster, executor);
         }
     }
@@ -213,6 +232,7 @@ mod tests {
     use crate::node::store::{ReplyTo, Store, StripeId};
     use crate::node::testing::{attempt, cluster_with, effects, member, node, output, sent_to_nodes};
     use crate::protocol::message::{PushOrigin, RequestId};
+    use crate::protocol::timing::{RETRY_REPAIR_AFTER, TICK};
 
     /// A draining node that has no tasks, and holds the second replica of one result of `node(1)`.
     struct Fixture {
@@ -239,7 +259,7 @@ mod tests {
 
         fn leaves_at_next_tick(&mut self) -> bool {
             self.replicator.assess(&self.ctx, self.cluster.peers_mut());
-            self.drain.tick(&mut self.ctx, &mut self.cluster, &self.replicator, &mut self.executor);
+            self.drain.tick(&mut self.ctx, &mut self.cluster, &mut self.replicator, &mut self.executor);
             self.drain.finish_leaving(&mut self.ctx);
             self.drain.check_invariants(self.cluster.peers());
             effects(&mut self.ctx).iter().any(|effect| matches!(effect, Effect::Left))
@@ -252,12 +272,23 @@ mod tests {
     }
 
     #[test]
-    fn a_node_leaves_only_after_its_sibling_has_answered() {
+    fn a_node_leaves_only_after_its_sibling_has_answered_and_has_verified_its_replica() {
         let mut fixture = Fixture::new();
         assert!(!fixture.leaves_at_next_tick() && !fixture.leaves_at_next_tick());
         assert!(matches!(sent_to_nodes(&mut fixture.ctx)[..], [(_, NodeToNode::Leaving(_))]));
         fixture.sibling_answers(0, MemberStatus::Alive);
-        assert!(fixture.leaves_at_next_tick());
+        for is_complete in [false, true] {
+            assert!(!fixture.leaves_at_next_tick());
+            assert!(matches!(
+                sent_to_nodes(&mut fixture.ctx)[..],
+                [(_, NodeToNode::VerifyReplicas { must_read_all: true })]
+            ));
+            fixture.replicator.on_replicas_verified(&fixture.ctx, node(1), is_complete);
+            assert_eq!(fixture.leaves_at_next_tick(), is_complete);
+            for _ in 0..RETRY_REPAIR_AFTER.div_duration_f32(TICK) as u32 {
+                fixture.ctx.advance_clock(fixture.ctx.real_now() + TICK);
+            }
+        }
     }
 
     #[test]

@@ -7,9 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::protocol::frame::{Frame, Lane};
+use crate::protocol::ids::RecordId;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::link_quality::{LinkSample, StallNotice};
 use crate::protocol::member::Member;
+use crate::protocol::piece;
+use crate::protocol::segment::{self, Contents};
 use crate::protocol::speed::Speed;
 use crate::protocol::wire::Blob;
 
@@ -115,6 +118,37 @@ pub enum IoJob {
     Load(Vec<Extent>),
     /// Gives one result: a new buffer that holds the extents back to back.
     Pack(Vec<Extent>),
+    /// Gives one result for each replica, which is what [`StoredPieces::verify`] returns.
+    Verify(Vec<StoredPieces>),
+}
+
+/// Pieces of one record that lie back to back in the store.
+#[derive(Debug)]
+pub struct StoredPieces {
+    pub record: RecordId,
+    pub contents: Contents,
+    pub extent: Extent,
+}
+
+impl StoredPieces {
+    /// Checks every piece against its checksum, and gives an empty result or [`IoError::Damaged`]. It asks `read` for
+    /// no more than a block at a time, so a piece of any size needs little memory.
+    pub fn verify(&self, mut read: impl FnMut(Extent) -> IoResult) -> IoResult {
+        let (mut window, mut window_start) = (Bytes::new(), 0);
+        let mut bytes_at = |range: Range<u64>| {
+            if range.end > window_start + window.len() as u64 {
+                let end = self.extent.bytes().min(range.start + piece::BLOCK_BYTES as u64);
+                (window, window_start) = (read(self.extent.slice(range.start..end))?, range.start);
+            }
+            Ok(segment::slice(&window, range.start - window_start..range.end - window_start))
+        };
+        for (index, place) in self.contents.iter() {
+            if !piece::is_intact_at(place, self.record.object(index), &mut bytes_at)? {
+                return Err(IoError::Damaged);
+            }
+        }
+        Ok(Bytes::new())
+    }
 }
 
 /// Says which bytes of a new file are worth keeping in the kernel's page cache. It affects only speed.
@@ -131,6 +165,16 @@ pub enum Extent {
 }
 
 impl Extent {
+    /// The part of this extent that lies at `place`, counting from its start.
+    pub fn slice(&self, place: Range<u64>) -> Self {
+        match self {
+            Self::Memory(bytes) => Self::Memory(segment::slice(bytes, place)),
+            Self::Disk { file, range } => {
+                Self::Disk { file: *file, range: range.start + place.start..range.start + place.end }
+            }
+        }
+    }
+
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,

@@ -138,9 +138,11 @@ impl Node {
                 executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)
             }
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
+            OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::Put { attempt_id, segment, second_copy } => {
-                executor.on_put(ctx, attempt_id, segment, second_copy)
+                executor.on_put(ctx, attempt_id, segment, second_copy, false)
             }
+            OwnerToNode::PutForHeir { attempt_id, segment } => executor.on_put(ctx, attempt_id, segment, true, true),
             OwnerToNode::TaskCounts(counts) => executor.on_task_counts(owner, counts),
 
             OwnerToNode::DeleteReplicas(attempt_id) => store.remove(attempt_id),
@@ -149,7 +151,7 @@ impl Node {
             }
             OwnerToNode::DeleteOrphans { stamp, attempt_ids } => store.remove_orphans(PartId(stamp), &attempt_ids),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
-            OwnerToNode::FlushReports(id) => ctx.send_to_owner(owner, NodeToOwner::ReportsFlushed(id)),
+            OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
             OwnerToNode::AddReplica { attempt_id, indices } => {
                 replicator.add_replica(ctx, store, StripeId { attempt_id, indices });
             }
@@ -214,6 +216,10 @@ impl Node {
             NodeToNode::ReplicaLost { attempt_id, indices } => {
                 replicator.on_replica_lost(node, &StripeId { attempt_id, indices });
             }
+            NodeToNode::VerifyReplicas { must_read_all } => {
+                replicator.on_verify_replicas(ctx, store, node, must_read_all)
+            }
+            NodeToNode::ReplicasVerified { is_complete } => replicator.on_replicas_verified(ctx, node, is_complete),
             NodeToNode::AwaitRepairs(state) => {
                 // The joining node's state is merged first, so that the next assessment counts it as a target.
                 cluster.merge(ctx, GossipUpdate::Node(state), Some(node));

@@ -41,6 +41,8 @@ steps! {
         HealthChanges,
         MakeRoom,
         Repairs,
+        /// This comes before `Pulls`, which starts the loads that have credit.
+        Scrub,
         /// This comes before `GrantSlots`, because a batch is judged against the tasks that are still queued.
         BatchedResults,
         WorkerDeadlines,
@@ -152,6 +154,7 @@ impl Node {
             Work::HealthChanges => cluster.apply_health_changes(ctx),
             Work::MakeRoom => store.make_room(ctx, cluster.peers()),
             Work::Repairs => replicator.start_repairs(ctx, cluster.peers_mut(), store),
+            Work::Scrub => replicator.scrub(ctx, store),
             Work::BatchedResults => executor.send_batched_results(ctx),
             Work::WorkerDeadlines => executor.kill_overdue_workers(ctx),
             Work::GrantSlots => executor.grant_slots(ctx),
@@ -184,6 +187,7 @@ impl Node {
             Work::HealthChanges => now_if(self.cluster.has_health_changes()),
             Work::MakeRoom => now_if(self.store.needs_to_make_room()),
             Work::Repairs => now_if(self.replicator.has_repairs_to_start()),
+            Work::Scrub => self.replicator.scrub_due_at(),
             Work::BatchedResults => self.executor.batched_results_due_at(),
             Work::WorkerDeadlines => self.executor.next_worker_deadline(),
             Work::GrantSlots => self.executor.grants_due_at(self.ctx.now()),
@@ -230,7 +234,10 @@ impl Node {
             Periodic::Workers => executor.review_workers(ctx, reader),
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
-            Periodic::Replicas => replicator.tick(ctx, cluster.peers_mut()),
+            Periodic::Replicas => {
+                replicator.tick(ctx, cluster.peers_mut());
+                replicator.plan_background_scrub(ctx, store);
+            }
             Periodic::Drain => drain.tick(ctx, cluster, replicator, executor),
             Periodic::Pruning if ticker.ticks.is_multiple_of(TICKS_PER_MINUTE) => {
                 router.prune(ctx);

@@ -4,6 +4,9 @@
 //! The checksum also covers the object's id, so an intact piece that turns up in another object's place is rejected
 //! too.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -97,6 +100,11 @@ impl Header {
         IdHash(self.checksum ^ computed.checksum)
     }
 
+    fn from_bytes(bytes: [u8; HEADER_BYTES]) -> Self {
+        let bits = u128::from_le_bytes(bytes);
+        Self { checksum: bits as u64, tag: (bits >> 64) as u8, body_bytes: (bits >> 72) as usize }
+    }
+
     pub fn to_bytes(self) -> [u8; HEADER_BYTES] {
         let word = (self.body_bytes as u64) << 8 | u64::from(self.tag);
         (u128::from(word) << 64 | u128::from(self.checksum)).to_le_bytes()
@@ -105,8 +113,7 @@ impl Header {
     /// Splits a piece into its header and its body, without verifying the checksum.
     pub fn split(piece: &[u8]) -> Option<(Header, &[u8])> {
         let (header, rest) = piece.split_first_chunk()?;
-        let bits = u128::from_le_bytes(*header);
-        let header = Header { checksum: bits as u64, tag: (bits >> 64) as u8, body_bytes: (bits >> 72) as usize };
+        let header = Self::from_bytes(*header);
         Some((header, rest.get(..header.body_bytes)?))
     }
 }
@@ -147,6 +154,25 @@ pub fn open(piece: &[u8], object: ObjectId) -> Option<(u8, &[u8])> {
     (header.id_hash(Header::of(header.tag, body)) == IdHash::of(object)).then_some((header.tag, body))
 }
 
+/// Whether [`open`] would accept the piece that lies at `place`. It asks `read` for the header and then for each block.
+pub(crate) fn is_intact_at<E>(
+    place: Range<u64>,
+    object: ObjectId,
+    mut read: impl FnMut(Range<u64>) -> Result<Bytes, E>,
+) -> Result<bool, E> {
+    let body_start = place.start + HEADER_BYTES as u64;
+    let Some(&header) = read(place.start..body_start.min(place.end))?.first_chunk() else { return Ok(false) };
+    let header = Header::from_bytes(header);
+    let body_end = body_start + header.body_bytes as u64;
+    if body_end > place.end {
+        return Ok(false);
+    }
+    let blocks =
+        (body_start..body_end).step_by(BLOCK_BYTES).map(|start| start..body_end.min(start + BLOCK_BYTES as u64));
+    let sums: Vec<u64> = blocks.map(|block| Ok(block_sum(&read(block)?))).collect::<Result<_, E>>()?;
+    Ok(header.id_hash(Header::from_block_sums(header.tag, header.body_bytes, sums)) == IdHash::of(object))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -169,6 +195,25 @@ mod tests {
             let mut damaged = piece.clone();
             damaged[position] ^= 1;
             assert_eq!(open(&damaged, object), None);
+        }
+    }
+
+    #[test]
+    fn a_piece_of_several_blocks_is_verified_a_block_at_a_time() {
+        let (object, mut piece) = (record(1).object(0), Vec::new());
+        write(&mut piece, 7, &vec![1; BLOCK_BYTES + ALIGNMENT]);
+        bind(&mut piece, IdHash::of(object));
+        let is_intact = |piece: &[u8]| {
+            is_intact_at(0..piece.len() as u64, object, |range| {
+                assert!(range.end - range.start <= BLOCK_BYTES as u64);
+                Ok::<_, ()>(Bytes::copy_from_slice(&piece[range.start as usize..range.end as usize]))
+            })
+        };
+        assert_eq!(is_intact(&piece), Ok(true));
+        for position in (0..=HEADER_BYTES).chain([piece.len() - 1]) {
+            piece[position] ^= 1;
+            assert_eq!(is_intact(&piece), Ok(false));
+            piece[position] ^= 1;
         }
     }
 

@@ -221,6 +221,10 @@ pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
+/// A replica is first verified in the background once it is this old. Most replicas are freed sooner.
+pub const SCRUB_FROM_AGE: Duration = Duration::from_secs(60);
+/// How often a replica is verified in the background from then on, unless its store is too large to read that often.
+pub const SCRUB_EVERY: Duration = Duration::from_secs(600);
 /// How long a drain waits for tasks, actors and workers, unless it is given a timeout.
 pub const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 // A repair is due within the promised limit, even if the first attempt fails.

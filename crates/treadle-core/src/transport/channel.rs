@@ -34,7 +34,7 @@ pub(crate) struct Channel {
     /// If this is set, the last packet of the next flush asks the peer to acknowledge at once.
     wants_acknowledgement: bool,
     /// The unacknowledged packets, each with its weight. The first has the sequence number `acknowledged`.
-    in_flight: VecDeque<(Arc<Vec<Message>>, usize)>,
+    in_flight: VecDeque<InFlight>,
     in_flight_bytes: usize,
     /// The number of this end's packets that the peer has acknowledged.
     acknowledged: u64,
@@ -65,6 +65,15 @@ pub(crate) struct Delivery {
     pub messages: Vec<Message>,
     /// Whether the packet shows that the peer can hear this end too.
     pub round_trip: bool,
+}
+
+/// A packet that the peer has not acknowledged.
+#[derive(Debug)]
+struct InFlight {
+    messages: Arc<Vec<Message>>,
+    weight: usize,
+    /// When the packet was first sent. A retransmission does not change this.
+    sent_at: Time,
 }
 
 impl Channel {
@@ -117,8 +126,12 @@ impl Channel {
         self.waiting.is_empty() && self.in_flight.is_empty()
     }
 
+    pub fn unacknowledged_since(&self) -> Option<Time> {
+        self.in_flight.front().map(|packet| packet.sent_at)
+    }
+
     pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
-        let in_flight = self.in_flight.iter().flat_map(|(messages, _)| messages.iter());
+        let in_flight = self.in_flight.iter().flat_map(|packet| packet.messages.iter());
         in_flight.chain(self.waiting.iter().map(|(message, _)| message))
     }
 
@@ -146,7 +159,7 @@ impl Channel {
         let newly_acknowledged = packet.acknowledged.saturating_sub(self.acknowledged).min(self.in_flight.len() as u64);
         if newly_acknowledged > 0 {
             let done = self.in_flight.drain(..newly_acknowledged as usize);
-            self.in_flight_bytes -= done.map(|(_, weight)| weight).sum::<usize>();
+            self.in_flight_bytes -= done.map(|packet| packet.weight).sum::<usize>();
             self.acknowledged += newly_acknowledged;
             self.quiet_since = now;
         }
@@ -194,7 +207,9 @@ impl Channel {
         if first == self.in_flight.len() {
             out.push(packet(first, None));
         }
-        out.extend((first..self.in_flight.len()).map(|offset| packet(offset, Some(self.in_flight[offset].0.clone()))));
+        out.extend(
+            (first..self.in_flight.len()).map(|offset| packet(offset, Some(self.in_flight[offset].messages.clone()))),
+        );
         if let Some(last) = out.last_mut().filter(|_| self.waiting.is_empty()) {
             last.flags.probe |= mem::take(&mut self.wants_acknowledgement);
         }
@@ -204,10 +219,10 @@ impl Channel {
     /// Panics if the channel's accounting disagrees with its queues, or its window is overdrawn.
     pub fn check_invariants(&self) {
         assert_eq!(self.waiting_bytes, self.waiting.iter().map(|(_, weight)| weight).sum::<usize>());
-        assert_eq!(self.in_flight_bytes, self.in_flight.iter().map(|(_, weight)| weight).sum::<usize>());
+        assert_eq!(self.in_flight_bytes, self.in_flight.iter().map(|packet| packet.weight).sum::<usize>());
         assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
-        assert!(self.in_flight.iter().all(|(messages, _)| !messages.is_empty()));
-        let last_packet = self.in_flight.back().map_or(0, |(_, weight)| *weight);
+        assert!(self.in_flight.iter().all(|packet| !packet.messages.is_empty()));
+        let last_packet = self.in_flight.back().map_or(0, |packet| packet.weight);
         assert!(self.in_flight_bytes - last_packet < WINDOW_BYTES, "a packet was sent without credit");
         assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));
         assert!(self.probe_backoff <= LONGEST_PROBE_BACKOFF);
@@ -227,7 +242,7 @@ impl Channel {
         }
         self.waiting_bytes -= bytes;
         self.in_flight_bytes += bytes;
-        self.in_flight.push_back((Arc::new(messages), bytes));
+        self.in_flight.push_back(InFlight { messages: Arc::new(messages), weight: bytes, sent_at: now });
         if self.waiting.is_empty() {
             self.waiting.shrink_to(64);
         }

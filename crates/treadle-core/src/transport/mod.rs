@@ -156,6 +156,11 @@ impl Transport {
         [Lane::Main, Lane::Bulk].iter().any(|&lane| self.channels.get(&(to, lane)).is_some_and(Channel::has_unsent))
     }
 
+    /// Returns when the oldest packet on the main lane that the peer has not acknowledged was first sent.
+    pub fn unacknowledged_since(&self, peer: Endpoint) -> Option<Time> {
+        self.channels.get(&(peer, Lane::Main))?.unacknowledged_since()
+    }
+
     /// Returns the messages on the main lane that this peer has not acknowledged.
     pub fn undelivered_to(&self, peer: Endpoint) -> impl Iterator<Item = &Message> {
         self.channels.get(&(peer, Lane::Main)).into_iter().flat_map(Channel::undelivered_messages)

@@ -50,6 +50,13 @@ impl Disk {
             }
             IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run, on_progress)).collect(),
             IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
+            IoJob::Verify(replicas) => {
+                let read = |extent| match extent {
+                    Extent::Memory(bytes) => Ok(bytes),
+                    on_disk => self.pack(vec![on_disk], on_progress),
+                };
+                replicas.iter().map(|replica| replica.verify(read)).collect()
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::node::{Effect, Event, Node};
+use treadle_core::node::{Effect, Event, IoJob, Node};
 use treadle_core::owner::{self, Assignment, Owner};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -117,6 +117,9 @@ impl Host {
             Effect::Watch(members) => self.watched = members.iter().map(|member| member.id).collect(),
             Effect::TestSpeed { enough } => {
                 self.inbox.push(Event::SpeedMeasured { speed: enough, burned: Duration::ZERO });
+            }
+            Effect::Io { id, job: IoJob::Verify(replicas) } => {
+                self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
             }
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),

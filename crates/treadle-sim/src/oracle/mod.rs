@@ -65,6 +65,8 @@ pub struct Oracle {
     /// Whether the node that is now ending is part of a rolling restart, in which each node waits for the last to be
     /// ready.
     pub is_restarting_in_turn: bool,
+    /// While such a restart kills a node other than its first, when the node before that one started again.
+    pub previous_restart_at: Option<Time>,
     /// Each running task, with each object for which it was waiting at the world's last inspection.
     pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
     lives: Map<Endpoint, Life>,
@@ -225,6 +227,10 @@ impl Oracle {
 
     pub fn is_alive(&self, endpoint: Endpoint) -> bool {
         self.lives[&endpoint].ended.is_none()
+    }
+
+    pub fn born_at(&self, node: NodeId) -> Time {
+        self.lives[&node.into()].born
     }
 
     pub fn started_by(&self, node: NodeId, time: Time) -> bool {

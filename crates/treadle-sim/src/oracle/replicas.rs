@@ -35,9 +35,13 @@ pub type Inventory = Map<(AttemptId, u32), Vec<Replica>>;
 pub(super) struct PieceHistory {
     /// The set of intact replicas after each change, with the time of the change.
     intact: Vec<(Time, Vec<Replica>)>,
-    /// When a replica was last destroyed, or was last seen to be damaged without its node having noticed.
+    /// When a replica was last destroyed by accident.
     weakened_at: Option<Time>,
+    /// The latest time for which some replica was damaged without its node having noticed.
+    latent_damage: Option<Period>,
     was_damaged: bool,
+    /// The nodes that had a damaged replica when the world last looked.
+    damaged_on: Vec<NodeId>,
     /// This is set when a fault destroys the last replica. The inner value is the reason that allows the loss, if any.
     destroyed: Option<Option<AllowedError>>,
 }
@@ -99,9 +103,15 @@ impl Oracle {
         }
         // A drain, and a restart that waited until the cluster said that it was safe, leave nothing to repair.
         let by_accident = |node: &NodeId| self.lives[&(*node).into()].ended.is_some_and(|(_, end)| end == End::Fault);
-        if !damaged.is_empty() || destroyed.iter().any(by_accident) && !self.is_restarting_in_turn {
+        if destroyed.iter().any(by_accident) && !self.is_restarting_in_turn {
             history.weakened_at = Some(self.now);
         }
+        if !damaged.is_empty() {
+            let is_new = damaged.iter().any(|replica| !history.damaged_on.contains(&replica.node));
+            let from = history.latent_damage.filter(|_| !is_new).map_or(self.now, |period| period.from);
+            history.latent_damage = Some(Period { from, until: self.now });
+        }
+        history.damaged_on = damaged.iter().map(|replica| replica.node).collect();
         history.was_damaged |= !damaged.is_empty();
         if history.latest() != intact {
             history.intact.push((self.now, intact));
@@ -127,9 +137,20 @@ impl Oracle {
             let has_nowhere = !self.nodes_with_room(holder.into(), time).any(is_elsewhere);
             self.was_alive(holder.into(), time) && (has_nowhere || !self.could_read_its_disk(holder, time))
         };
+        // A departure that was planned after the damage was done should have found it.
+        let is_excuse = |damage: Period| {
+            damage.until >= lately.from
+                && !holders.iter().all(|&holder| self.departure_planned_at(holder) > Some(damage.from))
+        };
+        // Until its commit has ended, a replica that was damaged on its way is in no store.
+        let is_second_on_its_way =
+            !self.was_saved(object.record, self.now) && holders.iter().all(|&holder| self.is_alive(holder.into()));
+        let was_weakened = history.weakened_at.is_some_and(|at| at >= lately.from)
+            || history.latent_damage.is_some_and(is_excuse)
+            || is_second_on_its_way;
         if !self.wants_second_copy(object) {
             Some(AllowedError::OneCopyByChoice)
-        } else if holders.is_empty() || history.weakened_at.is_some_and(|at| at >= lately.from) {
+        } else if holders.is_empty() || was_weakened {
             Some(AllowedError::DestroyedBeforeRepairWasDue)
         } else {
             let had_nowhere = self.moments(lately).any(|time| holders.iter().any(|&holder| was_stuck(holder, time)));
@@ -165,6 +186,15 @@ impl Oracle {
         };
         let could_be_safer = self.nodes_with_room(listed[0].into(), self.now.earlier_by(REPAIR_TIME)).any(would_help);
         assert!(!could_be_safer, "a replica was never replaced: {object:?} {:?}", history.latest());
+    }
+
+    /// When the cluster began to prepare for the departure of a node that has just gone, if it went by plan.
+    fn departure_planned_at(&self, node: NodeId) -> Option<Time> {
+        let life = &self.lives[&node.into()];
+        match life.ended? {
+            (_, End::Fault) => self.previous_restart_at,
+            _ => life.draining_since,
+        }
     }
 
     fn wants_second_copy(&self, object: ObjectId) -> bool {

@@ -24,6 +24,7 @@ impl Disk {
     pub fn is_touched_by(job: &IoJob) -> bool {
         match job {
             IoJob::Spill { .. } => true,
+            IoJob::Verify(replicas) => replicas.iter().any(|replica| matches!(replica.extent, Extent::Disk { .. })),
             IoJob::Load(extents) | IoJob::Pack(extents) => {
                 extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
             }
@@ -31,20 +32,20 @@ impl Disk {
     }
 
     pub fn perform(&mut self, now: Time, job: IoJob) -> Vec<IoResult> {
+        let read = |extent: &Extent| match extent {
+            Extent::Disk { .. } if now < self.failing_until => Err(IoError::Transient),
+            _ => self.read(extent),
+        };
         match job {
-            IoJob::Load(extents) if now < self.failing_until => {
-                let read = |extent: &Extent| {
-                    if matches!(extent, Extent::Disk { .. }) { Err(IoError::Transient) } else { self.read(extent) }
-                };
-                extents.iter().map(read).collect()
-            }
+            IoJob::Load(extents) => extents.iter().map(read).collect(),
+            IoJob::Verify(replicas) => replicas.iter().map(|replica| replica.verify(|extent| read(&extent))).collect(),
             _ if now < self.failing_until && Self::is_touched_by(&job) => vec![Err(IoError::Transient)],
             IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Transient)],
             IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()
             })],
-            IoJob::Load(extents) => extents.iter().map(|extent| self.read(extent)).collect(),
+
             IoJob::Pack(extents) => vec![self.pack(&extents)],
         }
     }

@@ -81,8 +81,10 @@ impl World {
         self.note(format_args!("FAULT restarts {node:?}"));
         // Nothing waits after the last restart, so the next fault must treat that restart as an ordinary failure.
         self.oracle.is_restarting_in_turn = !left.is_empty() && self.oracle.time_since_faults_ended() > Duration::ZERO;
+        self.oracle.previous_restart_at =
+            awaited.and_then(|site| self.topology.listener(site)).map(|it| self.oracle.born_at(it));
         self.end_node(node, End::Fault);
-        self.oracle.is_restarting_in_turn = false;
+        (self.oracle.is_restarting_in_turn, self.oracle.previous_restart_at) = (false, None);
         self.oracle.fault_injected(self.now() + down_for);
         self.event_queue.after(down_for, SimEvent::StartNode(site));
         Some((down_for, MultiStepFault::Restart { left, awaited: Some(site), ready_since: None }))

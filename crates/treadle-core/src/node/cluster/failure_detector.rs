@@ -23,6 +23,7 @@ use crate::Map;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{
     HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
 };
@@ -190,12 +191,13 @@ impl FailureDetector {
             Endpoint::Owner(owner) => {
                 let process = self.remote_processes.entry(owner).or_insert_with(|| {
                     // A worker starts out as silent as its node. Counting afresh would let a chain of waits outlast any
-                    // limit.
+                    // limit. The worker is still given time for one round trip, since the fault may have just ended.
+                    let earliest = now.earlier_by(GIVE_UP_AFTER - SUSPECT_AFTER);
                     let home = self.nodes.get(&owner.home).filter(|_| !owner.is_driver());
                     RemoteProcess {
                         health: Health::Healthy,
                         wanted_at: now,
-                        last_good: home.map_or(now, |home| home.last_good),
+                        last_good: home.map_or(now, |home| home.last_good.max(earliest)),
                         node: owner.home,
                         is_reported_silent: false,
                         last_silence: None,

@@ -101,10 +101,15 @@ impl Peers {
     }
 
     /// Returns when the endpoint was last known to be good. That is the present for a healthy endpoint.
+    ///
+    /// Under heavy packet loss an endpoint is heard now and then while a message to it waits. So an endpoint that is not
+    /// healthy has not been good since the oldest message that it has yet to acknowledge was sent.
     pub fn last_known_good(&self, ctx: &Context, endpoint: impl Into<Endpoint>) -> Time {
         let endpoint = endpoint.into();
         let heard_at = self.detector.last_known_good(ctx.now(), endpoint);
-        self.transfer_monitor.last_known_good(self.node_of(endpoint)).map_or(heard_at, |at| at.min(heard_at))
+        let transferred_at = self.transfer_monitor.last_known_good(self.node_of(endpoint));
+        let asked_at = ctx.transport.unacknowledged_since(endpoint).filter(|_| !self.is_healthy(ctx, endpoint));
+        transferred_at.into_iter().chain(asked_at).fold(heard_at, Time::min)
     }
 
     /// Returns how long nothing at all has been heard from the endpoint. Use it for steering, and not for deadlines.

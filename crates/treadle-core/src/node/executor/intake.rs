@@ -149,10 +149,17 @@ impl Executor {
     }
 
     /// Commits a large `put`. A put does not count against its job's uncommitted bytes, because no task produced it.
-    pub fn on_put(&mut self, ctx: &mut Context, attempt_id: AttemptId, segment: Segment, second_copy: bool) {
+    pub fn on_put(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        segment: Segment,
+        second_copy: bool,
+        is_already_saved: bool,
+    ) {
         let job = self.workers.get(attempt_id.record.owner).map(|worker| worker.job);
         let output = TaskOutput { body: OutputBody::Inline(segment), digest: 0, nested: None };
-        let storage = Storage { inline_bytes: 0, second_copy, job, charged_job: None };
+        let storage = Storage { inline_bytes: 0, second_copy, is_already_saved, job, charged_job: None };
         self.report_output(ctx, AttemptReport::new(attempt_id, AttemptResult::Succeeded(output)), storage);
     }
 }

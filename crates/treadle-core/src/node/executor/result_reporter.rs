@@ -36,6 +36,8 @@ pub(super) struct Storage {
     /// A result up to this size goes to its owner inside the report, and is not stored.
     pub inline_bytes: u32,
     pub second_copy: bool,
+    /// See [`CommitRequest::is_already_saved`].
+    pub is_already_saved: bool,
     /// The job of the process that created the result's record, if that is known.
     pub job: Option<JobId>,
     /// The job whose tasks are held back while too many of its bytes are uncommitted.
@@ -79,8 +81,9 @@ impl ResultReporter {
             {
                 self.committing.insert(attempt_id, storage.charged_job.map(|job| (job, segment.contents.bytes())));
                 self.queues.entry(attempt_id.task()).or_default();
-                let Storage { second_copy, job, .. } = storage;
-                request = Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, job });
+                let Storage { second_copy, is_already_saved, job, .. } = storage;
+                request =
+                    Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, is_already_saved, job });
             }
         }
         self.report(ctx, report);

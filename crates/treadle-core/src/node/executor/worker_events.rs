@@ -15,6 +15,7 @@ use crate::node::reader::describe_miss;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::member::Health;
+use crate::protocol::message::RetirePolicy;
 use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, ReadMiss, RequestId, SavedRecord, Sources};
 use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::time::Time;
@@ -37,8 +38,13 @@ impl Executor {
         let attempt_id = report.attempt_id.task();
         let Some(task) = self.tasks.get(attempt_id).filter(|task| task.stage == Stage::Sent(worker)) else { return };
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
-        let storage =
-            Storage { inline_bytes: task.batch.inline_bytes, second_copy, job: Some(job), charged_job: Some(job) };
+        let storage = Storage {
+            inline_bytes: task.batch.inline_bytes,
+            second_copy,
+            is_already_saved: false,
+            job: Some(job),
+            charged_job: Some(job),
+        };
         if report.attempt_id != attempt_id {
             return self.report_output(ctx, report, storage);
         }
@@ -141,6 +147,10 @@ impl Executor {
             ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::TaskBlocked(attempt_id));
         }
         self.scheduler.set_cpus_lent(id, !worker.is_active());
+    }
+
+    pub fn on_worker_tainted(&mut self, ctx: &mut Context, worker: OwnerId) {
+        self.workers.retire(ctx, worker, RetirePolicy::WhenItsTasksEnd);
     }
 
     pub fn on_exit_actor(&mut self, ctx: &mut Context, worker: OwnerId) {

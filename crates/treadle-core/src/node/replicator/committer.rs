@@ -23,6 +23,9 @@ pub(crate) struct CommitRequest {
     pub segment: Segment,
     /// The result should have two replicas, and not just one.
     pub second_copy: bool,
+    /// The value is already saved in a process's memory. One replica is then better than waiting for a suspect node, or
+    /// than failing because the other nodes are full. The second replica is left to a repair.
+    pub is_already_saved: bool,
     /// The job of the process that created the result's record, if that is known.
     pub job: Option<JobId>,
 }
@@ -67,7 +70,7 @@ impl Committer {
         peers: &mut Peers,
         store: &mut Store,
         pusher: &mut Pusher,
-        CommitRequest { attempt_id, segment, second_copy, job }: CommitRequest,
+        CommitRequest { attempt_id, segment, second_copy, is_already_saved, job }: CommitRequest,
     ) -> Option<(StripeId, ReplicaSet)> {
         store.note_job_of(ctx, attempt_id, job);
         let (pieces, bytes, home) = (segment.contents.index_limit(), segment.contents.bytes(), ctx.me());
@@ -96,7 +99,8 @@ impl Committer {
         store.insert(ctx, whole.clone(), segment.clone(), role, ReplyTo::Commit(attempt_id));
         let unstriped = stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy)));
         for (stripe, indices, target) in stripes {
-            pusher.push_second_replica(ctx, peers, store, Replica::cut(attempt_id, &segment, indices), stripe, target);
+            let replica = Replica::cut(attempt_id, &segment, indices);
+            pusher.push_second_replica(ctx, peers, store, replica, (stripe, target), is_already_saved);
         }
         unstriped
     }
@@ -127,12 +131,12 @@ impl Committer {
         let (attempt_id, holder) = (ended.stripe.attempt_id, ended.holder);
         let Commit { locations, lacked_room, .. } = self.commit(attempt_id);
         match ended.reason {
-            PushReason::SecondReplica { stripe, .. } => {
+            PushReason::SecondReplica { stripe, is_optional, .. } => {
                 if holder != locations.second_holder(stripe) {
                     locations.set_holders(stripe, holder.into_iter().chain([locations.home]).collect());
                 }
                 // One replica is enough if the other nodes are gone, but not if they are full.
-                *lacked_room |= holder.is_none() && ended.met_full_nodes;
+                *lacked_room |= holder.is_none() && ended.met_full_nodes && !is_optional;
             }
             PushReason::FirstReplica { stripe } => {
                 let others = locations.holders(stripe).into_iter().filter(|&node| node != locations.home);

@@ -1,20 +1,24 @@
 //! Gives each stored result two replicas, and replaces the replicas that are lost.
 //!
-//! The replicator guarantees three things:
+//! The replicator guarantees four things:
 //!
 //! - A commit ends only when every stripe of the result has been acknowledged by a second node, or when every other
 //!   node is full or has been given up on.
 //! - A stripe that is short of a replica is copied as long as some node could take it. That needs no owner to be awake.
+//! - A planned departure relies only on replicas that their holders have verified against their checksums.
 //! - The owner and the other holders of a stripe end up with the right list of holders, because each node reports only
 //!   on its own replicas, over ordered channels.
 //!
-//! It never removes a replica. It leaves holding the bytes to the store, and reporting a result to the executor.
+//! It removes only replicas that are damaged. It leaves holding the bytes to the store, and reporting a result to the
+//! executor.
 //!
 //! - `committer` makes the first two replicas of a result.
 //! - `targets` chooses the nodes that get replicas. A new placement rule belongs there.
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
+//! - `scrub_planner` decides which replicas to verify, in the background or because a sibling has asked, and `scrubber`
+//!   carries that plan out. `sibling_verification` keeps track of what this node has asked its siblings to verify.
 //! - `catch_up` lets a restarted node wait until the replicas that it lost have been replaced.
 
 mod catch_up;
@@ -24,6 +28,9 @@ mod receiver;
 mod repair_planner;
 mod repairer;
 mod replica_table;
+mod scrub_planner;
+mod scrubber;
+mod sibling_verification;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -39,6 +46,8 @@ use self::receiver::Receiver;
 use self::repair_planner::Shortfall;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
+use self::scrubber::Scrubber;
+use self::sibling_verification::SiblingVerification;
 use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
@@ -57,9 +66,18 @@ pub(crate) struct Replicator {
     receiver: Receiver,
     committer: Committer,
     repairer: Repairer,
+    scrubber: Scrubber,
+    sibling_verification: SiblingVerification,
     catch_up: CatchUp,
-    /// The joining nodes that wait for this node's repairs, and when each asked.
-    repair_waiters: Map<NodeId, Time>,
+    /// The joining nodes that wait for this node's repairs.
+    repair_waiters: Map<NodeId, RepairWaiter>,
+}
+
+#[derive(Debug)]
+struct RepairWaiter {
+    asked_at: Time,
+    /// Since when this node's repairs have been done, so that it waits only for its siblings to verify their replicas.
+    repaired_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -123,12 +141,16 @@ impl Replicator {
         replica: Replica,
         origin: PushOrigin,
     ) {
+        let was_intact = if let PushOrigin::Repair(repair) = &origin { Some(repair.was_intact) } else { None };
         let Some(Replica { stripe, segment }) = self.receiver.accept(ctx, peers, store, push, replica, origin) else {
             return;
         };
         if self.table.get(&stripe).is_some() {
             self.receiver.answer(ctx, peers, store, &mut self.table, push, true);
         } else {
+            if let Some(was_intact) = was_intact {
+                self.scrubber.note_repair(ctx, stripe.clone(), was_intact);
+            }
             store.insert(ctx, stripe, segment, Role::Primary, ReplyTo::Push(push.0, push.1));
         }
     }
@@ -181,6 +203,7 @@ impl Replicator {
         self.table.check_invariants(|stripe| store.parts().bytes_of(stripe));
         self.committer.check_invariants(&self.pusher);
         self.repairer.check_invariants(store, &self.pusher);
+        self.scrubber.check_invariants(store);
     }
 }
 
@@ -234,7 +257,7 @@ impl Replicator {
 
     /// Watches the other holders, and works out afresh which stripes need copying.
     pub fn assess(&mut self, ctx: &Context, peers: &mut Peers) {
-        self.repairer.assess(ctx, peers, &self.table);
+        self.repairer.assess(ctx, peers, &self.table, &self.sibling_verification);
     }
 
     pub fn has_repairs_to_start(&self) -> bool {
@@ -271,16 +294,81 @@ impl Replicator {
     }
 }
 
+/// Finding damaged replicas.
+impl Replicator {
+    pub fn on_verify_replicas(&mut self, ctx: &Context, store: &Store, sibling: NodeId, must_read_all: bool) {
+        self.scrubber.on_request(ctx, store, &self.table, sibling, must_read_all);
+    }
+
+    pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {
+        self.scrubber.tick(ctx, store, &self.table);
+    }
+
+    pub fn scrub_due_at(&self) -> Option<Time> {
+        self.scrubber.due_at()
+    }
+
+    pub fn scrub(&mut self, ctx: &mut Context, store: &mut Store) {
+        self.scrubber.run(ctx, store);
+    }
+
+    pub fn on_scrubbed(&mut self, ctx: &mut Context, store: &mut Store, results: Vec<IoResult>) {
+        self.scrubber.on_verified(ctx, store, results);
+    }
+
+    /// Returns whether every sibling that a drain counts on has verified its replicas, in answer to a question that was
+    /// asked at `since` or later. The siblings that have not are asked to.
+    pub fn have_siblings_verified(&mut self, ctx: &mut Context, peers: &Peers, since: Time) -> bool {
+        let now = ctx.now();
+        self.ask_siblings_unless(ctx, peers, |verification, node| {
+            verification.has_verified(node, since) || verification.has_failed(now, node)
+        })
+    }
+
+    /// Asks each healthy sibling that is not done to verify its replicas, and returns whether there is no such sibling.
+    fn ask_siblings_unless(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        is_done: impl Fn(&SiblingVerification, NodeId) -> bool,
+    ) -> bool {
+        let mut are_all_done = true;
+        for node in self.table.siblings() {
+            if peers.is_healthy(ctx, node) && peers.member(node).is_some() && !is_done(&self.sibling_verification, node)
+            {
+                are_all_done = false;
+                if self.sibling_verification.ask(ctx.now(), node) {
+                    ctx.send_to_node(node, NodeToNode::VerifyReplicas { must_read_all: peers.is_leaving() });
+                }
+            }
+        }
+        are_all_done
+    }
+
+    pub fn on_replicas_verified(&mut self, ctx: &Context, sibling: NodeId, is_complete: bool) {
+        self.sibling_verification.on_answer(ctx.now(), sibling, is_complete);
+    }
+
+    pub fn on_node_died(&mut self, node: NodeId) {
+        self.sibling_verification.on_node_died(node);
+    }
+}
+
 /// Changes of the membership, and catching up.
 impl Replicator {
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.assess(ctx, peers);
         self.catch_up.tick(ctx, peers);
-        let done =
-            self.repair_waiters.iter().filter(|&(_, &asked_at)| self.are_repairs_done_since(ctx, peers, asked_at));
-        for node in done.map(|(&node, _)| node).collect::<Vec<_>>() {
-            self.repair_waiters.remove(&node);
-            ctx.send_to_node(node, NodeToNode::RepairsDone);
+        for (node, RepairWaiter { asked_at, repaired_since }) in std::mem::take(&mut self.repair_waiters) {
+            let are_done = self.are_repairs_done_since(ctx, peers, asked_at);
+            let repaired_since = are_done.then(|| repaired_since.unwrap_or(ctx.now()));
+            if repaired_since.is_some_and(|since| {
+                self.ask_siblings_unless(ctx, peers, |verification, sibling| verification.has_answered(sibling, since))
+            }) {
+                ctx.send_to_node(node, NodeToNode::RepairsDone);
+            } else {
+                self.repair_waiters.insert(node, RepairWaiter { asked_at, repaired_since });
+            }
         }
     }
 
@@ -318,7 +406,7 @@ impl Replicator {
     }
 
     pub fn on_await_repairs(&mut self, ctx: &Context, joining_node: NodeId) {
-        self.repair_waiters.insert(joining_node, ctx.now());
+        self.repair_waiters.insert(joining_node, RepairWaiter { asked_at: ctx.now(), repaired_since: None });
     }
 
     pub fn on_repairs_done(&mut self, holder: NodeId) {

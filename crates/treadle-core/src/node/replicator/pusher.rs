@@ -21,7 +21,7 @@ use crate::protocol::replica_locations::Holders;
 use crate::protocol::segment::Segment;
 use crate::protocol::time::Time;
 
-/// After this many nodes have had no room for a replica, the cluster is taken to be full.
+/// After this many refusals, the cluster is taken to have no room for a replica.
 const MOST_REFUSALS: usize = 8;
 
 #[derive(Debug, Default)]
@@ -50,6 +50,8 @@ pub(super) enum PushReason {
     SecondReplica {
         stripe: u32,
         intended: NodeId,
+        /// The commit can do without this replica, so the push does not wait for a suspect node to recover.
+        is_optional: bool,
     },
     /// The first replica of a stripe of a new result, for which this node had no room.
     FirstReplica {
@@ -74,7 +76,7 @@ struct Push {
     origin: PushOrigin,
     /// The nodes that must not be tried: this node, the nodes that have a replica, and the nodes that have refused one.
     except: Holders,
-    /// How many nodes have had no room.
+    /// How often a node has had no room for the replica, or has received it damaged.
     refusals: usize,
     /// The push has been withdrawn from a slow node. That is done only once.
     is_hedged: bool,
@@ -117,10 +119,11 @@ impl Pusher {
         peers: &mut Peers,
         store: &Store,
         replica: Replica,
-        stripe: u32,
-        intended: NodeId,
+        (stripe, intended): (u32, NodeId),
+        is_optional: bool,
     ) {
-        let (reason, except) = (PushReason::SecondReplica { stripe, intended }, Holders::from_elem(ctx.me(), 1));
+        let (reason, except) =
+            (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
         let push = Push { replica, reason, origin: PushOrigin::Commit, except, refusals: 0, is_hedged: false };
         if may_push_to(ctx, peers, intended) {
             let to = self.faster_target(ctx, peers, store, &push, intended).unwrap_or(intended);
@@ -180,6 +183,7 @@ impl Pusher {
         let goes_on = match push.reason {
             // A repair does not wait for a target, because the planner tries it again later.
             PushReason::Repair(goal) => to.is_some_and(|node| goal.accepts(ctx.me(), node)),
+            PushReason::SecondReplica { is_optional: true, .. } => to.is_some(),
             _ => to.is_some() || may_any_target_recover(ctx, peers, &push.except),
         };
         if goes_on { self.send(ctx, peers, store, push, to) } else { self.end(push, None) }
@@ -248,8 +252,8 @@ impl Pusher {
             peers.record_transfer(ctx, node, transfer);
             return self.end(push, Some(node));
         }
-        push.except.push(node);
-        push.refusals += usize::from(result == PushResult::NoRoom);
+        push.except.extend((result != PushResult::Damaged).then_some(node));
+        push.refusals += usize::from(result != PushResult::Declined);
         self.try_next_target(ctx, peers, store, push);
     }
 

@@ -29,13 +29,17 @@ impl Receiver {
         replica: Replica,
         origin: PushOrigin,
     ) -> Option<Replica> {
-        // A repair is verified here, because a drain or a rolling restart destroys its source as soon as it is
-        // acknowledged.
-        let was_intact = matches!(&origin, PushOrigin::Repair(repair) if repair.was_intact);
+        // A repair is verified here, and so is anything from a draining node, because a drain or a rolling restart may
+        // destroy the source as soon as the push is acknowledged.
+        let was_intact = match &origin {
+            PushOrigin::Repair(repair) => repair.was_intact,
+            PushOrigin::Commit => peers.membership().member_state(from).is_some_and(|state| state.has_begun_to_drain()),
+        };
         let is_damaged = was_intact && !replica.segment.is_intact(replica.stripe.attempt_id.record);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         if is_damaged || peers.is_leaving() || store.is_abandoned(ctx, replica.stripe.attempt_id) {
-            ctx.send_to_node(from, NodeToNode::Pushed { id, push_result: PushResult::Declined });
+            let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };
+            ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
             return None;
         }
         self.unanswered.insert((from, id), (replica.stripe.clone(), origin));

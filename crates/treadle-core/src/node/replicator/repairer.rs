@@ -4,6 +4,7 @@
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::repair_planner::{ClusterView, Goal, RepairPlanner, Sibling};
 use super::replica_table::ReplicaTable;
+use super::sibling_verification::SiblingVerification;
 use super::targets::{last_resort_targets, may_push_to};
 use crate::Map;
 use crate::node::cluster::Peers;
@@ -43,8 +44,18 @@ impl Repairer {
         self.planner.request(stripe);
     }
 
-    pub fn assess(&mut self, ctx: &Context, peers: &mut Peers, table: &ReplicaTable) {
-        let view = cluster_view(ctx, peers, table);
+    pub fn assess(
+        &mut self,
+        ctx: &Context,
+        peers: &mut Peers,
+        table: &ReplicaTable,
+        verification: &SiblingVerification,
+    ) {
+        let mut view = cluster_view(ctx, peers, table);
+        // A replica that its holder cannot read is no safer than one whose holder does not answer.
+        for (_, sibling) in view.siblings.iter_mut().filter(|(node, _)| verification.has_failed(ctx.now(), **node)) {
+            sibling.health = sibling.health.max(Health::Suspect);
+        }
         view.siblings.keys().for_each(|&node| peers.watch(ctx, node));
         self.planner.assess(ctx.now(), table, &view);
     }
@@ -60,12 +71,25 @@ impl Repairer {
         let is_on_disk =
             |stripe: &StripeId| store.parts().with_stripe(stripe).is_some_and(|part| part.file().is_some());
         for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk) {
-            let part = store.parts().with_stripe(&stripe).expect("the table lists only stripes that are stored");
+            // An earlier stripe of the same part may have just proved damaged.
+            let Some(part) = store.parts().with_stripe(&stripe) else {
+                self.planner.finished(ctx.now(), &stripe, false);
+                continue;
+            };
             let (contents, range) = part.contents.cut(stripe.indices.clone());
             match part.extent(range) {
                 Extent::Memory(data) => {
                     let replica = Replica { stripe, segment: Segment { contents, data: data.into() } };
-                    self.push(ctx, peers, store, table, pusher, (replica, goal));
+                    // A damaged replica is passed on only if it is the last. Otherwise a sibling copies its own.
+                    let (attempt_id, part_id) = (replica.stripe.attempt_id, part.id);
+                    let siblings = table.get(&replica.stripe).map_or(&[][..], |(_, set)| set.siblings());
+                    let has_sibling = siblings.iter().any(|&node| peers.health(ctx, node) < Health::GivenUp);
+                    if has_sibling && !replica.segment.is_intact(attempt_id.record) {
+                        store.remove_corrupt_part(ctx, attempt_id, |part| part.id == part_id);
+                        self.planner.finished(ctx.now(), &replica.stripe, false);
+                    } else {
+                        self.push(ctx, peers, store, table, pusher, (replica, goal));
+                    }
                 }
                 extent @ Extent::Disk { file, .. } => {
                     self.loading.insert(stripe.clone(), RepairLoad { goal, contents, file });

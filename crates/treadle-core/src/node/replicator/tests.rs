@@ -26,8 +26,13 @@ impl Fixture {
     /// Starts to commit `attempt(0)`, and says whether the store has room for the first replica.
     fn commit(&mut self, pieces: u32, has_room: bool) {
         let Self { ctx, cluster, store, replicator } = self;
-        let request =
-            CommitRequest { attempt_id: attempt(0), segment: output(0, pieces), second_copy: true, job: None };
+        let request = CommitRequest {
+            attempt_id: attempt(0),
+            segment: output(0, pieces),
+            second_copy: true,
+            is_already_saved: false,
+            job: None,
+        };
         replicator.commit(ctx, cluster.peers_mut(), store, request);
         replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Commit(attempt(0)), has_room);
     }

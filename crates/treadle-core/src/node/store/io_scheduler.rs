@@ -9,6 +9,7 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::{ByteCredit, Consumer, Grant};
 use crate::node::event::{Effect, Extent, IoError, IoJob, IoJobId, IoResult};
+use crate::protocol::piece::BLOCK_BYTES;
 use crate::protocol::time::Time;
 
 /// The most loads, spills and compactions that run at once. Each kind is counted separately.
@@ -135,14 +136,24 @@ impl<P> IoScheduler<P> {
     }
 }
 
-/// Returns how many bytes a job reads from the disk into memory.
+/// Returns how much memory a job needs for what it reads from the disk.
 fn loaded_bytes(job: &IoJob) -> u64 {
-    let (IoJob::Load(extents) | IoJob::Pack(extents)) = job else { return 0 };
-    extents.iter().filter(|extent| matches!(extent, Extent::Disk { .. })).map(Extent::bytes).sum()
+    let from_disk = |extent: &Extent| if matches!(extent, Extent::Disk { .. }) { extent.bytes() } else { 0 };
+    match job {
+        IoJob::Spill { .. } => 0,
+        IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().map(from_disk).sum(),
+        IoJob::Verify(replicas) => {
+            replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(BLOCK_BYTES as u64)
+        }
+    }
 }
 
 fn result_count(job: &IoJob) -> usize {
-    if let IoJob::Load(extents) = job { extents.len() } else { 1 }
+    match job {
+        IoJob::Load(extents) => extents.len(),
+        IoJob::Verify(replicas) => replicas.len(),
+        IoJob::Spill { .. } | IoJob::Pack(_) => 1,
+    }
 }
 
 fn transient_errors(count: usize) -> Vec<IoResult> {

@@ -45,6 +45,7 @@ use crate::node::credit::Consumer;
 use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
 use crate::node::incident::Incident;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
+use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
 use crate::protocol::segment::Segment;
@@ -57,6 +58,8 @@ pub(crate) struct Store {
     compactor: Compactor,
     io: IoScheduler<IoPurpose>,
     reporter: ReplicaReporter,
+    /// The owners that have just searched for a replica which this node has sent to another, and which has yet to arrive.
+    seekers_of_undelivered_replicas: Set<OwnerId>,
     /// Something has happened since the last `make_room` that may give it more to do.
     is_dirty: bool,
     events: VecDeque<StoreEvent>,
@@ -79,6 +82,7 @@ pub(crate) enum StoreEvent {
 pub(crate) enum LoadFor {
     Read(ReadLoad),
     Repair(StripeId),
+    Scrub,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -228,6 +232,7 @@ impl Store {
     /// A dead worker's replicas are kept for its job's driver, which may inherit them. They are reported to the driver
     /// soon, and the driver deletes those that it has not inherited.
     pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
+        self.seekers_of_undelivered_replicas.remove(&creator);
         if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {
@@ -241,11 +246,23 @@ impl Store {
     }
 
     /// Tells an owner that is searching for replicas which of them are here. Nothing is sent if none is.
-    pub fn report_replicas_of(&self, ctx: &mut Context, owner: OwnerId, attempt_ids: &[AttemptId]) {
+    pub fn report_replicas_of(&mut self, ctx: &mut Context, owner: OwnerId, attempt_ids: &[AttemptId]) {
+        let is_sought = |message: &Message| matches!(message, Message::NodeToNode(NodeToNode::Push { attempt_id, .. }) if attempt_ids.contains(attempt_id));
+        if ctx.transport.undelivered_messages().any(is_sought) {
+            self.seekers_of_undelivered_replicas.insert(owner);
+        }
         let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
         let replicas: Vec<_> = attempt_ids.iter().flat_map(replicas_of).collect();
         if !replicas.is_empty() {
             ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { stamp: self.parts.last_id().0, replicas });
+        }
+    }
+
+    /// Tells an owner that it has had every report from this node. The answer is withheld if a replica that the owner
+    /// has just searched for is between two nodes, where neither would report it. The owner then searches again.
+    pub fn flush_reports(&mut self, ctx: &mut Context, owner: OwnerId, id: RequestId) {
+        if !self.seekers_of_undelivered_replicas.remove(&owner) {
+            ctx.send_to_owner(owner, NodeToOwner::ReportsFlushed(id));
         }
     }
 

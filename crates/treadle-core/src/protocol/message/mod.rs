@@ -81,7 +81,7 @@ impl Message {
             | Self::NodeToOwner(
                 NodeToOwner::ReadResult { result: Ok(pieces), .. } | NodeToOwner::Streamed { pieces, .. },
             ) => pieces.bytes(),
-            Self::OwnerToNode(OwnerToNode::Put { segment, .. })
+            Self::OwnerToNode(OwnerToNode::Put { segment, .. } | OwnerToNode::PutForHeir { segment, .. })
             | Self::NodeToNode(NodeToNode::Push { segment, .. }) => segment.data.len(),
             Self::OwnerToOwner(OwnerToOwner::AddBorrows { spans, .. } | OwnerToOwner::RemoveBorrows(spans)) => {
                 spans.count() * ENTRY

@@ -61,6 +61,12 @@ pub enum NodeToNode {
     AwaitRepairs(MemberState),
     /// Answers `AwaitRepairs`, once the sender has replaced every lost replica that it can.
     RepairsDone,
+    /// Asks the receiver to verify the replicas that it shares with the sender. Answered by `ReplicaLost` for each one that
+    /// is damaged, and then by `ReplicasVerified`. Unless `must_read_all` is set, a large store may skip the replicas that
+    /// it has verified lately.
+    VerifyReplicas { must_read_all: bool },
+    /// Answers `VerifyReplicas`. `is_complete` is false if the sender could not read some of the replicas.
+    ReplicasVerified { is_complete: bool },
     /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
     /// `LeavingNoted`.
     Leaving(MemberState),
@@ -112,8 +118,10 @@ pub struct RepairOrigin {
 pub enum PushResult {
     Stored,
     NoRoom,
-    /// The receiver is leaving, the record's owner is dead, or the replica was damaged on its way.
+    /// The receiver is leaving, or the record's owner is dead.
     Declined,
+    /// The replica was damaged on its way, so it is worth sending again.
+    Damaged,
 }
 
 /// How a fetch is to be served.

@@ -97,6 +97,9 @@ pub enum OwnerToNode {
     Read { id: RequestId, sources: Sources, input_indices: InputIndices, verify: bool },
     /// Asks the node to store and replicate a value that the process has made. Answered by `AttemptEnded`.
     Put { attempt_id: AttemptId, segment: Segment, second_copy: bool },
+    /// Is like `Put` with two replicas, for a value that is already saved in the process's memory and that an heir is
+    /// waiting for. The answer does not wait for a second node that is out of reach or full.
+    PutForHeir { attempt_id: AttemptId, segment: Segment },
     /// Asks for the cluster's membership. Answered by `Membership`, at once and whenever the membership changes.
     SubscribeToMembership,
     /// Says how much of the cluster the process could use. Answered by `NodeSet`, at once and whenever the set changes,
@@ -117,4 +120,6 @@ pub enum OwnerToNode {
     Reread { id: RequestId, attempt_id: AttemptId },
     /// From a worker: says that its actor asks to end for good, whether or not a call is running.
     ExitActor,
+    /// From a worker: says that it has interrupted a task that no user had cancelled, and so will run no other.
+    WorkerTainted,
 }

@@ -114,12 +114,12 @@ fn a_frozen_process_is_timed_from_when_its_node_last_heard_it() {
 }
 
 #[test]
-fn a_worker_on_a_silent_node_is_not_timed_afresh() {
+fn a_worker_on_a_silent_node_is_not_timed_afresh_and_has_time_only_for_one_round_trip() {
     let (mut fixture, worker) = (Fixture::watching([node(1).into()]), OwnerId::worker(node(1), 1));
     (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
     fixture.run_for(GIVE_UP_AFTER);
     fixture.wanted.push(worker.into());
-    assert_eq!(fixture.time_until(worker, Health::GivenUp), TICK);
+    assert_eq!(fixture.time_until(worker, Health::GivenUp), SUSPECT_AFTER);
 }
 
 #[test]

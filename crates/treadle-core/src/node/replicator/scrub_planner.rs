@@ -1,0 +1,222 @@
+//! Decides which of this node's replicas are read back and checked against their checksums, and when.
+//!
+//! A replica can be damaged in memory or on disk without anybody reading it. Scrubbing finds that damage while
+//! another node still has a good replica to repair it from. The planner guarantees that:
+//!
+//! - Each request from another holder is answered, and only after every replica in it has been verified, has been
+//!   freed or has proved unreadable.
+//! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
+//!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
+//! - One batch of replicas is read at a time.
+//!
+//! The planner leaves it to the `scrubber` to list the replicas, to read them and to drop those that are damaged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Map;
+use crate::node::store::StripeId;
+use crate::protocol::ids::NodeId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
+
+const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
+/// However often nodes join the cluster, their requests make a node read no faster than this on average.
+const REREAD_BYTES_PER_SECOND: u64 = 64 << 20;
+/// A batch ends with the replica that takes it past this size.
+const BATCH_BYTES: u64 = 4 << 20;
+/// A smaller replica is charged this much, which bounds the number of replicas in a batch.
+const LEAST_CHARGE_BYTES: u64 = 8 << 10;
+
+#[derive(Debug, Default)]
+pub(super) struct ScrubPlanner {
+    /// The requests of other holders, oldest first. They all go before the background pass.
+    requests: VecDeque<Request>,
+    /// The replicas that the background pass has yet to verify.
+    background: Vec<StripeId>,
+    next_pass_at: Time,
+    /// The background pass starts no batch before this time, which keeps it to its rate.
+    next_background_batch_at: Time,
+    running: Option<Batch>,
+    /// When each replica was last found intact. Freed replicas are removed when the next background pass begins.
+    verified_at: Map<StripeId, Time>,
+}
+
+#[derive(Debug)]
+struct Request {
+    holder: NodeId,
+    unverified: Vec<StripeId>,
+    /// False once one of the replicas could not be read.
+    is_complete: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Batch {
+    OfOldestRequest,
+    Background,
+}
+
+/// What reading one replica has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verification {
+    Intact,
+    /// The replica was damaged and has been dropped, or it was freed while it was being read.
+    Gone,
+    Unreadable,
+}
+
+impl ScrubPlanner {
+    /// Queues a holder's request to verify these replicas. An earlier verification is reused for as long as it takes to
+    /// read `reuse_for_bytes` at [`REREAD_BYTES_PER_SECOND`]. Pass zero to have every replica read again.
+    pub fn request(&mut self, now: Time, holder: NodeId, mut replicas: Vec<StripeId>, reuse_for_bytes: u64) {
+        self.remove_verified_since(
+            &mut replicas,
+            now.earlier_by(time_to_read(reuse_for_bytes, REREAD_BYTES_PER_SECOND)),
+        );
+        self.requests.push_back(Request { holder, unverified: replicas, is_complete: true });
+    }
+
+    pub fn is_background_pass_due(&self, now: Time) -> bool {
+        self.background.is_empty() && now >= self.next_pass_at
+    }
+
+    /// `old_replicas` are those that have been stored for at least [`SCRUB_FROM_AGE`].
+    pub fn begin_background_pass(
+        &mut self,
+        now: Time,
+        mut old_replicas: Vec<StripeId>,
+        is_stored: impl Fn(&StripeId) -> bool,
+    ) {
+        self.verified_at.retain(|stripe, _| is_stored(stripe));
+        self.remove_verified_since(&mut old_replicas, now.earlier_by(SCRUB_EVERY));
+        (self.background, self.next_pass_at) = (old_replicas, now + SCRUB_FROM_AGE);
+    }
+
+    fn remove_verified_since(&self, replicas: &mut Vec<StripeId>, since: Time) {
+        replicas.retain(|stripe| self.verified_at.get(stripe).is_none_or(|&at| at <= since));
+    }
+
+    /// A replica has arrived in a repair, and was verified then. One that was known to be damaged at its source was
+    /// copied only for the sake of its other pieces. It is never scrubbed, since it has no better replica.
+    pub fn note_repair(&mut self, now: Time, stripe: StripeId, was_intact: bool) {
+        self.verified_at.insert(stripe, if was_intact { now } else { Time(u64::MAX) });
+    }
+
+    /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
+    /// `None` for a replica that is no longer stored.
+    pub fn start_batch(&mut self, now: Time, size_of: impl Fn(&StripeId) -> Option<u64>) -> Vec<StripeId> {
+        let (queue, batch) = match self.requests.front_mut() {
+            _ if self.running.is_some() => return Vec::new(),
+            Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
+            None if now >= self.next_background_batch_at => (&mut self.background, Batch::Background),
+            None => return Vec::new(),
+        };
+        let (mut replicas, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(stripe) = queue.pop()
+        {
+            if let Some(size) = size_of(&stripe) {
+                bytes += size.max(LEAST_CHARGE_BYTES);
+                replicas.push(stripe);
+            }
+        }
+        if batch == Batch::Background {
+            self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
+        }
+        self.running = (!replicas.is_empty()).then_some(batch);
+        replicas
+    }
+
+    pub fn finish_batch(&mut self, now: Time, results: impl IntoIterator<Item = (StripeId, Verification)>) {
+        let batch = self.running.take().expect("only a batch that was started finishes");
+        for (stripe, verification) in results {
+            match verification {
+                Verification::Intact => _ = self.verified_at.insert(stripe, now),
+                Verification::Unreadable if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
+                Verification::Unreadable | Verification::Gone => {}
+            }
+        }
+    }
+
+    /// Returns when `take_answer` or `start_batch` will next have something to do, unless a batch is being read.
+    pub fn due_at(&self) -> Option<Time> {
+        let background = (!self.background.is_empty()).then_some(self.next_background_batch_at);
+        self.requests.front().map(|_| Time(0)).or(background).filter(|_| self.running.is_none())
+    }
+
+    /// The holder whose request has been carried out, if there is one, and whether every replica in it could be read.
+    pub fn take_answer(&mut self) -> Option<(NodeId, bool)> {
+        let is_reading = self.running == Some(Batch::OfOldestRequest);
+        let request = self.requests.pop_front_if(|request| request.unverified.is_empty() && !is_reading)?;
+        Some((request.holder, request.is_complete))
+    }
+}
+
+fn time_to_read(bytes: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::replicator::replica_table::tests::stripe;
+    use crate::protocol::timing::TICK;
+
+    const START: Time = Time(1_000_000_000);
+
+    fn stripes(count: u64) -> Vec<StripeId> {
+        (0..count).map(|serial| stripe(serial, 0..1)).collect()
+    }
+
+    fn holder() -> NodeId {
+        NodeId::from_bits(1)
+    }
+
+    /// Runs one batch of replicas that are each as large as a batch may be, and returns how many it had.
+    fn run_batch(planner: &mut ScrubPlanner, now: Time, verification: Verification) -> usize {
+        let batch = planner.start_batch(now, |_| Some(BATCH_BYTES));
+        let count = batch.len();
+        if count > 0 {
+            assert_eq!((planner.start_batch(now, |_| Some(1)), planner.take_answer()), (Vec::new(), None));
+            planner.finish_batch(now, batch.into_iter().map(|stripe| (stripe, verification)));
+        }
+        count
+    }
+
+    #[test]
+    fn a_request_is_answered_after_its_last_replica_and_says_whether_all_could_be_read() {
+        for (first, is_complete) in [(Verification::Gone, true), (Verification::Unreadable, false)] {
+            let mut planner = ScrubPlanner::default();
+            planner.request(START, holder(), stripes(2), 0);
+            run_batch(&mut planner, START, first);
+            assert_eq!(planner.take_answer(), None);
+            run_batch(&mut planner, START, Verification::Intact);
+            assert_eq!(planner.take_answer(), Some((holder(), is_complete)));
+        }
+    }
+
+    #[test]
+    fn a_recent_verification_is_reused_only_by_a_large_store() {
+        for (reuse_for_bytes, read_again) in [(0, 1), (REREAD_BYTES_PER_SECOND, 1), (100 * REREAD_BYTES_PER_SECOND, 0)]
+        {
+            let (mut planner, later) = (ScrubPlanner::default(), START + Duration::from_secs(10));
+            planner.note_repair(START, stripe(0, 0..1), true);
+            planner.request(later, holder(), stripes(1), reuse_for_bytes);
+            assert_eq!(run_batch(&mut planner, later, Verification::Intact), read_again);
+        }
+    }
+
+    #[test]
+    fn the_background_pass_keeps_to_its_rate_and_leaves_out_what_was_verified_lately() {
+        let mut planner = ScrubPlanner::default();
+        planner.begin_background_pass(START, stripes(1000), |_| true);
+        let ticks = (0..40).map(|tick| START + TICK * tick);
+        let verified: usize = ticks.map(|now| run_batch(&mut planner, now, Verification::Intact)).sum();
+        assert_eq!(verified as u64 * BATCH_BYTES, 10 * BACKGROUND_BYTES_PER_SECOND);
+
+        planner.begin_background_pass(START + SCRUB_FROM_AGE, stripes(1000), |_| true);
+        assert_eq!(planner.background.len(), 1000 - verified);
+        planner.begin_background_pass(START + 2 * SCRUB_EVERY, stripes(1000), |_| false);
+        assert_eq!((planner.background.len(), planner.verified_at.len()), (1000, 0));
+    }
+}

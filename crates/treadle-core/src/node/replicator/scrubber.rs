@@ -1,0 +1,106 @@
+//! Carries out the plans of the `scrub_planner`. It lists replicas for the planner, has the store verify the ones that
+//! the planner chooses, removes those that are damaged, and answers the siblings that asked.
+
+use super::replica_table::{ReplicaSet, ReplicaTable};
+use super::scrub_planner::{ScrubPlanner, Verification};
+use crate::node::context::Context;
+use crate::node::credit::Consumer;
+use crate::node::event::{FileId, IoError, IoJob, IoResult, StoredPieces};
+use crate::node::store::{LoadFor, Part, PartId, Store, StripeId};
+use crate::protocol::ids::NodeId;
+use crate::protocol::message::NodeToNode;
+use crate::protocol::time::Time;
+use crate::protocol::timing::SCRUB_FROM_AGE;
+
+#[derive(Debug, Default)]
+pub(super) struct Scrubber {
+    planner: ScrubPlanner,
+    /// The replicas that the store is verifying, in the order of its results.
+    reading: Vec<ScrubRead>,
+}
+
+#[derive(Debug)]
+struct ScrubRead {
+    stripe: StripeId,
+    part: PartId,
+    /// The spill file that is read, or `None` for memory.
+    file: Option<FileId>,
+}
+
+impl Scrubber {
+    /// A sibling wants the replicas that it shares with this node verified.
+    pub fn on_request(
+        &mut self,
+        ctx: &Context,
+        store: &Store,
+        table: &ReplicaTable,
+        sibling: NodeId,
+        must_read_all: bool,
+    ) {
+        let shared = stripes_where(table, |set| set.siblings().contains(&sibling)).cloned().collect();
+        let stored_bytes = store.parts().memory_bytes() + store.parts().spilled_bytes();
+        self.planner.request(ctx.now(), sibling, shared, if must_read_all { 0 } else { stored_bytes });
+    }
+
+    pub fn note_repair(&mut self, ctx: &Context, stripe: StripeId, was_intact: bool) {
+        self.planner.note_repair(ctx.now(), stripe, was_intact);
+    }
+
+    /// An only replica is not scrubbed, because finding its damage would lose its other pieces and repair nothing.
+    pub fn tick(&mut self, ctx: &Context, store: &Store, table: &ReplicaTable) {
+        if self.planner.is_background_pass_due(ctx.now()) {
+            let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
+            let replicated = stripes_where(table, |set| !set.siblings().is_empty());
+            let old = replicated.filter(|stripe| store.parts().with_stripe(stripe).is_some_and(is_old));
+            self.planner.begin_background_pass(ctx.now(), old.cloned().collect(), |stripe| table.get(stripe).is_some());
+        }
+    }
+
+    pub fn due_at(&self) -> Option<Time> {
+        self.planner.due_at()
+    }
+
+    /// Answers the requests that have been carried out, and starts the next batch if one is due.
+    pub fn run(&mut self, ctx: &mut Context, store: &mut Store) {
+        while let Some((sibling, is_complete)) = self.planner.take_answer() {
+            ctx.send_to_node(sibling, NodeToNode::ReplicasVerified { is_complete });
+        }
+        let size_of = |stripe: &StripeId| Some(store.parts().bytes_of(stripe)).filter(|&bytes| bytes > 0);
+        let mut replicas = Vec::new();
+        for stripe in self.planner.start_batch(ctx.now(), size_of) {
+            let part = store.parts().with_stripe(&stripe).expect("the stripe has just been measured");
+            let (contents, range) = part.contents.cut(stripe.indices.clone());
+            replicas.push(StoredPieces { record: stripe.attempt_id.record, contents, extent: part.extent(range) });
+            self.reading.push(ScrubRead { stripe, part: part.id, file: part.file() });
+        }
+        if !replicas.is_empty() {
+            store.load(ctx, Consumer::Maintenance, IoJob::Verify(replicas), LoadFor::Scrub);
+        }
+    }
+
+    pub fn on_verified(&mut self, ctx: &mut Context, store: &mut Store, results: Vec<IoResult>) {
+        let mut verifications = Vec::new();
+        for (ScrubRead { stripe, part, file }, result) in self.reading.drain(..).zip(results) {
+            let was_read = |stored: &Part| stored.id == part && stored.file() == file;
+            let verification = match result {
+                Ok(_) => Verification::Intact,
+                Err(IoError::Damaged) if store.remove_corrupt_part(ctx, stripe.attempt_id, was_read) => {
+                    Verification::Gone
+                }
+                Err(_) if store.parts().with_stripe(&stripe).is_none() => Verification::Gone,
+                Err(_) => Verification::Unreadable,
+            };
+            verifications.push((stripe, verification));
+        }
+        self.planner.finish_batch(ctx.now(), verifications);
+    }
+
+    pub fn check_invariants(&self, store: &Store) {
+        let loads = store.loads().filter(|load| matches!(load, LoadFor::Scrub)).count();
+        assert_eq!(usize::from(!self.reading.is_empty()), loads, "a scrub waits for a load that is not running");
+    }
+}
+
+fn stripes_where(table: &ReplicaTable, is_wanted: impl Fn(&ReplicaSet) -> bool) -> impl Iterator<Item = &StripeId> {
+    table.groups().filter(move |(set, _)| is_wanted(set)).flat_map(|(_, group)| &group.stripes)
+}
