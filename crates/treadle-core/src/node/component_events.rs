@@ -97,7 +97,7 @@ impl Node {
         let Self { ctx, cluster, router, subscriptions, sharing, store, reader, replicator, executor, .. } = self;
         match event {
             ClusterEvent::Joined => replicator.on_joined(cluster.peers()),
-            ClusterEvent::MemberChanged { has_our_address } => replicator.on_member_changed(ctx, has_our_address),
+            ClusterEvent::MemberChanged { has_same_address } => replicator.on_member_changed(ctx, has_same_address),
             ClusterEvent::DemandChanged { demand, had_demand } => sharing.on_demand_changed(ctx, &demand, had_demand),
             ClusterEvent::ProcessAttached(owner) => {
                 router.on_process_attached(owner);

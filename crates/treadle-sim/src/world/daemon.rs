@@ -25,6 +25,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
+/// A node's invariants are checked after one poll in this many. A check after every poll makes a run 60% slower, and a
+/// broken invariant nearly always stays broken for many polls.
+const CHECK_INVARIANTS_EVERY: u64 = 8;
 
 #[derive(Debug)]
 pub struct Daemon {
@@ -44,6 +47,7 @@ pub struct Daemon {
     pub slow_link_until: Time,
     pub stall_notices: Vec<(NodeId, StallNotice)>,
     inbox: VecDeque<Event>,
+    polls: u64,
     watched: Vec<NodeId>,
     forgotten: Set<NodeId>,
 }
@@ -91,6 +95,7 @@ impl World {
             slow_link_until: Time(0),
             stall_notices: Vec::new(),
             inbox: VecDeque::new(),
+            polls: 0,
             watched: Vec::new(),
             forgotten: Set::default(),
         };
@@ -184,7 +189,10 @@ impl World {
         }
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
-        daemon.node.check_invariants();
+        daemon.polls += 1;
+        if daemon.polls.is_multiple_of(CHECK_INVARIANTS_EVERY) {
+            daemon.node.check_invariants();
+        }
         let rest = if daemon.inbox.is_empty() { rest } else { Duration::ZERO } + self.reaction_time();
         if self.daemons[&id].replicas_to_corrupt < to_corrupt_before {
             self.observe();

@@ -82,9 +82,9 @@ pub(crate) struct Cluster {
 pub(crate) enum ClusterEvent {
     /// This node has received the membership of the cluster that it asked to join.
     Joined,
-    /// Another node's state has changed. A node that has our address is one that this node has replaced.
+    /// Another node's state has changed. If that node has this node's address, then this node has replaced it.
     MemberChanged {
-        has_our_address: bool,
+        has_same_address: bool,
     },
     DemandChanged {
         demand: Demand,
@@ -238,8 +238,8 @@ impl Cluster {
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
             GossipUpdate::Node(MemberState { member, status, .. }) => {
-                let has_our_address = (member.port, &member.host) == (ctx.member().port, &ctx.member().host);
-                self.events.push_back(ClusterEvent::MemberChanged { has_our_address });
+                let has_same_address = (member.port, &member.host) == (ctx.member().port, &ctx.member().host);
+                self.events.push_back(ClusterEvent::MemberChanged { has_same_address });
                 if status == MemberStatus::Dead {
                     self.mark_dead(ctx, member.id.into());
                 }

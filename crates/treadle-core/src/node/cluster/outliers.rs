@@ -163,7 +163,7 @@ mod tests {
     }
 
     #[test]
-    fn hiccups_do_not_add_up() {
+    fn brief_delays_do_not_add_up() {
         assert_eq!(ejected(QUICK, SLOW, |now| u64::from(now.0 % 1_000_000 < 500_000)), 0);
     }
 

@@ -393,11 +393,8 @@ impl Executor {
         let is_coming = |(_, task): &(AttemptId, &Task)| matches!(task.inputs, Inputs::Coming);
         let awaited: Map<_, _> =
             self.tasks.iter().filter(is_coming).map(|(id, task)| (id, self.input_recipient(task))).collect();
-        assert_eq!(
-            awaited,
-            reader.inputs_being_gathered().collect(),
-            "the executor and the reader disagree about inputs"
-        );
+        let gathering: Map<_, _> = reader.inputs_being_gathered().collect();
+        assert!(awaited == gathering, "the executor and the reader disagree about inputs: {awaited:?}, {gathering:?}");
         for attempt_id in self.results.committing() {
             assert!(
                 replicator.is_committing(attempt_id),

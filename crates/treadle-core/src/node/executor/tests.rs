@@ -279,6 +279,16 @@ fn inputs_that_were_streamed_to_a_worker_that_freezes_are_read_again() {
 }
 
 #[test]
+fn inputs_stop_being_streamed_to_a_worker_that_no_longer_has_their_task() {
+    let (mut fixture, worker) = (Fixture::new(), OwnerId::worker(node(0), 1));
+    fixture.submit_as(driver(), needing_cpus(1), 0..1, 60 * MIB);
+    fixture.poll();
+    fixture.events();
+    fixture.executor.on_worker_exited(&mut fixture.ctx, worker, "signal 9");
+    assert!(matches!(fixture.events()[..], [ExecutorEvent::InputRecipientChanged(_, None)]));
+}
+
+#[test]
 fn a_call_never_overtakes_an_earlier_call_that_waits_for_its_inputs() {
     let mut fixture = Fixture::new();
     let calls = fixture.start_actor();

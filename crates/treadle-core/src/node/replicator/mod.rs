@@ -394,9 +394,9 @@ impl Replicator {
     }
 
     /// A member that has this node's address is this node's predecessor, even if no node has noticed its death.
-    pub fn on_member_changed(&mut self, ctx: &Context, has_our_address: bool) {
+    pub fn on_member_changed(&mut self, ctx: &Context, has_same_address: bool) {
         self.pusher.targets().mark_row_stale(ctx.now());
-        if has_our_address {
+        if has_same_address {
             self.catch_up.start();
         }
     }

@@ -132,7 +132,7 @@ fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
         holder.planner.finished(holder.now, &stripe, true);
     }
     assert!(holder.tick().is_empty() && holder.is_settled());
-    assert!(!holder.planner.is_settled_since(holder.now, holder.now), "a later newcomer may have room");
+    assert!(!holder.planner.is_settled_since(holder.now, holder.now), "a node that joins later may have room");
     let running = holder.tick_after(RETRY_REPAIR_AFTER);
     assert_eq!(running.len(), 1);
     assert_eq!(holder.copy_all(running), 10);
