@@ -63,8 +63,8 @@ impl Executor {
                 Kind::Method,
             ) => {}
         }
-        self.workers.count_call(ctx, worker, &self.tasks[attempt_id].batch.template);
         let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
+        self.workers.count_call(ctx, worker, &task.batch.template);
         ctx.counters.tasks_finished += 1;
         self.jobs.count_if_failed(ctx, &task, &report.result);
         // The time at which the task ended means nothing on another machine, so it goes no further than the history.

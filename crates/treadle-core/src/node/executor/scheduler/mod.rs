@@ -306,10 +306,11 @@ impl Scheduler {
             // The batch leaves some of the queue for the other slots that are free.
             let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.demand()).clamp(1, 4) as usize);
             let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
-            let may_go_along = |&&other: &&AttemptId| tasks[other].may_follow(task) && tasks[other].has_inputs();
+            let may_go_along =
+                |&&other: &&AttemptId| tasks.get(other).is_some_and(|it| it.may_follow(task) && it.has_inputs());
             batch.extend(queue.values().skip(1).take(more).take_while(may_go_along));
         }
-        batch.iter().for_each(|&attempt_id| job.remove(&tasks[attempt_id]));
+        job.remove_first(task.demand(), batch.len());
         batch
     }
 }

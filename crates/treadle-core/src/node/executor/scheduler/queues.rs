@@ -114,9 +114,17 @@ impl JobQueues {
     }
 
     pub fn remove(&mut self, task: &Task) {
+        self.shorten(task.demand(), |queue| _ = queue.remove(&task.rank));
+    }
+
+    pub fn remove_first(&mut self, demand: &Resources, count: usize) {
+        self.shorten(demand, |queue| (0..count).for_each(|_| _ = queue.pop_first()));
+    }
+
+    fn shorten(&mut self, demand: &Resources, remove: impl Fn(&mut BTreeMap<Rank, AttemptId>)) {
         self.queues.retain_mut(|(needs, queue)| {
-            if needs == task.demand() {
-                queue.remove(&task.rank);
+            if needs == demand {
+                remove(queue);
             }
             !queue.is_empty()
         });
