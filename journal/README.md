@@ -161,6 +161,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [simulator-searches](runs/simulator-searches.md) | The early searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
 | [attacks](runs/attacks.md) | 22 attacks by someone who does not have the key. |
+| [versions-and-wheel](runs/versions-and-wheel.md) | What a real older build and a newer one tell each other, and the size of the wheel. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 
 ## Words that the entries use

@@ -306,6 +306,8 @@ class Template:
         may_be_passed: bool = False,  # Whether later calls may overtake a call whose input has yet to be made.
         details: bytes = ...,  # The worker gets these bytes as `Task.details`.
         preload: bytes = ...,  # The request for the zygote from which the task's worker is forked.
+        environment: bytes = ...,  # The worker gets this as `Task.environment`. A worker serves one environment.
+        installs_packages: bool = False,  # Whether a node must have a worker install the environment's packages first.
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
@@ -354,6 +356,8 @@ class Task:
     def function_id(self) -> bytes: ...
     @property
     def details(self) -> bytes: ...
+    @property
+    def environment(self) -> bytes: ...
     @property
     def streams(self) -> bool: ...
     @property
@@ -433,6 +437,9 @@ def relay_output(descriptors: tuple[int, int, int], label: str, to_driver: bool)
 
 def label_output(label: str) -> None:
     """Sets the label of the lines that are printed from now on."""
+
+def print_at_driver(label: str, line: str) -> None:
+    """Sends a line to the driver's standard error, whatever `log_to_driver` says. A forked child sends nothing."""
 
 def drain_output() -> None:
     """Returns once what has been printed so far has been passed on. The end of a task does this by itself."""

@@ -8,6 +8,7 @@ from typing import Any, Literal, NoReturn, TypeVar, Unpack, overload
 
 from treadle import _native, _options
 from treadle._options import ActorOptions, MethodOptions, Options
+from treadle._runtime_env import task_environment
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization.pickling import dumps
 from treadle._session import current, lifecycle
@@ -94,9 +95,12 @@ class ActorClass(Submitter[Target_co, Out_co]):
             retries=options.get("max_restarts", 0),
             details=dumps(ActorDetails(options.get("name"), interface, self._is_async, self._concurrency)),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
-            preload=self._definition.preload(options),
+            **self._definition.worker_keywords(options),
             **templates.placement_keywords(options, default_cpus),
         )
+
+    def __getstate__(self) -> dict[str, Any]:
+        return super().__getstate__() | {"_options": task_environment.portable(self._options)}
 
     def __getattr__(self, name: str) -> Any:
         """Keeps the class's constants and static methods usable through its name."""

@@ -245,7 +245,7 @@ class JobStoppedError(RaySystemError):
 
 
 class RuntimeEnvSetupError(RayError):
-    """The job's `runtime_env` could not be packed, or a worker could not apply the driver's environment."""
+    """A `runtime_env` could not be packed, its packages could not be installed, or a worker could not apply it."""
 
 
 class ClusterUnreachableError(RayError, ConnectionError):

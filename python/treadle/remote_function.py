@@ -9,6 +9,7 @@ from treadle import _native, _options
 from treadle._native import ObjectRef
 from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
 from treadle._options import Options, TaskOptions
+from treadle._runtime_env import task_environment
 from treadle._session import lifecycle
 from treadle._submission import templates
 from treadle._submission.signature import Signature, is_async, yields
@@ -76,7 +77,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             timeout=options.get("timeout"),
             check=self._signature.check,
-            preload=self._definition.preload(options),
+            **self._definition.worker_keywords(options),
             **templates.placement_keywords(options, default_cpus=1),
             **templates.call_keywords(options, yields(function), retries),
         )
@@ -84,7 +85,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         return templates.submitter(template, templates.streams(options, yields(function)))
 
     def __getstate__(self) -> dict[str, Any]:
-        return super().__getstate__() | {"_variants": {}}
+        return super().__getstate__() | {"_variants": {}, "_options": task_environment.portable(self._options)}
 
     def __repr__(self) -> str:
         return f"RemoteFunction({self._name})"

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from treadle import _native
 from treadle._ids import ActorID, JobID, NodeID, TaskID
+from treadle._runtime_env import task_environment
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._session import current, lifecycle
 from treadle._submission.actor_handle import ActorHandle
@@ -120,7 +121,7 @@ class RuntimeContext:
 
     @property
     def runtime_env(self) -> RuntimeEnv:
-        return RuntimeEnv(**JobSetup.of_this_job().runtime_env())
+        return RuntimeEnv(**task_environment.setup_of_this_process().runtime_env())
 
     @property
     def was_current_actor_reconstructed(self) -> bool:

@@ -57,7 +57,7 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
     ("use", "name"),
     [
         (lambda: Keeper.options(name="kept", lifetime="detached").remote(), "detached"),
-        (lambda: echo.options(runtime_env={"pip": ["requests"]}).remote(1), "pip"),
+        (lambda: echo.options(runtime_env={"conda": "base"}).remote(1), "conda"),
         (lambda: echo.options(placement_group=object()).remote(1), "placement.group"),
         (lambda: treadle.util.placement_group([{"CPU": 1}]), "placement.group"),
         (lambda: exec("from treadle.util.metrics import Counter"), "metrics"),

@@ -6,6 +6,7 @@ import pytest
 
 import treadle
 from support.tasks import Keeper, stays_pending
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
 @pytest.fixture(autouse=True)
@@ -44,3 +45,20 @@ def test_fractions_share_the_gpu_that_an_actor_left(gate):
     first, second = treadle.get(refs)
     assert first == second
     assert sorted(held + first) == ["0", "1", "2"]
+
+
+def test_a_worker_never_sees_two_values_of_cuda_visible_devices():
+    """CUDA reads the variable only once in each process."""
+    look = treadle.remote(max_calls=0)(lambda: (os.getpid(), os.environ.get("CUDA_VISIBLE_DEVICES", "")))
+    gpu_node = next(node["NodeID"] for node in treadle.nodes() if "GPU" in node["Resources"])
+    there = NodeAffinitySchedulingStrategy(gpu_node, soft=False)
+    seen = {treadle.get(look.options(num_gpus=count, scheduling_strategy=there).remote()) for count in (0, 1, 0, 1)}
+    assert len({pid for pid, _ in seen}) == len(seen)
+    assert {bool(visible) for _, visible in seen} == {False, True}
+
+
+@pytest.mark.differs_from_ray("Ray promises only to keep GPU tasks and other tasks apart")
+def test_a_worker_is_reused_for_the_same_gpus_and_for_no_others():
+    look = treadle.remote(max_calls=0)(lambda: (os.getpid(), os.environ["CUDA_VISIBLE_DEVICES"]))
+    seen = {treadle.get(look.options(num_gpus=count).remote()) for count in (1, 2, 1, 2)}
+    assert len({pid for pid, _ in seen}) == len(seen) == 2

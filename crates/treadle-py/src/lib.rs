@@ -59,7 +59,7 @@ mod _native {
     use crate::values::table::{restore_table, table_buffers};
     #[pymodule_export]
     use crate::worker::{
-        output::{drain_output, label_output, relay_output},
+        output::{drain_output, label_output, print_at_driver, relay_output},
         serve::{exit_actor, serve, set_concurrency},
         task::{Task, running::current_task},
     };

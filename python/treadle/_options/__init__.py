@@ -59,7 +59,7 @@ _PLACEMENT: dict[str, Check] = {
     "num_gpus": checks.gpus,
     "resources": checks.resources,
     "scheduling_strategy": checks.strategy,
-    "runtime_env": checks.empty_runtime_env,
+    "runtime_env": checks.runtime_env,
 }
 # `enable_task_events` is accepted and ignored. A task's event takes only a few bytes on its own node.
 _COMMON: dict[str, Check] = {"copies": checks.count(1, 2), "enable_task_events": checks.of_type(bool)}
@@ -123,5 +123,5 @@ def merged(base: Options, overrides: Options) -> Options:
 def _snapshot(value: object) -> object:
     """Copies a dict or a list, because its owner may change it before the first call reads the options."""
     if isinstance(value, Mapping):
-        return dict(value)
+        return {name: _snapshot(item) for name, item in value.items()}
     return tuple(value) if isinstance(value, list) else value

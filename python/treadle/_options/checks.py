@@ -110,10 +110,12 @@ def runtime_env(name: str, value: Any) -> None:
         if field not in _RUNTIME_ENV:
             raise UnsupportedError(
                 f"Treadle does not support {field!r} in a runtime_env, only {', '.join(map(repr, _RUNTIME_ENV))}. "
-                "Install the same packages on every node."
+                "List packages under 'pip', or install them on every node."
             )
         if setting is not None:
             _RUNTIME_ENV[field](field, setting)
+    if value.get("pip") and value.get("uv"):
+        raise ValueError(f"The option '{name}' may have 'pip' or 'uv', but not both.")
 
 
 def _variables(name: str, value: Any) -> None:
@@ -134,15 +136,47 @@ def _list_of(*kinds: type) -> Check:
     return check
 
 
-def empty_runtime_env(name: str, value: Any) -> None:
-    runtime_env(name, value)
-    if any(value.values()):
-        raise UnsupportedError("Treadle does not support a runtime_env on a task or an actor. Give it to init().")
+def _fields(name: str, value: Any, valid: Mapping[str, Check]) -> None:
+    _expect(name, value, Mapping)
+    for field, setting in value.items():
+        if field not in valid:
+            raise UnsupportedError(f"Treadle does not support {field!r} in '{name}', only {sorted(valid)}.")
+        valid[field](field, setting)
 
 
+def _package_list(name: str, value: Any) -> None:
+    """Accepts a list of requirements, or the path of a requirements file."""
+    if not isinstance(value, str | os.PathLike):
+        _list_of(str)(name, value)
+
+
+def _packages(install_options: str) -> Check:
+    def check(name: str, value: Any) -> None:
+        if not isinstance(value, Mapping):
+            return _package_list(name, value)
+        _fields(
+            name, value, {"packages": _package_list, f"{name}_check": of_type(bool), install_options: _list_of(str)}
+        )
+        if "packages" not in value:
+            raise ValueError(f"The option '{name}' must have the field 'packages'.")
+
+    return check
+
+
+def _setup_timeout(name: str, value: Any) -> None:
+    count(-1)(name, value)
+    if value == 0:
+        raise ValueError(f"The option '{name}' must be a positive number of seconds, or -1 for no limit.")
+
+
+# `eager_install` is accepted and has no effect: a machine installs packages when its first task needs them.
+_CONFIG: dict[str, Check] = {"setup_timeout_seconds": _setup_timeout, "eager_install": of_type(bool)}
 _RUNTIME_ENV: dict[str, Check] = {
     "working_dir": lambda name, value: _expect(name, value, str, os.PathLike),
     "py_modules": _list_of(str, os.PathLike, ModuleType),
     "excludes": _list_of(str),
     "env_vars": _variables,
+    "pip": _packages("pip_install_options"),
+    "uv": _packages("uv_pip_install_options"),
+    "config": lambda name, value: _fields(name, value, _CONFIG),
 }

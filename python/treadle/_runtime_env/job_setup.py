@@ -12,6 +12,8 @@ from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
+from treadle._runtime_env import package_versions
+from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -21,6 +23,8 @@ if TYPE_CHECKING:
 # These variables can change a result, and are read only when a process starts. A worker is forked, so it has the values
 # that its node was started with.
 _READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
+# These fields of a `JobSetup` are the ones that a task's own `runtime_env` can change.
+_ENVIRONMENT = ("env_vars", "code_packages", "requirements")
 
 
 class CodePackage(NamedTuple):
@@ -43,12 +47,15 @@ class JobSetup(NamedTuple):
     log_to_driver: bool
     as_ray: bool  # Whether the driver has called `install_as_ray`.
     code_packages: list[CodePackage]
+    requirements: Requirements | None
+    drivers_packages: str  # The driver's `package_versions.listing`.
 
     @staticmethod
     def of_this_process(env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool) -> JobSetup:
         module_path = [os.path.abspath(entry) for entry in sys.path]
         namespace = namespace or os.urandom(16).hex()
-        return JobSetup(_python_version(), os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [])
+        python, listing = _python_version(), package_versions.listing()
+        return JobSetup(python, os.getcwd(), module_path, env_vars, namespace, log_to_driver, as_ray, [], None, listing)
 
     @staticmethod
     def of_this_job() -> JobSetup:
@@ -58,18 +65,32 @@ class JobSetup(NamedTuple):
 
     @staticmethod
     def decode(encoded: bytes) -> JobSetup:
-        setup = JobSetup(*json.loads(encoded))
-        return setup._replace(code_packages=[CodePackage(*fields) for fields in setup.code_packages])
+        return JobSetup(*json.loads(encoded))._with_tuples_restored()
+
+    def _with_tuples_restored(self) -> JobSetup:
+        return self._replace(
+            code_packages=[CodePackage(*fields) for fields in self.code_packages],
+            requirements=None if self.requirements is None else Requirements(*self.requirements),
+        )
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
 
+    def encode_environment(self) -> bytes:
+        return json.dumps({name: getattr(self, name) for name in _ENVIRONMENT}).encode()
+
+    def with_environment(self, encoded: bytes) -> JobSetup:
+        """Returns these settings with a task's environment in place of the job's. An empty one changes nothing."""
+        return self._replace(**json.loads(encoded))._with_tuples_restored() if encoded else self
+
     def runtime_env(self) -> dict[str, Any]:
-        fields = {
+        fields: dict[str, Any] = {
             "env_vars": self.env_vars,
             "working_dir": next((package.source for package in self.code_packages if package.is_working_dir), None),
             "py_modules": [package.source for package in self.code_packages if not package.is_working_dir],
         }
+        if (wanted := self.requirements) is not None:
+            fields[wanted.field] = {"packages": wanted.lines, f"{wanted.field}_check": wanted.check}
         return {name: value for name, value in fields.items() if value}
 
     def check_nodes(self, nodes: Iterable[MemberState]) -> None:
@@ -90,9 +111,18 @@ class JobSetup(NamedTuple):
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
         folder, shipped = self._receive(code_cache) if self.code_packages else (self.folder, [])
-        self.set_environment(shipped)
         with contextlib.suppress(OSError):
             os.chdir(folder)
+        if self.requirements is None:
+            self.set_environment(shipped)
+        else:
+            from treadle._runtime_env.installer import Installer
+
+            installer = Installer()
+            self.set_environment(shipped)
+            working_dir = next((package.digest for package in self.code_packages if package.is_working_dir), None)
+            installer.activate(self.requirements, working_dir)
+        package_versions.warn_of_differences(self.drivers_packages)
 
     def set_environment(self, shipped: list[str]) -> None:
         """Sets this process's variables and its module path, which starts with the `shipped` folders."""

@@ -1,15 +1,16 @@
-"""Ships a job's `working_dir` and `py_modules`.
+"""Ships the `working_dir` and `py_modules` of a job, a task or an actor.
 
-The driver packs each as an archive, and stores it as an ordinary object. The first worker that needs it on each node
-fetches it, and unpacks it into the node's code cache.
+The process that names them packs each as an archive, and stores it as an ordinary object. The first worker that needs
+the archive on each node fetches it, and unpacks it into the node's code cache.
 """
 
 from __future__ import annotations
 
+import functools
 import hashlib
 import os
 import pickle
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -30,10 +31,21 @@ class PackedArchive(NamedTuple):
     is_working_dir: bool
     archive: bytes
 
-    def ship(self) -> CodePackage:
-        # A ref that is pickled with plain `pickle` keeps its object for as long as the driver lives.
-        ref = pickle.dumps(_native.put(self.archive)).hex()
-        return CodePackage(str(self.source), self.is_working_dir, hashlib.sha256(self.archive).hexdigest()[:32], ref)
+    def ship(self, inherited: Iterable[CodePackage]) -> CodePackage:
+        """Stores the archive as an object, unless this session has done so already or has inherited an equal one."""
+        digest = hashlib.sha256(self.archive).hexdigest()[:32]
+        refs = _refs_by_digest(_native.identity()["owner_id"])
+        refs |= {package.digest: package.ref for package in inherited}
+        if digest not in refs:
+            # A ref that is pickled with plain `pickle` keeps its object for as long as this process lives.
+            refs[digest] = pickle.dumps(_native.put(self.archive)).hex()
+        return CodePackage(str(self.source), self.is_working_dir, digest, refs[digest])
+
+
+@functools.lru_cache(maxsize=1)
+def _refs_by_digest(_owner_id: str) -> dict[str, str]:
+    """Returns the archives that the current session can use. Each session has a new owner, and starts with none."""
+    return {}
 
 
 def pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
@@ -75,7 +87,7 @@ def _locate(field: str, given: str | os.PathLike[str]) -> Path:
         raise UnsupportedError(f"Treadle does not support a URI in {field}. Download {given}, and give its path.")
     path = Path(os.path.abspath(os.path.expanduser(given)))
     if not path.exists():
-        raise ValueError(f"The {field} path {path} does not exist on the driver's machine.")
+        raise ValueError(f"The {field} path {path} does not exist on this machine.")
     if not path.is_dir() and not (path.is_file() and path.suffix in _SUFFIXES[field]):
         raise ValueError(f"The {field} path {path} must be a folder, or a {' or '.join(_SUFFIXES[field])} file.")
     return path

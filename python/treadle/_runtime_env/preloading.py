@@ -68,7 +68,7 @@ def _request_of(_job_id: str | None) -> bytes:
     shared = setup._replace(
         module_path=installed, folder="", code_packages=[], namespace="", log_to_driver=False, as_ray=False
     )
-    encoded = shared.encode()
+    encoded = shared._replace(drivers_packages="").encode()
     return encoded if len(encoded) <= _LONGEST_REQUEST else b""
 
 

@@ -199,6 +199,8 @@ def failure_error(failure: Failure) -> RayError:
 
 def _actor_died(failure: Failure) -> RayError:
     cause = None if failure.payload is None else decode(failure.payload)
+    if isinstance(cause, exceptions.RuntimeEnvSetupError):
+        return cause
     detail = "" if cause is None else f"\n{cause}"
     error = exceptions.ActorDiedError(f"Actor {failure.actor_id} died: {failure.reason}.{detail}", failure.actor_id)
     error.cause = cause

@@ -16,12 +16,12 @@ from typing import TYPE_CHECKING, Any, Protocol
 from treadle import _native, _options
 from treadle._options import checks
 from treadle._runtime_env.job_setup import JobSetup
+from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle.exceptions import ClusterUnreachableError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
 
 if TYPE_CHECKING:
     from treadle._daemon import Node
-    from treadle._runtime_env.packages import PackedArchive
     from treadle._session.worker_output import OutputPrinter
 
 # These keywords configure Ray's Python logger. Treadle has none, so it accepts and ignores them.
@@ -109,7 +109,8 @@ def init(
     `num_gpus`, `resources` and `object_store_memory` size a new node.
 
     `runtime_env` may have `working_dir` (a folder or a zip archive, which becomes each worker's current folder),
-    `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns) and `env_vars`.
+    `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns), `env_vars`, and `pip`
+    or `uv` (a list of packages to install, or a requirements file).
     What tasks print goes to their node's log and, if `log_to_driver`, here as well.
     """
     _check_ray_keywords(ray_keywords)
@@ -125,9 +126,8 @@ def init(
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
         if not _native.is_connected():
-            packed = _pack(runtime_env)
-            env_vars = dict(runtime_env.get("env_vars") or {})
-            setup = JobSetup.of_this_process(env_vars, namespace, bool(log_to_driver), _as_ray)
+            packed = PackedRuntimeEnv.of(runtime_env)
+            setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray)
             setup.module_path[:0] = map(os.path.abspath, job_config.code_search_path)
             key_path = None if key_file is None else os.fspath(key_file)
             _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
@@ -152,21 +152,13 @@ def install_as_ray() -> None:
         _as_ray = True
 
 
-def _pack(runtime_env: Mapping[str, Any]) -> list[PackedArchive]:
-    if runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
-        return []
-    from treadle._runtime_env import packages
-
-    return packages.pack(runtime_env)
-
-
-def _begin_job(setup: JobSetup, packed: list[PackedArchive]) -> None:
+def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
     from treadle._session.worker_output import OutputPrinter
 
     try:
         # This also fetches the membership. Until it has that, a driver whose node dies knows of no other node.
         setup.check_nodes(_native.membership())
-        _native.set_job_setup(setup._replace(code_packages=[each.ship() for each in packed]).encode())
+        _native.set_job_setup(packed.laid_over(setup).encode())
         _driver.output_printer = OutputPrinter()
     except BaseException:
         shutdown()

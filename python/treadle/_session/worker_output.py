@@ -7,6 +7,7 @@ import sys
 import threading
 
 from treadle import _native
+from treadle._runtime_env import package_versions
 from treadle._terminal import escape_for_terminal
 
 _FINISH_SECONDS = 2.0
@@ -27,8 +28,14 @@ class OutputPrinter:
 
 
 def _run(receiver: _native.PrintedLinesReceiver) -> None:
+    warned_packages: set[str] = set()
     while batch := receiver.take():
         for label, is_stderr, lines, omitted in batch:
+            if label == package_versions.WARNING_LABEL and lines:
+                package = lines[0].partition(" ")[0]
+                if package in warned_packages:
+                    continue
+                warned_packages.add(package)
             _show(label, is_stderr, lines)
             if omitted:
                 _show(label, True, [f"... {omitted:,} more lines are only in the nodes' logs"])

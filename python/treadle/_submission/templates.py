@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from treadle import _native
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import Options
-from treadle._runtime_env import preloading
+from treadle._runtime_env import preloading, task_environment
 from treadle._serialization.pickling import DefinitionPickler, dumps
 from treadle._session import lifecycle
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -29,9 +29,12 @@ class Definition:
         self._pickled: tuple[bytes, _native.Function] | None = None
         self._ancestor_id: bytes | None = None
         self._imports_libraries = False  # This is set when the definition is pickled.
+        # These are cached for the session, because a program may give every call options of its own.
+        self._inherited_keywords: dict[str, Any] = {}
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_pickled": None, "_ancestor_id": self._id_in_recursion(), "_imports_libraries": False}
+        forgotten: dict[str, Any] = {"_pickled": None, "_imports_libraries": False, "_inherited_keywords": {}}
+        return vars(self) | forgotten | {"_ancestor_id": self._id_in_recursion()}
 
     def pickled(self) -> tuple[bytes, _native.Function]:
         """Returns the id under which nodes and workers cache the definition, and its pickle.
@@ -46,9 +49,16 @@ class Definition:
             lifecycle.reset_at_shutdown(self)
         return self._pickled
 
-    def preload(self, options: Options) -> bytes:
-        """Returns the preload request for a worker that is started for this definition. Call `pickled` first."""
-        return preloading.request(options.get("num_cpus", 1)) if self._imports_libraries else b""
+    def worker_keywords(self, options: Options) -> dict[str, Any]:
+        """Returns the keywords of a `Template` that say which workers may run the definition. Call `pickled` first."""
+        if runtime_env := options.get("runtime_env"):
+            keywords = task_environment.template_keywords(runtime_env)
+        else:
+            keywords = self._inherited_keywords = self._inherited_keywords or task_environment.template_keywords(None)
+        # A zygote imports the node's own libraries, under the job's variables.
+        if self._imports_libraries and not keywords["environment"] and not keywords["installs_packages"]:
+            return keywords | {"preload": preloading.request(options.get("num_cpus", 1))}
+        return keywords
 
     def _id_in_recursion(self) -> bytes | None:
         """Returns the id under which this function is already running further up the chain of tasks, if it is.
@@ -61,7 +71,7 @@ class Definition:
         return self._ancestor_id
 
     def _end_session(self) -> None:
-        self.id, self._pickled, self._ancestor_id = os.urandom(16), None, None
+        self.id, self._pickled, self._ancestor_id, self._inherited_keywords = os.urandom(16), None, None, {}
 
 
 class DynamicReturns(NamedTuple):

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
+from treadle._runtime_env import task_environment
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization import errors
@@ -59,15 +60,9 @@ class _Worker:
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
             return self._host.dispatch(task)
-        self._label_output(task)
-        if self._resource_variables is None:
-            setup = JobSetup.of_this_job()
-            setup.apply(self._code_cache)
-            if setup.as_ray:
-                install_as_ray()
-            self._resource_variables = _ResourceVariables(setup)
+        self._label_output(task.name)
         # This must come before the function is unpickled, which imports the libraries that read these settings.
-        self._resource_variables.set_for(task)
+        (self._resource_variables or self._set_up(task.environment)).set_for(task)
         target: Callable[..., object] = task.function()
         if task.kind == "function":
             return generators.adapted(target, details_of(task))
@@ -85,8 +80,17 @@ class _Worker:
         _native.set_concurrency(details.max_concurrency)
         return self._host.construct
 
-    def _label_output(self, task: Task) -> None:
-        name = task.name.removesuffix(".__init__")[:_LONGEST_LABEL]
+    def _set_up(self, environment: bytes) -> _ResourceVariables:
+        task_environment.adopt(environment)
+        setup = task_environment.setup_of_this_process()
+        setup.apply(self._code_cache)
+        if setup.as_ray:
+            install_as_ray()
+        self._resource_variables = _ResourceVariables(setup)
+        return self._resource_variables
+
+    def _label_output(self, task_name: str) -> None:
+        name = task_name.removesuffix(".__init__")[:_LONGEST_LABEL]
         label = f"{name if name.isprintable() else ascii(name)} {self._label}"
         if self._unrelayed is None:
             _native.label_output(label)

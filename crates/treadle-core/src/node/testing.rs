@@ -123,5 +123,6 @@ pub fn template(name: &str) -> Template {
         may_be_passed: false,
         details: Blob::default(),
         preload: Blob::default(),
+        environment: Default::default(),
     }
 }

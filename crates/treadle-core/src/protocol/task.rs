@@ -38,6 +38,16 @@ pub struct Template {
     /// Which libraries a worker that is started for this task may be forked with, in terms that only Python reads.
     /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
     pub preload: Blob,
+    pub environment: Environment,
+}
+
+/// The `runtime_env` under which a function or an actor runs. A worker serves only one environment in its life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Environment {
+    /// How the environment differs from the job's, in terms that only Python reads. It is empty for most tasks.
+    pub settings: Blob,
+    /// Whether a node must have a worker install the environment's packages before it gives any task a slot.
+    pub installs_packages: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

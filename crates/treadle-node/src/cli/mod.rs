@@ -44,6 +44,8 @@ When something is stuck:
 
 Environment:
   TREADLE_HOME      where nodes keep their files [default: /tmp/treadle-$UID]
+  TREADLE_ENVIRONMENT_CACHE_GIB
+                    the limit on a machine's cache of jobs' packages [default: 10]
   TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
   TREADLE_KEY_FILE  the key of a cluster that is not on this machine
   TREADLE_JOB_NAME  what a driver calls its job [default: the name of its script]

@@ -124,7 +124,10 @@ impl Node {
             spill: folder.join(folder::SPILL),
             logs: folder.to_owned(),
             python: which::which(&options.python).map_err(|_| Error::NoPython(options.python.clone()))?,
-            environment: vec![(folder::MARK.to_owned(), folder.to_owned())],
+            environment: vec![
+                (folder::MARK.to_owned(), folder.to_owned()),
+                ("TREADLE_HOME".to_owned(), home.path().to_owned()),
+            ],
         })
     }
 }

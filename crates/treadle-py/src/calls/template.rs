@@ -80,7 +80,8 @@ impl Template {
     #[pyo3(signature = (
         kind, function_id, name, *, function = None, num_returns = 1, resources = None, spread = false, node_id = None,
         soft = false, retries = 0, max_calls = 0, timeout = None, second_copy = true, may_be_passed = false,
-        details = b"".as_slice(), preload = b"".as_slice(), check = None,
+        details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(), installs_packages = false,
+        check = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -100,6 +101,8 @@ impl Template {
         may_be_passed: bool,
         details: &[u8],
         preload: &[u8],
+        environment: &[u8],
+        installs_packages: bool,
         check: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
@@ -127,6 +130,7 @@ impl Template {
             may_be_passed,
             details: details.to_vec().into(),
             preload: preload.to_vec().into(),
+            environment: task::Environment { settings: environment.to_vec().into(), installs_packages },
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
         Ok(Self { prepared: Arc::new(Prepared { template, function, returns_nothing, check, accepted }), actor: None })

@@ -83,6 +83,7 @@ pub fn template(returns: u32) -> Template {
         may_be_passed: false,
         details: Default::default(),
         preload: Default::default(),
+        environment: Default::default(),
     }
 }
 

@@ -180,6 +180,7 @@ pub fn draw_template(cx: &mut Context, kind: Kind, returns: Returns) -> Arc<Temp
         may_be_passed: kind == Kind::Method && function == 0,
         details: Default::default(),
         preload: Default::default(),
+        environment: Default::default(),
     };
     if kind == Kind::Function {
         template.demand = Resources::from_amounts([(CPU, cx.rng.of([1.0, 1.0, 1.0, 0.5, 0.0]))]);

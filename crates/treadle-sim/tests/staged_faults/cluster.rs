@@ -327,6 +327,7 @@ impl Cluster {
             may_be_passed: false,
             details: Default::default(),
             preload: Default::default(),
+            environment: Default::default(),
         }
     }
 

@@ -45,16 +45,21 @@ impl Executor {
         });
     }
 
+    fn start_worker_for(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OwnerId {
+        let task = &self.tasks[attempt_id];
+        let worker = self.workers.start(ctx, task.job, &task.batch.template);
+        self.events.push_back(ExecutorEvent::WorkerStarted(worker));
+        worker
+    }
+
     fn start_task(&mut self, ctx: &mut Context, first: AttemptId) {
         let Task { job, ref batch, .. } = self.tasks[first];
-        let worker = self.workers.take_idle(job, &batch.template).unwrap_or_else(|| {
-            let worker = self.workers.start(ctx, job, batch.template.preload.clone());
-            self.events.push_back(ExecutorEvent::WorkerStarted(worker));
-            worker
-        });
+        let gpus = self.scheduler.gpus_for(&batch.template.demand);
+        let idle = self.workers.take_idle(job, &batch.template, &gpus);
+        let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
-        self.workers.assign(worker, assigned);
+        self.workers.assign(worker, assigned, gpus);
         self.update_input_recipient(first);
         self.fetch_inputs(first);
     }

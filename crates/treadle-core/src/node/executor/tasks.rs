@@ -147,7 +147,8 @@ impl Task {
 
     /// Returns whether this task may be sent to a worker that is running `other`.
     pub fn may_follow(&self, other: &Task) -> bool {
-        self.batch.template.function == other.batch.template.function && self.may_share_a_worker()
+        let (ours, theirs) = (&self.batch.template, &other.batch.template);
+        ours.function == theirs.function && ours.environment == theirs.environment && self.may_share_a_worker()
     }
 }
 

@@ -3,6 +3,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::*;
+use crate::Set;
 use crate::node::cluster::Cluster;
 use crate::node::event::Effect;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, output, sent_to_owners, template, wait};
@@ -13,7 +14,7 @@ use crate::protocol::member::Health;
 use crate::protocol::message::{ActorCall, Batch, OutputBody, TaskOutput, TaskSpec};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::StripeRow;
-use crate::protocol::task::{Job, Kind};
+use crate::protocol::task::{Environment, Job, Kind};
 use crate::protocol::wire;
 use crate::protocol::wire::Blob;
 
@@ -35,6 +36,11 @@ fn batch(template: Template) -> Batch {
 
 fn needing_cpus(cpus: u64) -> Batch {
     batch(Template { demand: Resources::cpus(cpus), retries: 1, ..template("task") })
+}
+
+fn in_environment(settings: &'static str, installs_packages: bool) -> Batch {
+    let environment = Environment { settings: settings.into(), installs_packages };
+    batch(Template { environment, ..Template::clone(&needing_cpus(1).template) })
 }
 
 fn succeeded(pieces: u32) -> AttemptResult {
@@ -335,4 +341,33 @@ fn the_end_of_a_job_frees_everything_that_it_held() {
     fixture.poll();
     assert!(!fixture.executor.has_tasks() && fixture.executor.worker_count() == 0);
     assert_eq!((fixture.executor.available_resources(), fixture.ctx.counters.tasks_failed), (Resources::cpus(2), 0));
+}
+
+#[test]
+fn a_worker_is_reused_only_in_its_own_environment_even_for_brief_tasks() {
+    let mut fixture = Fixture::new();
+    for (serial, settings) in (0..).zip(["a", "", "b", "a", "", "b"]) {
+        fixture.submit(Batch { estimate: BRIEF, ..in_environment(settings, false) }, serial..serial + 1);
+    }
+    for serial in 0..6 {
+        fixture.poll();
+        fixture.report(serial, succeeded(1));
+    }
+    let workers = [0, 1, 2, 3, 4, 5].map(|serial| fixture.worker_of(serial));
+    assert_eq!((Set::from_iter(workers).len(), &workers[..3]), (3, &workers[3..]));
+}
+
+#[test]
+fn a_worker_is_reused_only_with_the_gpus_that_it_has_seen() {
+    let mut fixture = Fixture::new();
+    fixture.executor.scheduler = Scheduler::new(&Resources::from_amounts([("CPU", 2.0), ("GPU", 2.0)]));
+    fixture.executor.scheduler.add_job(JobId { driver: driver() });
+    for (serial, gpus) in (0..).zip([0.0, 1.0, 2.0, 0.0, 1.0, 2.0]) {
+        let demand = Resources::from_amounts([("GPU", gpus)]);
+        fixture.submit(batch(Template { demand, ..template("task") }), serial..serial + 1);
+        fixture.poll();
+        fixture.report(serial, succeeded(1));
+    }
+    let workers = [0, 1, 2, 3, 4, 5].map(|serial| fixture.worker_of(serial));
+    assert_eq!((Set::from_iter(workers).len(), &workers[..3]), (3, &workers[3..]));
 }

@@ -15,6 +15,7 @@ use crate::node::event::Effect;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
 use crate::protocol::message::{NodeToOwner, RetirePolicy};
+use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER};
@@ -50,6 +51,8 @@ pub(super) struct WorkerPool {
 #[derive(Debug)]
 pub(super) struct Worker {
     pub job: JobId,
+    /// The settings of the environment that the worker was started for. It gets no task with other settings.
+    pub environment: Blob,
     pub is_attached: bool,
     /// The tasks that are assigned to the worker, and wait to be sent.
     pub unsent: Vec<AttemptId>,
@@ -65,6 +68,9 @@ pub(super) struct Worker {
     is_blocked: bool,
     /// The worker has stopped answering, so it gets no tasks.
     is_frozen: bool,
+    /// The GPUs that the worker's first task was given. CUDA reads its list of devices only once in each process, so
+    /// the worker gets no task with other GPUs.
+    gpus: Option<Vec<u32>>,
     deadline: Option<Time>,
     /// The functions that the worker has been sent, and their total size.
     functions: Set<FunctionId>,
@@ -81,9 +87,10 @@ pub(super) enum Release {
 }
 
 impl Worker {
-    fn new(job: JobId, now: Time) -> Self {
+    fn new(job: JobId, environment: Blob, now: Time) -> Self {
         Self {
             job,
+            environment,
             is_attached: false,
             unsent: Vec::new(),
             sent: Set::default(),
@@ -93,6 +100,7 @@ impl Worker {
             idle_since: now,
             is_blocked: false,
             is_frozen: false,
+            gpus: None,
             deadline: None,
             functions: Set::default(),
             function_bytes: 0,
@@ -102,6 +110,10 @@ impl Worker {
 
     pub fn has_work(&self) -> bool {
         self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty()
+    }
+
+    fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
+        self.environment == template.environment.settings && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
     }
 
     /// Returns whether the worker can be using its CPUs, because it is neither blocked nor frozen.
@@ -136,25 +148,31 @@ impl WorkerPool {
         self.idle.add_job(job);
     }
 
-    /// An actor always gets a new process. A process that has run tasks may own objects, which would die with the
-    /// actor.
+    /// Returns whether `take_idle` is sure to find a worker. That is never so for a task that needs GPUs, because its
+    /// GPUs have not been chosen yet.
     pub fn has_idle(&self, job: JobId, template: &Template) -> bool {
-        template.kind == Kind::Function && self.idle.has_any(job)
+        template.kind == Kind::Function
+            && template.demand.get(GPU) == 0
+            && self.idle.has_any(job, |id| self.workers[&id].suits(template, &[]))
     }
 
-    pub fn take_idle(&mut self, job: JobId, template: &Template) -> Option<OwnerId> {
-        if template.kind == Kind::Function { self.idle.pop(job) } else { None }
+    /// An actor always gets a new process. A process that has run tasks may own objects, which would die with the
+    /// actor.
+    pub fn take_idle(&mut self, job: JobId, template: &Template, gpus: &[u32]) -> Option<OwnerId> {
+        let is_suitable = |id| self.workers[&id].suits(template, gpus);
+        if template.kind == Kind::Function { self.idle.take(job, is_suitable) } else { None }
     }
 
     pub fn may_start(&self, ctx: &Context) -> bool {
         self.starting < ctx.cpus() + EXTRA_STARTS && self.count() < MOST_WORKERS
     }
 
-    pub fn start(&mut self, ctx: &mut Context, job: JobId, preload: Blob) -> OwnerId {
-        // A surplus worker is kept for a moment in case its job needs it again, but not while another job needs a new
-        // one.
+    pub fn start(&mut self, ctx: &mut Context, job: JobId, template: &Template) -> OwnerId {
+        let environment = template.environment.settings.clone();
+        // A surplus worker is kept for a moment in case it is needed again, but not while another job or another
+        // environment needs a new one.
         let mut surplus = self.idle.surplus(ctx.cpus());
-        surplus.retain(|(id, _)| self.workers[id].job != job);
+        surplus.retain(|(id, _)| self.workers[id].job != job || self.workers[id].environment != environment);
         self.retire_if_idle_for(ctx, surplus, Duration::ZERO, RetirePolicy::WhenUnneeded);
         if self.starting == 0 {
             self.start_progress_at = ctx.now();
@@ -163,8 +181,8 @@ impl WorkerPool {
         self.starting += 1;
         ctx.counters.workers_started += 1;
         let id = OwnerId::worker(ctx.me(), self.started);
-        self.workers.insert(id, Worker::new(job, ctx.now()));
-        ctx.emit(Effect::StartWorker { worker: id, preload });
+        self.workers.insert(id, Worker::new(job, environment, ctx.now()));
+        ctx.emit(Effect::StartWorker { worker: id, preload: template.preload.clone() });
         id
     }
 
@@ -184,9 +202,9 @@ impl WorkerPool {
         self.starting > 0 && now - self.start_progress_at >= DISK_UNUSABLE_AFTER
     }
 
-    pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>) {
+    pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
         let worker = self.known(id);
-        (worker.unsent, worker.is_blocked) = (attempt_ids, false);
+        (worker.unsent, worker.is_blocked, worker.gpus) = (attempt_ids, false, Some(gpus));
         self.mark_dirty(id);
     }
 

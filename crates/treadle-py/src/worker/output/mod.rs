@@ -91,6 +91,16 @@ pub fn drain_output(py: Python<'_>) {
     }
 }
 
+#[pyfunction]
+pub fn print_at_driver(label: String, line: String) {
+    let printed = PrintedLines { label, is_stderr: true, lines: vec![line], omitted: 0 };
+    if let Some(session) = session::connect::existing()
+        && session.with(|owner| owner.print(clock::now(), printed)).is_ok()
+    {
+        session.flush();
+    }
+}
+
 /// Makes the C library flush its standard output after each line. On a pipe it would otherwise wait for a full page.
 fn buffer_c_output_by_line() {
     unsafe extern "C" {

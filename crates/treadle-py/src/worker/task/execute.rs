@@ -111,6 +111,11 @@ impl Task {
     }
 
     #[getter]
+    fn environment(&self) -> &[u8] {
+        &self.template.environment.settings
+    }
+
+    #[getter]
     fn streams(&self) -> bool {
         self.template.returns == Returns::Stream
     }

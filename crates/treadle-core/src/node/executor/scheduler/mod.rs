@@ -390,6 +390,11 @@ impl Scheduler {
         self.is_dirty = true;
     }
 
+    /// Returns the GPUs that `grant_slot` would now give to the task that `choose_next` returned.
+    pub fn gpus_for(&self, demand: &Resources) -> Vec<u32> {
+        self.slots.choose_gpus(demand).expect("the task was chosen because it fits")
+    }
+
     /// Returns the GPUs of the worker's slot, or `None` if the worker has no slot.
     pub fn gpus_of(&self, worker: OwnerId) -> Option<&[u32]> {
         self.grants.get(&worker).map(|(_, grant)| grant.gpus())

@@ -97,7 +97,7 @@ impl Slots {
     }
 
     /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
-    fn choose_gpus(&self, demand: &Resources) -> Option<Vec<u32>> {
+    pub fn choose_gpus(&self, demand: &Resources) -> Option<Vec<u32>> {
         let wanted = demand.get(GPU);
         if wanted == 0 {
             return Some(Vec::new());

@@ -1,0 +1,139 @@
+"""A cache of folders that many processes share. Each folder is created once, and is named by a digest of its contents.
+
+A folder appears only when it is complete, and is never removed while a process uses it. The owner of a cache decides
+which of the unused folders to remove, and when.
+
+Processes coordinate through byte-range locks on one file, which the kernel releases however a process ends. Each digest
+has two bytes. Every process that uses the folder holds a shared lock on the first, and the process that creates the
+folder holds an exclusive lock on the second.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import math
+import os
+import time
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+
+_LOCKS = "locks"
+_POLL_SECONDS = 0.02
+
+
+class FolderCache:
+    def __init__(self, path: str) -> None:
+        self.path = path
+        # This descriptor is never closed, because closing any descriptor of a file releases all of its locks.
+        self._locks: int | None = None
+        self._bytes_in_use: set[int] = set()
+
+    def acquire(self, digest: str, create: Callable[[str], None], deadline: float = math.inf) -> str:
+        """Returns the digest's folder, which is kept until this process ends. Only the first user calls `create`.
+
+        Raises `TimeoutError` if another process is still creating the folder when `time.monotonic` reaches `deadline`.
+        """
+        if self._locks is None:
+            os.makedirs(self.path, exist_ok=True)
+            self._locks = self._open_locks()
+        using, folder = _byte_of(digest), os.path.join(self.path, digest)
+        _lock(self._locks, fcntl.LOCK_SH, using, deadline)
+        self._bytes_in_use.add(using)
+        if os.path.isdir(folder):
+            return folder
+        _lock(self._locks, fcntl.LOCK_EX, using + 1, deadline)
+        try:
+            if not os.path.isdir(folder):
+                self._create(digest, create)
+        finally:
+            fcntl.lockf(self._locks, fcntl.LOCK_UN, 1, using + 1)
+        return folder
+
+    def _create(self, digest: str, create: Callable[[str], None]) -> None:
+        for name in self.names():
+            if name.startswith(f"{digest}."):
+                self.remove(name)
+        # Each attempt has its own folder, because the children of a process that was killed may still be writing.
+        unfinished = self._unfinished_path(digest)
+        try:
+            create(unfinished)
+            os.rename(unfinished, os.path.join(self.path, digest))
+        finally:
+            _remove_tree(unfinished)
+
+    def names(self) -> list[str]:
+        """Lists the folders, including those that are unfinished."""
+        try:
+            return [name for name in os.listdir(self.path) if name != _LOCKS]
+        except OSError:
+            return []  # The usual cause is that nothing has been cached yet.
+
+    def unused(self, names: Iterable[str]) -> Iterator[str]:
+        """Yields each of `names` that no process uses. No process can start to use it until the next is asked for."""
+        try:
+            locks = self._open_locks() if self._locks is None else self._locks
+        except OSError:
+            return
+        try:
+            for name in names:
+                byte = _byte_of(name)
+                if byte not in self._bytes_in_use and _try_lock(locks, fcntl.LOCK_EX, byte):
+                    try:
+                        yield name
+                    finally:
+                        fcntl.lockf(locks, fcntl.LOCK_UN, 1, byte)
+        finally:
+            if self._locks is None:
+                os.close(locks)
+
+    def remove(self, name: str) -> None:
+        """Removes a folder. It is renamed first, so that an interrupted removal leaves nothing that looks whole."""
+        unfinished = self._unfinished_path(name)
+        with contextlib.suppress(OSError):
+            os.rename(os.path.join(self.path, name), unfinished)
+        _remove_tree(unfinished)
+
+    def _unfinished_path(self, name: str) -> str:
+        return os.path.join(self.path, f"{_digest_of(name)}.{os.urandom(8).hex()}")
+
+    def _open_locks(self) -> int:
+        return os.open(os.path.join(self.path, _LOCKS), os.O_RDWR | os.O_CREAT, 0o600)
+
+
+def is_unfinished(name: str) -> bool:
+    return name != _digest_of(name)
+
+
+def _digest_of(name: str) -> str:
+    return name.partition(".")[0]
+
+
+def _byte_of(name: str) -> int:
+    """Returns the folder's first lock byte. A collision only makes two folders wait for, and keep, each other."""
+    return 2 * zlib.crc32(_digest_of(name).encode())
+
+
+def _lock(locks: int, mode: int, byte: int, deadline: float) -> None:
+    if deadline == math.inf:
+        fcntl.lockf(locks, mode, 1, byte)
+        return
+    while not _try_lock(locks, mode, byte):
+        if time.monotonic() >= deadline:
+            raise TimeoutError
+        time.sleep(_POLL_SECONDS)
+
+
+def _try_lock(locks: int, mode: int, byte: int) -> bool:
+    try:
+        fcntl.lockf(locks, mode | fcntl.LOCK_NB, 1, byte)
+    except OSError:
+        return False
+    return True
+
+
+def _remove_tree(folder: str) -> None:
+    if os.path.lexists(folder):
+        import shutil
+
+        shutil.rmtree(folder, ignore_errors=True)

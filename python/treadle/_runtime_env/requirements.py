@@ -1,0 +1,43 @@
+"""Reads the `pip` or `uv` field of a `runtime_env`. The two fields mean the same, because uv installs both."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+_DEFAULT_TIMEOUT_SECONDS = 600
+# A project's requirements.txt is likely to list Treadle, but a worker can run only the Treadle that its node has.
+_TREADLE_ITSELF = re.compile(r"\s*treadle(?![\w./-])", re.IGNORECASE)
+
+
+class Requirements(NamedTuple):
+    """The packages that a worker needs besides those of its node."""
+
+    field: str  # This is "pip" or "uv".
+    lines: list[str]  # These are the lines of a requirements file.
+    options: list[str]  # These are added to the command line of `uv pip install`.
+    check: bool  # Whether to run `uv pip check` afterwards.
+    timeout_seconds: int  # -1 means no limit.
+
+    @staticmethod
+    def of(runtime_env: Mapping[str, Any]) -> Requirements | None:
+        """Returns what a checked `runtime_env` asks for. A requirements file is read now, on this machine."""
+        field = "pip" if runtime_env.get("pip") else "uv"
+        given = runtime_env.get(field) or ()
+        settings = given if isinstance(given, Mapping) else {"packages": given}
+        packages = settings["packages"]
+        listed = packages if isinstance(packages, list | tuple) else _read_lines(field, packages)
+        lines = [line for line in listed if line.strip() and not _TREADLE_ITSELF.match(line)]
+        options = settings.get("pip_install_options") or settings.get("uv_pip_install_options") or ()
+        timeout = (runtime_env.get("config") or {}).get("setup_timeout_seconds") or _DEFAULT_TIMEOUT_SECONDS
+        check = bool(settings.get(f"{field}_check"))
+        return Requirements(field, lines, list(options), check, timeout) if lines else None
+
+
+def _read_lines(field: str, path: str) -> list[str]:
+    try:
+        with open(path, encoding="utf-8") as file:
+            return file.read().splitlines()
+    except OSError as error:
+        raise ValueError(f"'{field}' must be a list of packages or the path of a requirements file: {error}") from None

@@ -1,0 +1,83 @@
+"""The `runtime_env` of a task or an actor, which is laid over the environment of the process that submits it.
+
+As in Ray, `env_vars` are merged, and each other field replaces the inherited one. The result travels in the task's
+template, and is empty if it equals the job's. A node gives each worker tasks of only one environment, so whatever a
+worker submits inherits that environment.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from treadle._runtime_env.job_setup import JobSetup
+from treadle._runtime_env.requirements import Requirements
+
+if TYPE_CHECKING:
+    from treadle._runtime_env.packages import PackedArchive
+
+# The environment of the tasks that this worker runs. It is empty in a driver.
+_inherited = b""
+
+
+class PackedRuntimeEnv(NamedTuple):
+    """A `runtime_env` with the contents of the files that it names, so that it can be pickled and used elsewhere."""
+
+    env_vars: dict[str, str]
+    archives: list[PackedArchive]
+    requirements: Requirements | None
+
+    @staticmethod
+    def of(runtime_env: Mapping[str, Any] | PackedRuntimeEnv) -> PackedRuntimeEnv:
+        """Reads the files that a checked `runtime_env` names. This needs no cluster."""
+        if isinstance(runtime_env, PackedRuntimeEnv):
+            return runtime_env
+        archives = []
+        if not runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
+            from treadle._runtime_env import packages
+
+            archives = packages.pack(runtime_env)
+        return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
+
+    def laid_over(self, setup: JobSetup) -> JobSetup:
+        """Ships the archives, and returns `setup` with this `runtime_env` on top."""
+        replaced = {archive.is_working_dir for archive in self.archives}
+        kept = [package for package in setup.code_packages if package.is_working_dir not in replaced]
+        return setup._replace(
+            env_vars=setup.env_vars | self.env_vars,
+            code_packages=[*kept, *(archive.ship(setup.code_packages) for archive in self.archives)],
+            requirements=self.requirements or setup.requirements,
+        )
+
+
+def adopt(environment: bytes) -> None:
+    global _inherited
+    _inherited = environment
+
+
+def setup_of_this_process() -> JobSetup:
+    return JobSetup.of_this_job().with_environment(_inherited)
+
+
+def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) -> dict[str, Any]:
+    """Returns the keywords of a `Template` that say which environment its worker needs."""
+    job = JobSetup.of_this_job()
+    setup = job.with_environment(_inherited)
+    if runtime_env:
+        setup = PackedRuntimeEnv.of(runtime_env).laid_over(setup)
+    return {
+        "environment": b"" if setup == job else setup.encode_environment(),
+        "installs_packages": setup.requirements is not None,
+    }
+
+
+def portable(options: dict[str, Any]) -> dict[str, Any]:
+    """Returns a function's or a class's options in a form that a process on another machine can use."""
+    if not options.get("runtime_env"):
+        return options
+    return options | {"runtime_env": PackedRuntimeEnv.of(options["runtime_env"])}
+
+
+# A forked child may start a job of its own.
+os.register_at_fork(after_in_child=lambda: adopt(b""))

@@ -1,0 +1,106 @@
+"""A task or an actor may have a `runtime_env` of its own, which its children inherit."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+import treadle
+from support.tasks import Keeper, on
+
+
+def variables(**settings):
+    return {"env_vars": settings}
+
+
+def abc(_items=None):
+    return "".join(os.environ.get(name, "-") for name in "ABC")
+
+
+look = treadle.remote(abc)
+
+
+def test_variables_are_merged_from_the_job_down_to_the_grandchild(shared_cluster):
+    treadle.init(address=shared_cluster.address, runtime_env=variables(A="j", B="j"))
+
+    @treadle.remote(runtime_env=variables(B="p"))
+    def parent():
+        actor = Keeper.options(runtime_env=variables(A="a")).remote()
+        refs = [look.remote(), look.options(runtime_env=variables(C="c")).remote(), actor.call.remote(abc)]
+        return [abc(), *treadle.get([*refs, actor.call.remote(lambda _: treadle.get(look.remote()))])]
+
+    assert treadle.get(parent.remote()) == ["jp-", "jp-", "jpc", "ap-", "ap-"]
+    assert treadle.get(look.remote()) == "jj-"
+
+
+@pytest.mark.usefixtures("job")
+def test_options_replace_the_decorators_runtime_env():
+    decorated = treadle.remote(runtime_env=variables(A="d"))(abc)
+    assert treadle.get([decorated.remote(), decorated.options(runtime_env=variables(B="o")).remote()]) == ["d--", "-o-"]
+
+
+@pytest.mark.usefixtures("job")
+def test_the_runtime_context_has_the_merged_environment():
+    inner = treadle.remote(runtime_env=variables(B="2"))(lambda: treadle.get_runtime_context().runtime_env["env_vars"])
+    outer = treadle.remote(runtime_env=variables(A="1"))(lambda: treadle.get(inner.remote()))
+    assert treadle.get(outer.remote()) == {"A": "1", "B": "2"}
+
+
+@pytest.mark.usefixtures("job")
+def test_brief_tasks_of_one_function_never_share_a_worker_across_environments():
+    report = treadle.remote(lambda: (abc(), os.getpid()))
+    variants = {"---": report, **{f"{a}--": report.options(runtime_env=variables(A=a)) for a in "xy"}}
+    seen = set()
+    for _ in range(3):  # The later rounds are known to be brief, and so go to workers in batches.
+        wanted = [name for _ in range(20) for name in variants for _ in range(10)]
+        results = treadle.get([variants[name].remote() for name in wanted])
+        assert [name for name, _ in results] == wanted
+        seen.update(results)
+    assert len({pid for _, pid in seen}) == len(seen)
+
+
+@pytest.mark.differs_from_ray("Ray takes only URIs for a task's working_dir and py_modules")
+def test_shipped_code_replaces_the_jobs_and_outlives_its_source(shared_cluster, tmp_path, gate):
+    for folder in ("job", "task", "child"):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "name.txt").write_text(folder)
+        (tmp_path / folder / "library.py").write_text(f"NAME = {folder!r}")
+    runtime_env = {"working_dir": tmp_path / "job", "py_modules": [tmp_path / "job/library.py"]}
+    treadle.init(address=shared_cluster.address, runtime_env=runtime_env)
+
+    def names(_items=None):
+        return Path("name.txt").read_text(), __import__("library").NAME
+
+    child = treadle.remote(names)
+    other_child = child.options(runtime_env={"py_modules": [tmp_path / "child/library.py"]})
+    other_actor = Keeper.options(runtime_env={"working_dir": tmp_path / "child"})
+
+    @treadle.remote(runtime_env={"working_dir": tmp_path / "task"})
+    def parent():
+        gate.hold()
+        return treadle.get([on("b", child).remote(), other_child.remote(), other_actor.remote().call.remote(names)])
+
+    ref = on("a", parent).remote()
+    for folder in ("job", "task", "child"):
+        shutil.rmtree(tmp_path / folder)
+    gate.open()
+    assert treadle.get(ref) == [("task", "job"), ("task", "child"), ("child", "job")]
+    assert treadle.get(child.remote()) == ("job", "job")
+
+
+@pytest.mark.parametrize(
+    ("runtime_env", "error"),
+    [
+        ({"pip": ["a"], "uv": ["b"]}, ValueError),
+        ({"pip": 3}, TypeError),
+        ({"uv": {"uv_check": True}}, ValueError),
+        ({"pip": "no/such/requirements.txt"}, ValueError),
+        ({"config": {"setup_timeout_seconds": 0}}, ValueError),
+        ({"env_vars": {"A": 1}}, TypeError),
+    ],
+)
+@pytest.mark.usefixtures("job")
+def test_a_bad_runtime_env_is_refused_by_the_caller(runtime_env, error):
+    with pytest.raises(error):
+        look.options(runtime_env=runtime_env).remote()

@@ -1,0 +1,59 @@
+"""Makes packages that uv can install with no network."""
+
+import zipfile
+from pathlib import Path
+
+from support.signals import Gate
+
+# The build backend of `slow_project`. It runs in an empty environment, so it repeats what `Gate.hold` does.
+_BACKEND = """
+import os, shutil, time
+
+def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    with open({gate!r}, "a") as arrivals:
+        print(os.getpid(), file=arrivals)
+    while not os.path.exists({opened!r}):
+        time.sleep(0.01)
+    return os.path.basename(shutil.copy({wheel!r}, wheel_directory))
+"""
+
+
+def install(folder: Path, name: str, version: str, module: str | None = None) -> None:
+    """Lays a package out in `folder`, as an installer would."""
+    for path, content in _files(name, version, module or name, "").items():
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        (folder / path).write_text(content)
+
+
+def wheel(folder: Path, name: str, version: str, *, requires: str = "", ballast: int = 0) -> str:
+    """Makes a wheel whose one module has `__version__`, and returns the wheel's path."""
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / f"{name}-{version}-py3-none-any.whl"
+    with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
+        for inside, content in _files(name, version, name, requires, ballast).items():
+            archive.writestr(inside, content)
+    return str(path)
+
+
+def slow_project(folder: Path, name: str, gate: Gate) -> str:
+    """Makes a source project of version 1.0, each build of which waits at `gate`. Returns the project's path."""
+    made, opened = wheel(folder / "made", name, "1.0"), str(gate.path.with_suffix(".open"))
+    (folder / "backend.py").write_text(_BACKEND.format(gate=str(gate.path), opened=opened, wheel=made))
+    (folder / "pyproject.toml").write_text(
+        f'[project]\nname = "{name}"\nversion = "1.0"\n'
+        '[build-system]\nrequires = []\nbuild-backend = "backend"\nbackend-path = ["."]\n'
+    )
+    return str(folder)
+
+
+def _files(name: str, version: str, module: str, requires: str, ballast: int = 0) -> dict[str, str]:
+    metadata = f"{name}-{version}.dist-info"
+    dependency = f"Requires-Dist: {requires}\n" if requires else ""
+    files = {
+        f"{module}/__init__.py": f"__version__ = {version!r}\ndef main(): print(__version__)\n",
+        f"{module}/ballast": "x" * ballast,
+        f"{metadata}/METADATA": f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n{dependency}",
+        f"{metadata}/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
+        f"{metadata}/entry_points.txt": f"[console_scripts]\n{name}-version = {module}:main\n",
+    }
+    return files | {f"{metadata}/RECORD": "".join(f"{path},,\n" for path in [*files, f"{metadata}/RECORD"])}
