@@ -26,7 +26,8 @@ The commits around those have the smaller findings.
 
 - Suppose that an object's `__reduce__` fills one shared array, and a task returns several such objects in a list. They
   all come back with the last state. Ray does the same for a `put` of such a list, though not for a task's results.
-  Fixing it would cost every shuffle of data frames a copy.
+  Fixing it seemed to cost every shuffle of data frames a copy. It was fixed later, in d6a03a8, by copying only the buffers
+  of a value whose class has a reducer that is written in Python.
 - A function that captured a ref or an actor's handle is unpickled for each call. When such a function had also captured
   a dict of 100,000 entries, 2,000 calls took about 8 s, against Ray's 1.2 s, on a busy machine.
   [docs/ray.md](../../docs/ray.md) warns of this.

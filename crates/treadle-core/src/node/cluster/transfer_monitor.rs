@@ -71,8 +71,9 @@ struct Peer {
     notice: Option<Notice>,
     /// After a silence, TCP takes a while to retransmit. Until this time, a lack of progress is blamed on that delay.
     grace_until: Time,
-    /// The peer has answered no heartbeat since it was last found silent, so a test would show nothing.
-    is_silent: bool,
+    /// How long the peer had been silent when that was last reported, or zero if it has answered a heartbeat since. A
+    /// test of a silent peer would show nothing.
+    silent_for: Duration,
     /// The heartbeats to the peer carry a notice until this time. The notice outlasts a failure, so that the peer hears
     /// when the failure is over.
     notify_until: Time,
@@ -136,7 +137,7 @@ impl Peer {
             heartbeat_round_trip: Duration::ZERO,
             notice: None,
             grace_until: Time(0),
-            is_silent: false,
+            silent_for: Duration::ZERO,
             notify_until: Time(0),
         }
     }
@@ -187,7 +188,7 @@ impl TransferMonitor {
     pub fn on_heartbeat(&mut self, now: Time, node: NodeId, round_trip: Duration) {
         let judge = |link: &mut DoubtedLink| link.is_failing |= link.score >= STALLED_AFTER;
         self.update(now, node, |peer| {
-            (peer.heartbeat_round_trip, peer.is_silent) = (round_trip, false);
+            (peer.heartbeat_round_trip, peer.silent_for) = (round_trip, Duration::ZERO);
             peer.links.values_mut().for_each(judge);
         });
     }
@@ -209,7 +210,7 @@ impl TransferMonitor {
     pub fn on_silence(&mut self, now: Time, node: NodeId, silence: Duration) {
         self.update(now, node, |peer| {
             peer.links.retain(|_, link| link.is_failing);
-            (peer.is_silent, peer.grace_until) = (true, now + silence.min(UNACKNOWLEDGED_LIMIT / 2));
+            (peer.silent_for, peer.grace_until) = (silence, now + silence.min(UNACKNOWLEDGED_LIMIT / 2));
         });
     }
 
@@ -258,7 +259,7 @@ impl TransferMonitor {
                 echo: true,
             }));
         }
-        let heard = self.peers.iter_mut().filter(|(_, peer)| !peer.is_silent);
+        let heard = self.peers.iter_mut().filter(|(_, peer)| peer.silent_for.is_zero());
         let links = heard.flat_map(|(&node, peer)| peer.links.iter_mut().map(move |(&lane, link)| (node, lane, link)));
         let mut due: Vec<_> = links.filter(|(.., link)| link.next_test_at <= now).collect();
         due.sort_by_key(|(.., link)| link.next_test_at);
@@ -302,10 +303,15 @@ impl TransferMonitor {
     }
 
     /// Returns whether the fault is most likely this node's own. One failing control proves nothing, because a link has
-    /// two ends.
+    /// two ends. A control that has long been silent altogether proves nothing either, because it may have died.
     pub fn is_degraded(&self) -> bool {
-        let failing = self.control_group.iter().filter(|&&node| self.health(node) != Health::Healthy).count();
-        failing >= 2 && 2 * failing > self.control_group.len()
+        let heard = || {
+            self.control_group
+                .iter()
+                .filter(|node| self.peers.get(*node).is_none_or(|peer| peer.silent_for < GIVE_UP_AFTER))
+        };
+        let failing = heard().filter(|&&node| self.health(node) != Health::Healthy).count();
+        failing >= 2 && 2 * failing > heard().count()
     }
 
     /// Lists every peer that the monitor remembers. The caller reports which of those peers are silent.
@@ -471,6 +477,17 @@ mod tests {
             fixture.stall(&peers[..failing], STALLED_AFTER);
             fixture.monitor.add_controls(peers);
             assert_eq!(fixture.monitor.is_degraded(), is_degraded, "{failing} of 4");
+        }
+    }
+
+    #[test]
+    fn a_node_does_not_stay_degraded_because_of_controls_that_have_vanished() {
+        let (mut fixture, peers) = (Fixture::default(), [1, 2].map(node));
+        fixture.stall(&peers, STALLED_AFTER);
+        fixture.monitor.add_controls(peers);
+        for (silence, is_degraded) in [(GIVE_UP_AFTER / 2, true), (GIVE_UP_AFTER, false)] {
+            peers.into_iter().for_each(|peer| fixture.monitor.on_silence(fixture.now, peer, silence));
+            assert_eq!(fixture.monitor.is_degraded(), is_degraded);
         }
     }
 
